@@ -1,4 +1,4 @@
-# A drill's index is believed by the real cluster (open: C-foreign-index)
+# A drill's index is believed by the real cluster (C-foreign-index)
 
 Found by an independent tester of [the notes of digests](bug-forgotten-digests.md).
 
@@ -11,3 +11,5 @@ Found by an independent tester of [the notes of digests](bug-forgotten-digests.m
 have reached withholds answers after every start until the backfill has walked a week, and for ever below a gap in a dead chain. A sound cure would record which history wrote the marks, which changes the index's format.
 
 Until then, [never give a drill's `index` to the real cluster](../docs/operations.md). `TestADrillsIndexIsNotBelievedByTheRealCluster` is marked for it.
+
+**Cured later,** by [naming each mark's writer](only-copies.md#marks-of-finality). That test is no longer marked.

@@ -87,7 +87,21 @@ guard 'Room: a chain may keep more than its share' logindex/room.go 'case x.take
 guard 'Room: a fallen block makes room' logindex/room.go 'case x.hasFallen(id):' 'case false:' internal/logindex AFallenBlockMakesRoom
 guard 'Room: a block that may fall makes room' logindex/room.go 'known && head.(uint64)' 'false && known && head.(uint64)' internal/logindex ThatMayFallMakesRoom
 guard 'Room: an archived block pushes others out until the bucket is listed' logindex/room.go 's.(*shelf).unlisted() &&' 's.(*shelf).unlisted() && false &&' internal/logindex MakesNoRoomForWhatItHas
-guard 'Room: a digest passes for an object' logindex/room.go 's.(*shelf).holds(id.first) &&' 's != nil &&' internal/logindex MakesRoomForWhatTheArchiveLacks
+guard 'Room: a digest passes for an object' logindex/room.go '!s.(*shelf).lacks(id.first)' 's != nil' internal/logindex MakesRoomForWhatTheArchiveLacks
+guard 'Room: a listing passes for a receipt' logindex/room.go ' && x.digests.HasReceipt(id.chain, id.first)' '' internal/logindex OnlyListedMakesNoRoom
+guard "Archive: a receipt needs only the table" logindex/readback.go 'i <= segmentHeights && err == nil' 'false' internal/logindex SoundToItsLastByte
+guard "Archive: a dead chain's objects are not read again" logindex/readback.go 'if dead &&' 'if false && dead &&' internal/logindex TheLastSoundCopy
+guard "Archive: another history's object stays" logindex/readback.go 'known && final != hash' 'false && known && final != hash' internal/logindex OfAnotherHistory
+guard "Archive: any page is a listing" bucket/bucket.go 'listingChecker{b.transport}' 'b.transport' internal/bucket TakenForAListing
+guard "Index: any writer's mark counts" logindex/disk.go ' && d.proofs.has(mark)' '' internal/logindex ADrillsMarks
+guard 'Index: marks without a name prove each other' logindex/marks.go ' && mark.Time != 0' '' internal/logindex UnnamedMarks
+guard 'Index: no page is mended' logindex/mend.go 'case theirs.record == p.record:' 'case false:' internal/logindex ADifferentPageOnEachDisk
+guard 'Index: a record passes for a copy' logindex/scrub.go 's.verified.Load(r); !done' 's.verified.Load(r); false && !done' internal/logindex WhosePagesWereLost
+guard 'Index: only copies are not scrubbed' logindex/filler.go 'f.keepScrubbing(c)' '' internal/logindex TheScrubMends
+guard 'Index: a new disk is ready before it has synced' logindex/sync.go ' && x.syncChain(chain)' '' internal/logindex OutlastALossOfPower
+guard 'Index: only copies are not synced' logindex/index.go 'x.workers.Go(x.keepSyncing)' '' internal/logindex SyncedUnasked
+guard 'Abandon: a forced one needs no settlement after a restart' validator/abandon.go 'case f.digester.HasReadSettlement():' 'case true:' test/stories AForcedAbandonOnAnOldDisk
+guard "Abandon: an old disk's fells a consumer" ingest/digest/abandoned.go ' && m.HasReadSettlement()' '' test/stories AnOldDisksAbandon
 guard 'Room: only the lowest segment is offered' logindex/room.go 'if !x.archived(t.last()) {' 'if false {' internal/logindex MakesRoomForWhatTheArchiveLacks
 guard 'Room: what the archive lacks goes by age' logindex/room.go 'case x.archive == nil ||' 'case true ||' internal/logindex AStoppedChainsLastBlocks
 guard 'Room: the budget refuses a block that may fall' logindex/room.go '!full && block >= mayFall' '!full && block > mayFall' internal/logindex OnlyAFullFileSystem

@@ -69,3 +69,25 @@ func TestAReplyFarLongerThanItsRangeIsRefused(t *testing.T) {
 		front.Close()
 	}
 }
+
+func TestAProxysPageIsNotTakenForAListing(t *testing.T) {
+	c := s3test.Start(t).Archive
+	for _, page := range []string{"<html><body>Please sign in</body></html>", "<Error><Code>SlowDown</Code></Error>", ""} {
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = w.Write([]byte(page))
+		}))
+		t.Cleanup(proxy.Close)
+		c.Endpoint, c.Region = proxy.URL, "us-east-1"
+		b, err := Open(&c)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(b.Close)
+		for _, failure := range b.List(t.Context(), "folder") {
+			err = failure
+		}
+		if err == nil {
+			t.Errorf("%q is taken for an empty listing", page)
+		}
+	}
+}

@@ -51,15 +51,9 @@ func newReader(security *tls.Config) reader {
 // ReadAt fills data, which must have from 1 byte to 8 kB, from an offset in an object. Once it has
 // sent its request it heeds ctx's deadline, but not its being canceled.
 func (b *Bucket) ReadAt(ctx context.Context, name string, data []byte, offset int64) error {
-	_, err := b.read(ctx, name, data, offset)
-	return err
-}
-
-// read is ReadAt, and also gives the reply's Content-Range.
-func (b *Bucket) read(ctx context.Context, name string, data []byte, offset int64) (string, error) {
 	url, err := b.sign(ctx, name)
 	if err != nil {
-		return "", err
+		return err
 	}
 	request, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseRequest(request)
@@ -71,20 +65,20 @@ func (b *Bucket) read(ctx context.Context, name string, data []byte, offset int6
 		deadline = time.Now().Add(signatureUse)
 	}
 	if err := b.reader.http.DoDeadline(request, response, deadline); err != nil {
-		return "", err
+		return err
 	}
 	status, body := response.StatusCode(), response.Body()
 	switch served := status == http.StatusOK || status == http.StatusPartialContent; {
 	case served && len(body) == len(data):
 		copy(data, body)
-		return string(response.Header.Peek("Content-Range")), nil
+		return nil
 	case served && len(body) < len(data), status == http.StatusRequestedRangeNotSatisfiable && !hasCode(body, "InvalidRange"):
-		return "", ErrShort
+		return ErrShort
 	case status == http.StatusRequestedRangeNotSatisfiable, status == http.StatusNotFound && hasCode(body, "NoSuchKey"):
-		return "", ErrAbsent
+		return ErrAbsent
 	}
 	b.reader.signed.Remove(name) // Its credentials may have expired.
-	return "", fmt.Errorf("the store answered %d: %.200s", status, body)
+	return fmt.Errorf("the store answered %d: %.200s", status, body)
 }
 
 // hasCode reports whether a body is one of S3's errors. A status alone may be a proxy's, or be about the whole bucket.

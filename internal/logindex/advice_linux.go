@@ -11,6 +11,9 @@ func readsAtRandom(file *os.File) { advise(file, 0, 0, unix.FADV_RANDOM) }
 
 func willRead(file *os.File, offset, length int64) { advise(file, offset, length, unix.FADV_WILLNEED) }
 
+// uncache has the kernel forget what it has read or written of a file, so that the next read reaches the disk.
+func uncache(file *os.File) { advise(file, 0, 0, unix.FADV_DONTNEED) }
+
 // advise ignores errors, such as the file's being closed: advice changes no result.
 func advise(file *os.File, offset, length int64, advice int) {
 	if raw, err := file.SyscallConn(); err == nil {

@@ -7,3 +7,5 @@ import "os"
 func readsAtRandom(*os.File) {}
 
 func willRead(*os.File, int64, int64) {}
+
+func uncache(*os.File) {}

@@ -23,6 +23,8 @@ type catalog struct {
 
 	mu    sync.RWMutex
 	sizes map[message.ChainID]map[uint64]int64 // by chain and first number
+	// synced has the size that each segment had when this process last synced it.
+	synced sync.Map
 }
 
 func (c *catalog) mayHold(id segmentID) bool {
@@ -55,6 +57,7 @@ func (c *catalog) forget(id segmentID) {
 	defer c.mu.Unlock()
 	diskBytes.Set(float64(c.totalBytes.Add(-c.sizes[id.chain][id.first])))
 	delete(c.sizes[id.chain], id.first)
+	c.synced.Delete(id)
 }
 
 func (c *catalog) chains() []message.ChainID {

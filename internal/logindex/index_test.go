@@ -176,8 +176,12 @@ func TestMatch(t *testing.T) {
 }
 
 func TestFinalMayPrecedeItsBlock(t *testing.T) {
-	block := newSample(chainB, 300, 0, 1)
-	inMemoryAndOnDisk(t, func(x *Index) { x.MarkFinal(chainB, 300, block.Hash) }, func(t *testing.T, x *Index) {
+	block, head := newSample(chainB, 300, 0, 1), newSample(chainB, 302, 0, 1)
+	inMemoryAndOnDisk(t, func(x *Index) {
+		x.MarkFinal(chainB, 300, block.Hash)
+		x.MarkFinal(chainB, 302, head.Hash)
+	}, func(t *testing.T, x *Index) {
+		x.link(head.id())
 		if hash, ok := x.Final(chainB, 300); !ok || hash != block.Hash || block.in(x) {
 			t.Errorf("final %v %v, held %v", hash, ok, block.in(x))
 		}

@@ -12,8 +12,9 @@ const maxSuspects = 16
 
 // shelf is what a chain's archiver shares with the rest of the validator.
 type shelf struct {
-	wake   latest.Prompt // the archiver has work
-	status latest.Value[archiveStatus]
+	wake     latest.Prompt // the archiver has work
+	relisted latest.Prompt // there may be objects to read back
+	status   latest.Value[archiveStatus]
 
 	mu sync.Mutex
 	// listed has the segments that the bucket held when it was last listed, and damaged those of them that failed a read.
@@ -43,6 +44,13 @@ func (s *shelf) unlisted() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.listed == nil
+}
+
+// lacks reports whether a segment was missing from the last listing, if there has been one, or has been found damaged.
+func (s *shelf) lacks(first uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return (s.listed != nil && !s.listed[first]) || s.damaged[first]
 }
 
 func (s *shelf) reportDamage(first uint64) {

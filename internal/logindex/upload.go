@@ -88,5 +88,5 @@ func (f *Filler) borrow(c *chainFiller, id blockID, askPeers bool) (fetched, err
 	if askPeers {
 		peers = f.peersToAsk()
 	}
-	return f.fetch(f.ctx, c, "archive", id, peers)
+	return f.fetchOrMend(f.ctx, c, "archive", id, peers)
 }

@@ -79,3 +79,35 @@ func BenchmarkAWeekOfArchivedDigests(b *testing.B) {
 		b.ReportMetric(float64(len(state.Checkpoint()))/1e6, "MB")
 	}
 }
+
+func TestAReceiptIsOfOneDigestAndOutlastsACheckpoint(t *testing.T) {
+	wrong, right := common.Hash{1}, common.Hash{2}
+	state := longChains(t, 1)
+	for i, step := range []struct {
+		record safety.Record
+		want   error
+		given  bool
+	}{
+		{&safety.Receipt{}, safety.ErrStale, false},
+		{&safety.Archived{Digest: wrong}, nil, false},
+		{&safety.Receipt{Digest: wrong}, nil, true},
+		{&safety.Receipt{Digest: wrong}, safety.ErrNoNews, true},
+		{&safety.Archived{Digest: right, Replaces: wrong}, nil, false},
+		{&safety.Receipt{Digest: wrong}, safety.ErrStale, false},
+		{&safety.Receipt{Digest: right}, nil, true},
+		{&safety.Receipt{Digest: wrong, Withdrawn: true}, safety.ErrStale, true},
+		{&safety.Receipt{Digest: right, Withdrawn: true}, nil, false},
+	} {
+		record, err := safety.Decode(safety.Encode(step.record))
+		if err == nil {
+			state, err = state.Apply(record)
+		}
+		if !errors.Is(err, step.want) {
+			t.Fatalf("step %d: got %v, want %v", i, err, step.want)
+		}
+		state, err = safety.Restore(state.Checkpoint())
+		if err != nil || state.HasReceipt(message.ChainIDFromUint64(1), 0) != step.given {
+			t.Fatalf("step %d: that the object has a receipt is %v (%v)", i, !step.given, err)
+		}
+	}
+}

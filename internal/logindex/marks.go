@@ -1,0 +1,120 @@
+package logindex
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/meridian-network/belay/message"
+)
+
+// A block's record is true in every history, as its hash names it. A mark of finality is not: the files may be from a
+// drill that finalized other blocks. So a mark on the disk counts only once it is linked to the agreed finalized head.
+//
+// All of one process's marks are on one branch, and each has that process's random name in place of a time. Once one
+// of them proves right, by the agreed log or by parent links, so are all of that writer's below it. In place of a
+// parent, a mark names the last mark of an earlier writer that had proved right, so a restart need walk no history.
+//
+// Marks without a name may be from any number of histories. Each is written again once parent links reach it.
+
+// markWriter is one process, as the writer of one chain's marks.
+type markWriter struct {
+	chain message.ChainID
+	name  uint64
+}
+
+// markProofs says which of the disk's marks count.
+type markProofs struct {
+	// name is this process's, and is never zero.
+	name uint64
+
+	mu sync.RWMutex
+	// below has, for each earlier writer, the number under which its marks are right.
+	below map[markWriter]uint64
+	// highest has each chain's highest mark of an earlier writer that has proved right.
+	highest map[message.ChainID]*record
+}
+
+func newMarkProofs() *markProofs {
+	return &markProofs{name: rand.Uint64() | 1, below: map[markWriter]uint64{}, highest: map[message.ChainID]*record{}}
+}
+
+func (m *markProofs) has(mark *record) bool {
+	if mark.Time == m.name {
+		return true
+	}
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return mark.Number < m.below[markWriter{mark.Chain, mark.Time}]
+}
+
+// prove notes that the marks of one mark's writer are right up to a number, and reports whether that is news.
+func (m *markProofs) prove(mark *record, number uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	by := markWriter{mark.Chain, mark.Time}
+	if by.name == m.name || number < m.below[by] {
+		return false
+	}
+	m.below[by] = number + 1
+	if last := m.highest[mark.Chain]; number == mark.Number && (last == nil || last.Number < number) {
+		m.highest[mark.Chain] = mark
+	}
+	return true
+}
+
+// signed returns this process's mark for a block.
+func (m *markProofs) signed(id blockID) *packed {
+	mark := finalMark(id)
+	mark.Time = m.name
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if last := m.highest[id.chain]; last != nil {
+		binary.BigEndian.PutUint64(mark.Parent[:], last.Time)
+		binary.BigEndian.PutUint64(mark.Parent[8:], last.Number)
+	}
+	return mark
+}
+
+// mark returns the named mark at a height, whether or not it counts, or nil.
+func (d *disk) mark(at height) *record {
+	if s := d.existing(at.segment()); s != nil {
+		if mark := s.slot(at.number).final; mark != nil && mark.Time != 0 {
+			return mark
+		}
+	}
+	return nil
+}
+
+// earlierMark returns the mark that another names, or nil if that is gone.
+func (d *disk) earlierMark(mark *record) *record {
+	name, number := binary.BigEndian.Uint64(mark.Parent[:]), binary.BigEndian.Uint64(mark.Parent[8:])
+	if name != 0 {
+		if earlier := d.mark(height{mark.Chain, number}); earlier != nil && earlier.Time == name {
+			return earlier
+		}
+	}
+	return nil
+}
+
+// confirm takes a block that is known to be final, and reports whether the disk has a mark for it. That then counts.
+func (d *disk) confirm(id blockID) bool {
+	mark := d.mark(id.height)
+	if mark == nil || mark.Hash != id.hash {
+		return false
+	}
+	for number := id.number; mark != nil; mark = d.earlierMark(mark) {
+		number = min(number, mark.Number)
+		if !d.proofs.prove(mark, number) {
+			break
+		}
+	}
+	return true
+}
+
+// link marks a block final, as parent links have led to it.
+func (x *Index) link(id blockID) {
+	if !x.disk.confirm(id) {
+		x.keep(finalMark(id))
+	}
+}

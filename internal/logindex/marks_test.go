@@ -1,0 +1,85 @@
+package logindex
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/meridian-network/belay/test/eventually"
+)
+
+// finalizeIn has a new process write some blocks and their marks. It returns that process's index.
+func finalizeIn(t *testing.T, dir string, blocks ...sample) *Index {
+	x := manual(t, dir, Options{})
+	for _, s := range blocks {
+		x.MarkFinal(s.Chain, s.Number, s.Hash)
+		store(t, x, s)
+	}
+	return x
+}
+
+// finalizeUnnamed writes marks as de916af3 did.
+func finalizeUnnamed(t *testing.T, dir string, blocks ...sample) {
+	x := manual(t, dir, Options{})
+	store(t, x, blocks...)
+	for _, s := range blocks {
+		if _, err := x.disk.segment(s.id().segment()).append(finalMark(s.id())); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func expectFinal(t *testing.T, x *Index, want bool, blocks ...sample) {
+	t.Helper()
+	for _, s := range blocks {
+		if hash, _ := x.Final(s.Chain, s.Number); (hash == s.Hash) != want {
+			t.Errorf("that block %d counts as final is %v", s.Number, !want)
+		}
+	}
+}
+
+// Each process begins at the last one's finalized head.
+func TestOneAgreedBlockProvesTheMarksOfAllEarlierProcesses(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, 700, 1), t.TempDir()
+	for _, part := range [][]sample{blocks[:300], blocks[299:310], blocks[309:310], blocks[309:]} {
+		finalizeIn(t, dir, part...)
+	}
+	expectFinal(t, manual(t, dir, Options{}), false, blocks...)
+	expectFinal(t, finalizeIn(t, dir, blocks[699]), true, blocks...)
+}
+
+// The drill began on a copy of the real index, followed the real chain for a while, and then finalized a fork.
+func TestADrillsMarksCountOnlyAsFarAsTheyAreLinkedToTheAgreedHead(t *testing.T) {
+	t.Parallel()
+	blocks := run(chainA, 0, 12, 1)
+	for head, proved := range map[int]int{11: 0, 8: 0, 5: 6} {
+		fork, dir := forkOf(blocks[6:10]), t.TempDir()
+		finalizeIn(t, dir, blocks[:4]...)
+		finalizeIn(t, dir, slices.Concat(blocks[3:6], fork)...)
+		x := finalizeIn(t, dir, blocks[head])
+		expectFinal(t, x, false, fork...)
+		expectFinal(t, x, true, blocks[:proved]...)
+	}
+}
+
+// Release de916af3 ran on a drill's index, and added the real chain's newer blocks. The chain is dead.
+func TestUnnamedMarksCountOnlyWhereParentLinksReachThem(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, 300, 1), t.TempDir()
+	fork := forkOf(blocks[:5])
+	finalizeUnnamed(t, dir, slices.Concat(fork, blocks[5:])...)
+	n := startNode(t, dir, deadA, new(fakeChain))
+	n.setFinal(blocks[299])
+	n.finds(t, Matches, Public, claimsOf(blocks[5:])...)
+	eventually.Holds(t, "the walk ends", func() bool { return n.chain(chainA).markedBelow.Load() > 0 })
+	for _, claim := range claimsOf(slices.Concat(fork, blocks[:5])) {
+		if got := n.look(claim, Public); got != Missing {
+			t.Errorf("a log of block %d gives %v", claim.BlockNumber, got)
+		}
+	}
+	n.Close()
+	if err := n.index.inWriter(t.Context(), n.index.flush); err != nil {
+		t.Fatal(err)
+	}
+	expectFinal(t, finalizeIn(t, dir, blocks[299]), true, blocks[5:]...)
+}

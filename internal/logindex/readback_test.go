@@ -1,0 +1,117 @@
+package logindex
+
+import (
+	"bytes"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/internal/bucket"
+	"github.com/meridian-network/belay/test/eventually"
+	"github.com/meridian-network/belay/test/s3test"
+)
+
+// startOnDisk starts a validator that has a folder and a store, but no node of A. It scrubs often.
+func startOnDisk(t *testing.T, dir string, o Options, s3 *s3test.Server, head sample) node {
+	b, err := bucket.Open(&s3.Archive)
+	if err != nil {
+		t.Fatal(err)
+	}
+	o.Digests = digestsOf(s3.Archive)
+	n := startNodeWith(t, dir, o, new(fakeChain), func(f *Filler) {
+		f.scrubInterval = 100 * time.Millisecond
+		f.UseArchive(ArchiveOptions{Bucket: b, Rank: always(0)})
+	})
+	n.setFinal(head)
+	return n
+}
+
+func awaitReceipt(t *testing.T, s3 *s3test.Server, want bool) {
+	t.Helper()
+	eventually.Holds(t, "the receipt is given or withdrawn", func() bool {
+		return digestsOf(s3.Archive).HasReceipt(chainA, 0) == want
+	})
+}
+
+func awaitContent(t *testing.T, file string, want []byte) {
+	t.Helper()
+	eventually.Holds(t, "the object is written again", func() bool {
+		content, _ := os.ReadFile(file) // It may be missing.
+		return bytes.Equal(content, want)
+	})
+}
+
+func TestAnObjectThatIsOnlyListedMakesNoRoom(t *testing.T) {
+	t.Parallel()
+	x := withDeadA(t, 2)
+	listAll(x, chainA)
+	x.digests.(*fakeDigests).receipts.Clear()
+	a := run(chainA, 0, segmentHeights, pageEntries)
+	store(t, x, slices.Concat(a, run(chainB, 2048, 2048+2*segmentHeights, pageEntries))...)
+	expectOnDisk(t, x, true, a...)
+}
+
+// The objects have no receipts, like those of de916af3. Nobody has the blocks, to write them again.
+func TestOnlyAnObjectThatIsSoundToItsLastByteGetsAReceipt(t *testing.T) {
+	t.Parallel()
+	blocks := past()
+	blocks[3].logs = 3*leafEntries + 1
+	s3 := archived(t, Options{}, blocks)
+	digests, files := digestsOf(s3.Archive), s3.Objects()
+	digests.receipts.Clear()
+	flipBitOf(t, files[1], int64(len(contentOf(t, files[1]))-1))
+	overwrite(t, files[2], contentOf(t, files[2])[:5*tableBytes])
+	startOnDisk(t, t.TempDir(), Options{}, s3, blocks[len(blocks)-1])
+	awaitReceipt(t, s3, true) // It is read last.
+	if digests.HasReceipt(chainA, segmentHeights) || digests.HasReceipt(chainA, 2*segmentHeights) {
+		t.Error("a damaged object has a receipt")
+	}
+}
+
+// A is dead, and its object is damaged after it got its receipt. The disk lacks a block, so it cannot be written again.
+func TestTheLastSoundCopyDoesNotMakeRoomOnTheStrengthOfADamagedObject(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, segmentHeights, pageEntries), t.TempDir()
+	s3, last := archived(t, Options{}, blocks), blocks[len(blocks)-1]
+	store(t, manual(t, dir, Options{}), blocks[1:]...)
+	n := startOnDisk(t, dir, Options{BudgetBytes: 2 * fullSegmentBytes, Unserved: chainAIsDead}, s3, last)
+	awaitReceipt(t, s3, true)
+	flipBitOf(t, s3.Objects()[0], tableBytes+leafHeadBytes)
+	awaitReceipt(t, s3, false)
+	for _, s := range run(chainB, 2048, 2048+segmentHeights+10, pageEntries) {
+		if err := n.index.save(t.Context(), s.put(n.index).id()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expectOnDisk(t, n.index, true, last)
+}
+
+// A is dead, and no check reads either block.
+func TestADamagedObjectAndADamagedDiskMendEachOther(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, segmentHeights, pageEntries+3), t.TempDir()
+	s3, x := archived(t, Options{}, blocks), manual(t, dir, Options{})
+	store(t, x, blocks...)
+	damagePages(t, x, blocks[9], 0, 1)
+	file := s3.Objects()[0]
+	sound := contentOf(t, file)
+	flipBitOf(t, file, tableBytes+leafHeadBytes)
+	startOnDisk(t, dir, deadA, s3, blocks[len(blocks)-1])
+	awaitContent(t, file, sound)
+	awaitReceipt(t, s3, true)
+	if !blocks[9].wholeIn(dir) {
+		t.Error("the disk is still damaged")
+	}
+}
+
+// Release de916af3 took a drill's blocks from its index, and had their digest agreed.
+func TestAnObjectOfAnotherHistoryIsWrittenAgainThoughItsDigestIsAgreed(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, segmentHeights, 1), t.TempDir()
+	right, s3 := archived(t, Options{}, blocks), archived(t, Options{}, forkOf(blocks))
+	digestsOf(s3.Archive).receipts.Clear()
+	finalizeUnnamed(t, dir, blocks...)
+	startOnDisk(t, dir, Options{}, s3, blocks[len(blocks)-1])
+	awaitContent(t, s3.Objects()[0], contentOf(t, right.Objects()[0]))
+}
