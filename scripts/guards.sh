@@ -120,8 +120,8 @@ guard 'History: a segment that is yet to be walked is passed over' logindex/prog
 guard "History: the archiver's report covers later segments" logindex/progress.go ' && archived.end == end' '' internal/logindex HistoryCountsOnlyIf
 guard 'History: the budget ends the backfill above the archive' logindex/backfill.go '&& !inTail' '&& (true || inTail)' internal/logindex WhateverTheBudget
 guard 'Room: a failure to send an archived block passes for a denial' logindex/onlycopy.go 'case errors.Is(err, errNotHeld):' 'case errors.Is(err, errNotHeld) || err != nil && f.index.vouchedFor(id.segment()):' internal/logindex FailsToSendAreWaitedFor
-guard 'Room: a refused block with a digest counts as copied' logindex/onlycopy.go '!f.index.archived(id.segment())' '!f.index.vouchedFor(id.segment())' internal/logindex ARefusedBlockIsLeft
-guard 'Room: a refused block is waited for though it is listed' logindex/onlycopy.go ' || f.index.archived(walk.unwritten.segment())' '' internal/logindex ARefusedBlockIsLeft
+guard 'Room: a refused block with a digest counts as copied' logindex/onlycopy.go 'w.owed || f.index.archived(' 'w.owed || f.index.vouchedFor(' internal/logindex ARefusedBlockIsLeft
+guard 'Room: a refused block is waited for though it is listed' logindex/onlycopy.go 'return f.index.archived(id.segment()) || ' 'return ' internal/logindex ARefusedBlockIsLeft
 
 # Deciding a check.
 guard 'Support is reused for another state' verdict/support.go 's.state == state && ' '' internal/verdict .

@@ -17,13 +17,13 @@ import (
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
-// restoreWithoutA has A's node die, and restores a backup with `--skip A --copy none`.
-func (v *node) restoreWithoutA(backup string) {
+// restoreWithoutA has A's node die, and restores a backup with `--skip A --copy none`, or other settings.
+func (v *node) restoreWithoutA(backup string, settings ...string) {
 	v.stop()
 	v.endpoints[v.A].Tamper(chaintest.Everything, func(string) string { return "" })
 	must(v.t, os.RemoveAll(v.config.DataDir))
 	restore := exec.Command(os.Args[0], backup, v.configPath)
-	restore.Env = []string{skipVariable + "=1", copyVariable + "=none"}
+	restore.Env = append([]string{skipVariable + "=1", copyVariable + "=none"}, settings...)
 	if said, err := restore.CombinedOutput(); err != nil {
 		v.t.Fatalf("%v: %s", err, said)
 	}
