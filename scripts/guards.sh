@@ -64,7 +64,7 @@ guard 'Timestamps: any refutes' safety/timestamps.go 'r.AgainstTime != 0' 'false
 guard 'Timestamps: an anchor is believed' safety/state.go 'AnchorUnread = t.rules >= Rules2' 'AnchorUnread = false' test/stories WrongInAnAnchor/too_low
 guard 'Timestamps: a digest goes by the copy' ingest/digest/block.go 'header.Time, err = d.provenTime' '_, err = d.provenTime' test/stories KnownOnlyFromItsBatchFells
 guard 'Timestamps: the index is believed' ingest/digest/timestamps.go '!g.byOldest' 'true' test/stories OldestIndexedBlockFells
-guard 'Timestamps: a peer lends no headers' ingest/watch/peers.go 'w.source.RawHeaders().Add(header)' '_ = header' test/stories BorrowedHeaders
+guard 'Timestamps: a peer lends no headers' ingest/watch/peers.go 'w.source.RawHeaders().Add(header)' '_ = header' internal/ingest/watch BorrowedHeaders
 
 # The archive, and old blocks.
 guard 'Archive: any table is believed' logindex/object.go 'sha256.Sum256(data) != digest' 'false' internal/logindex ClustersKey
