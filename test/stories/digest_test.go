@@ -86,7 +86,7 @@ func TestAnOversizeBlockIsFetchedOnceAndStaysLocalUnsafe(t *testing.T) {
 	if fetches := v.endpoints[n.A].Faulted(); fetches != 1 {
 		t.Errorf("it was fetched %d times", fetches)
 	}
-	v.shows("cross-unsafe", replace(big))
+	v.shows("cross-unsafe", replace(big), n.A.Add()) // A sibling of the block to rebuild on needs a child.
 	v.hasProblem(n.A, "")
 }
 
