@@ -44,8 +44,9 @@ func (c *Client) Announce(ctx context.Context, chain message.ChainID, dropped Re
 	if !a.informed.Load() {
 		_, _ = c.Gate(ctx, chain) // If this fails, the first reply gives the last number.
 	}
+	call := api.Announcement{First: dropped.First, Last: dropped.Last, Unsent: dropped.Unsent}
 	for a.last.Load() < math.MaxUint64 {
-		call := api.Announcement{First: dropped.First, Last: dropped.Last, Number: a.last.Load() + 1, Unsent: dropped.Unsent}
+		call.Number = a.last.Load() + 1
 		var reply api.AnnounceReply
 		if err := c.insist(ctx, &reply, "belay_announceRewind", call.Params(chain)...); err != nil {
 			return api.AnnounceReply{}, err

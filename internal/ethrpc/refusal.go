@@ -31,7 +31,8 @@ const (
 	codeOverRateLimit = -32016
 )
 
-// Providers share no code for these two refusals, and one's code for a rate is another's for a size. So the words count.
+// Providers share no code for these two refusals, and one's code for a rate is another's for a size.
+// So the words count.
 var (
 	saysTooOften = regexp.MustCompile(`(?i)rate.?limit|rate exceeded|too many requests|request limit|compute units`)
 	saysTooLarge = regexp.MustCompile(`(?i)too (large|big)|size|batch limit`)
@@ -62,7 +63,8 @@ func Answered(err error) bool {
 	return refused || errors.Is(err, ErrNotFound) || errors.Is(err, ErrBadReply)
 }
 
-// refusalIn returns the refusal in a response whose status is an error. Proxies put JSON-RPC's errors under such statuses.
+// refusalIn returns the refusal in a response whose status is an error.
+// Proxies put JSON-RPC's errors under such statuses.
 func refusalIn(reply *http.Response, body []byte, from *url.URL) *refusal {
 	r := &refusal{Code: reply.StatusCode, Message: "HTTP " + reply.Status}
 	var said struct {

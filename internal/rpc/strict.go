@@ -19,7 +19,9 @@ import (
 var strictly = json.JoinOptions(
 	json.RejectUnknownMembers(true),
 	jsontext.AllowInvalidUTF8(true), // A stray byte in its reason must not hold up a halt.
-	json.WithUnmarshalers(json.JoinUnmarshalers(json.UnmarshalFromFunc(wholeBlock), json.UnmarshalFromFunc(namedChain))),
+	json.WithUnmarshalers(json.JoinUnmarshalers(
+		json.UnmarshalFromFunc(wholeBlock), json.UnmarshalFromFunc(namedChain),
+	)),
 )
 
 // decodeObject reads an object strictly. Its error names the field at fault.
