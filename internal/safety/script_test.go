@@ -273,11 +273,11 @@ func (s *script) abandon(args []string) {
 }
 
 // restore goes back to the last backup, if there is one.
-func (s *script) restore([]string) {
+func (s *script) restore(args []string) {
 	if s.backup.state != nil {
 		s.state, s.restarted, *s.model = s.backup.state, nil, *s.backup.model.clone()
 	}
-	s.send(s.observeRestored())
+	s.send(s.observeRestore(slices.Contains(args, "sole")))
 }
 
 // orders prints what each chain would be told to do.

@@ -31,6 +31,7 @@ func TestNothingIsShownFromANoticeOnUntilItIsSealed(t *testing.T) {
 	shows(fall(1), 0, 0)
 	shows(&Halt{Key: "an incident"}, 0, 0)
 	due := unsealed.Due()
+	shows(&Seal{Notice: due[1].Notice}, 0, 0)
 	shows(&due[1], 3, 2) // It stands for the first too.
 	shows(&due[0], 0, 2)
 	shows(NewRestarted(1, nil), 2, 2)

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -188,4 +189,48 @@ func TestADrillThatSaysSoWritesNoCopy(t *testing.T) {
 	if v.stop(); !slices.Equal(store.LogCopy(), before) {
 		t.Errorf("the objects were %v, and are %v", before, store.LogCopy())
 	}
+}
+
+func TestAClusterThatWasTakenOverIsNoRivalThoughItWroteLast(t *testing.T) {
+	old, store, backup := backedUpWithStore(t)
+	fresh := old.elsewhere()
+	fresh.config.Archive = &store.Archive
+	takeover := takeoverIn(t, fresh.takeOver(backup))
+	fresh.start().confirm()
+	fresh.halt("real")
+	fresh.stop()
+	old.halt("given up")
+	old.S.Add(takeover)
+	old.awaitTakenOver()
+	time.Sleep(copyTime)
+	old.kill()
+
+	if said, err := fresh.tryRestore(backup, ""); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+	if !fresh.start().hasHalt("real") || fresh.hasHalt("given up") {
+		t.Errorf("the halts are %+v", fresh.status().Halts)
+	}
+}
+
+func TestAValidatorStartsTellsAndStopsThoughItsArchiveHangs(t *testing.T) {
+	v := newNetwork(t).configure("validator-0")
+	hanging, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer hanging.Close()
+	shareStore(v).Archive.Endpoint = "http://" + hanging.Addr().String()
+	v.start().cascadeOnB()
+	v.told("rollback A1: A0 B0")
+	v.halt("an incident")
+	v.logs("cannot copy the agreed log")
+	v.stop()
+}
+
+func TestAnArchiveMakesNoGapAtARestartThatLosesNothing(t *testing.T) {
+	_, v := alone(t, withStore)
+	v.cascadeOnB()
+	time.Sleep(copyTime)
+	v.kill()
+	v.start().cascadeOnB()
+	v.readOn(0, 2)
 }
