@@ -36,6 +36,19 @@ the first version missed that, and an existing story of a drill then restored th
 **The backup's links are facts only if the store's copy was taken, and had no rival.** No restore is confirmed before the store has it, so the store then shows that none came between.
 A disk that is later than the store does not qualify: a digest at its end may never have been agreed.
 
+## What it costs
+
+`cascades.yaml` ran once each way, on three cores of a busy machine. Neither run had a violation.
+
+| | Cascade p50 | Worst | All validators' cores |
+|---|---|---|---|
+| No archive | 1,097 ms | 1,116 ms | 1.26 |
+| A store that takes 30 ms | 1,138 ms | 1,171 ms | 1.22 |
+
+So a subscriber's notice is later by about one write. A tail had 3.7 kB on average.
+
+A run with 120 chains did not fit those cores: the simulator took 2.2 of them, the validators fell behind, and it failed. Its tails had 22 kB on average, and 209 kB at most. That load, and a large state, are still to be measured.
+
 ## What it does not do
 
 - A start gives the store one second. If every machine has gone back and the store is down too, a bare cursor may still get a gap.
