@@ -31,7 +31,8 @@ func (c Found) String() string {
 	for _, v := range c.Voters {
 		voters = append(voters, v.Peer)
 	}
-	return fmt.Sprintf("%s, written until %s by %s", c.Name(), c.Written.UTC().Format(time.RFC3339), strings.Join(voters, ", "))
+	written := c.Written.UTC().Format(time.RFC3339)
+	return fmt.Sprintf("%s, written until %s by %s", c.Name(), written, strings.Join(voters, ", "))
 }
 
 // Named returns the copy that has a name.
@@ -74,11 +75,13 @@ func (s *Store) Latest(ctx context.Context, key [32]byte) ([]Found, error) {
 		all = append(all, found)
 	}
 	return slices.DeleteFunc(slices.Clone(all), func(earlier Found) bool {
-		return slices.ContainsFunc(all, func(c Found) bool { return c.Restore == earlier.Restore && c.History.Follows(earlier.History) })
+		follows := func(c Found) bool { return c.Restore == earlier.Restore && c.History.Follows(earlier.History) }
+		return slices.ContainsFunc(all, follows)
 	}), nil
 }
 
-// HasPassed reports whether the copy of a restore, by its notice base, has reached the end of a log, or gone on from it.
+// HasPassed reports whether the copy of a restore, by its notice base, has reached the end of a log,
+// or gone on from it.
 func (s *Store) HasPassed(ctx context.Context, key [32]byte, restore uint64, log *raftlog.Copy) (bool, error) {
 	l, err := s.folderOf(key).list(ctx)
 	return slices.ContainsFunc(l.series, func(s series) bool {
@@ -119,8 +122,8 @@ func (f *folder) assemble(ctx context.Context, s series) (Found, error) {
 	}
 	for {
 		end := whole.Copy.Index
-		fitting := slices.DeleteFunc(slices.Clone(s), func(p part) bool { return p.isWhole() || p.after > end || p.last <= end })
-		tail, err := f.firstSound(ctx, fitting)
+		unfit := func(p part) bool { return p.isWhole() || p.after > end || p.last <= end }
+		tail, err := f.firstSound(ctx, slices.DeleteFunc(slices.Clone(s), unfit))
 		if tail == nil {
 			return Found{whole.Copy, time.Unix(int64(whole.UnixSeconds), 0), s[0].last - end, s[0].restore}, err
 		}

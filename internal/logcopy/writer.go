@@ -137,7 +137,7 @@ func (w *Writer) Run(ctx context.Context) {
 
 func (w *Writer) report(p progress) {
 	if p.err != nil && !w.Failing() {
-		w.logger.Warn("cannot copy the agreed log to the archive; a restore would lose what is agreed meanwhile", "error", p.err)
+		w.logger.Warn("cannot copy the agreed log to the archive, so a restore would lose more", "error", p.err)
 	} else if p.err == nil && w.Failing() {
 		w.logger.Info("copying the agreed log to the archive again")
 	}

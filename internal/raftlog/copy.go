@@ -34,7 +34,8 @@ func copyEndingAt(cluster string, log *protocol.Log) *Copy {
 	m := roster.Membership
 	return &Copy{
 		Format: backupFormat, Cluster: cluster, Index: log.Last().Index, Term: log.Last().Term,
-		Revoked: m.Revoked, Removed: m.Removed, Voters: roster.LastSeen(), Histories: log.Memory().Histories, History: m.History,
+		Revoked: m.Revoked, Removed: m.Removed, Voters: roster.LastSeen(),
+		Histories: log.Memory().Histories, History: m.History,
 	}
 }
 
@@ -78,7 +79,8 @@ func (c *Copy) After() uint64 { return c.Index - uint64(len(c.Records)) }
 
 // Extend adds to a whole log a tail of the same history, which begins within it or at its end, and ends later.
 func (c *Copy) Extend(tail *Copy) {
-	added := slices.DeleteFunc(slices.Clone(tail.Records[c.Index-tail.After():]), func(r []byte) bool { return len(r) == 0 })
+	added := slices.Clone(tail.Records[c.Index-tail.After():])
+	added = slices.DeleteFunc(added, func(r []byte) bool { return len(r) == 0 })
 	checkpoint, records := c.Checkpoint, c.Records
 	*c = *tail
 	c.Checkpoint, c.Records = checkpoint, append(records, added...)
@@ -93,7 +95,8 @@ func (c *Copy) Bytes() int {
 	return total
 }
 
-// Compare is positive if c is the later of two copies, and negative if it is the earlier. ok is false if they have parted.
+// Compare is positive if c is the later of two copies, and negative if it is the earlier.
+// ok is false if they have parted.
 func (c *Copy) Compare(other *Copy) (order int, ok bool) {
 	switch ours, theirs := c.History, other.History; {
 	case ours.Parted(theirs):

@@ -58,7 +58,9 @@ func (r *Restoration) latestCopy(ctx context.Context, own *raftlog.Copy) (*raftl
 }
 
 // choose fails unless one copy is known to be the latest. state is that of own.
-func (r *Restoration) choose(ctx context.Context, store *logcopy.Store, own *raftlog.Copy, state *safety.State) (*raftlog.Copy, error) {
+func (r *Restoration) choose(
+	ctx context.Context, store *logcopy.Store, own *raftlog.Copy, state *safety.State,
+) (*raftlog.Copy, error) {
 	all, err := store.Latest(ctx, state.Network().Key)
 	if err != nil {
 		return nil, err

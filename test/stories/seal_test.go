@@ -27,7 +27,13 @@ func unagreedRollback(t *testing.T) (survivor *node, others []*node, b1 *block, 
 	voters = leaderFirst(voters)
 	survivor, others = voters[0], voters[1:]
 	time.Sleep(4 * time.Second) // until the log is quiet
+	for _, v := range others {
+		v.pause() // A running validator renames files under the copy.
+	}
 	putBack = keepFolders(t, others...)
+	for _, v := range others {
+		v.wake()
+	}
 	for _, v := range others {
 		v.endpoints[n.A].Lag(a1)
 	}
