@@ -34,12 +34,12 @@ func (w *world) goBack(r validator.Restoration) error {
 	return err
 }
 
-// outranking returns the running voter, if any, for whose log `belay recover` has refused.
+// outranking returns the running voter, if any, for whose later log the command has refused.
 func (w *world) outranking(refusal error) *machine {
 	named := func(m *machine) bool {
 		return m.process != nil && strings.HasPrefix(refusal.Error(), m.name+" holds a ")
 	}
-	if k := slices.IndexFunc(w.machines, named); k >= 0 && w.restoration.recovers {
+	if k := slices.IndexFunc(w.machines, named); k >= 0 {
 		return w.machines[k]
 	}
 	return nil
