@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"time"
 
@@ -174,12 +173,9 @@ func entryCommand() *cobra.Command {
 		if err := f.checkClient(f.workload.Cluster.EntryPoints); err != nil {
 			return err
 		}
-		if !f.endless { // Otherwise a burst of any size may be injected.
-			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), entry.Cores(f.workload, f.index)))
-		}
 		return entry.Run(ctx, entry.Options{
 			Workload: f.workload, Index: f.index, Start: f.start, Endless: f.endless, Dir: f.dir, Listen: f.listen,
-			Chains: f.chains, Validators: f.validators, KeyFile: f.keyFile,
+			Chains: f.chains, Validators: f.validators, KeyFile: f.keyFile, OwnProcess: true,
 		})
 	})
 	f.declareClient(cmd)

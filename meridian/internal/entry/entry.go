@@ -48,6 +48,8 @@ type Options struct {
 	Validators []string
 	// KeyFile holds the entry point's key, or soon will. If it is empty there is no key.
 	KeyFile string
+	// OwnProcess says that nothing else runs in the process, so the entry point may choose how many cores that uses.
+	OwnProcess bool
 }
 
 // Run runs an entry point until ctx ends. It then returns nil, unless some of its

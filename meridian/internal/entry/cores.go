@@ -1,0 +1,35 @@
+package entry
+
+import (
+	"runtime"
+	"time"
+)
+
+const (
+	// checksPerCore a second keep a core about a quarter busy.
+	checksPerCore = 20_000
+	// A lane that is fallenBehind gets all the cores, until it has been on time for liftedFor.
+	fallenBehind = 20 * Tick
+	liftedFor    = 2 * time.Second
+)
+
+// coreLimit holds a process to the cores that its checks need. With more, it spends a third more CPU on waking
+// threads, and its checks leave no sooner. A burst, or the client's retries after a fault, can need them all.
+type coreLimit struct {
+	few, all int
+	// restore ends a lift.
+	restore *time.Timer
+}
+
+func newCoreLimit(checksPerSecond float64) *coreLimit {
+	all := runtime.GOMAXPROCS(0)
+	c := &coreLimit{few: min(all, 1+int(checksPerSecond/checksPerCore)), all: all}
+	c.restore = time.AfterFunc(0, func() { runtime.GOMAXPROCS(c.few) })
+	return c
+}
+
+// lift gives the process all its cores for a while.
+func (c *coreLimit) lift() {
+	c.restore.Reset(liftedFor)
+	runtime.GOMAXPROCS(c.all)
+}
