@@ -83,3 +83,14 @@ func TestUnnamedMarksCountOnlyWhereParentLinksReachThem(t *testing.T) {
 	}
 	expectFinal(t, finalizeIn(t, dir, blocks[299]), true, blocks[5:]...)
 }
+
+// No block of a dead chain passes through memory, but a week of its marks may be written again at once.
+func TestADeadChainsOldMarksPushNoNewBlockOutOfMemory(t *testing.T) {
+	t.Parallel()
+	x := manual(t, t.TempDir(), Options{MemoryBytes: 200 * overheadBytes})
+	fresh := newSample(chainB, 5, 0, 1).put(x)
+	for _, s := range slices.Backward(run(chainA, 0, 1000, 0)) {
+		x.link(s.id())
+	}
+	fresh.expect(t, x, Matches)
+}

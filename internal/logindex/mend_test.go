@@ -83,7 +83,8 @@ func TestANewDiskCopiesTheSoundPagesOfABlockThatCannotBeMended(t *testing.T) {
 	eventually.Holds(t, "the copying ends", func() bool { return !fresh.Copying(chainA) })
 	restarted := manual(t, dir, deadA)
 	for _, page := range []int{1, 0, 2} {
-		if got := restarted.Match(blocks[1].Hash, blocks[1].claim(page*pageEntries)); got == Differs || (got == Missing) != (page == 1) {
+		got := restarted.Match(blocks[1].Hash, blocks[1].claim(page*pageEntries))
+		if got == Differs || (got == Missing) != (page == 1) {
 			t.Errorf("page %d gives %v", page, got)
 		}
 	}
@@ -92,13 +93,14 @@ func TestANewDiskCopiesTheSoundPagesOfABlockThatCannotBeMended(t *testing.T) {
 	}
 }
 
-// Nobody reads the block. Its page is mended from the peer, and the record of another, which the peer lacks, from memory.
+// One block's page is mended from the peer. The other's record, which the peer lacks, is mended from memory.
 func TestTheScrubMendsAnOnlyCopyThatNobodyReads(t *testing.T) {
 	t.Parallel()
 	blocks, dir := run(chainA, 0, 2, 2*pageEntries), t.TempDir()
 	store(t, manual(t, dir, deadA), blocks...)
 	peer := startNode(t, damagedDisk(t, blocks[1]), deadA, new(fakeChain))
-	n := startNodeWith(t, dir, deadA, new(fakeChain), func(f *Filler) { f.scrubInterval = 100 * time.Millisecond }, peer.addr)
+	often := func(f *Filler) { f.scrubInterval = 100 * time.Millisecond }
+	n := startNodeWith(t, dir, deadA, new(fakeChain), often, peer.addr)
 	n.setFinal(blocks[1])
 	eventually.Holds(t, "the copying ends", func() bool { return !n.Copying(chainA) })
 	damagePages(t, n.index, blocks[1], 1)

@@ -72,7 +72,12 @@ func (r readback) check(id segmentID, pace *pace) {
 		sleep.For(r.ctx, minRoundPause)
 	case a.digest(id) != digest: // It has been corrected meanwhile.
 	case err != nil:
+		// A proxy that answers for the store would make every object look damaged. So the next waits for a listing.
 		r.chain.shelf.reportDamage(id.first)
+		select {
+		case <-r.chain.shelf.relisted:
+		case <-r.ctx.Done():
+		}
 	default:
 		r.read[id.first] = time.Now()
 		if r.chain.shelf.holds(id.first) {

@@ -9,11 +9,13 @@ import (
 	"github.com/meridian-network/belay/internal/safety"
 )
 
-// A is abandoned by the first rules, and posts a block that nobody reads. B then waits for that block, or for older logs.
+// A is abandoned by the first rules, and posts a block that nobody reads.
+// B then waits for that block, or for older logs.
 func TestAnAbandonOfTheFirstRulesSparesPostedBlocksOnceTheSecondAreActive(t *testing.T) {
 	at := func(number uint64, name byte) api.Block { return api.Block{Number: number, Hash: common.Hash{name}} }
 	s0, a0, b0, b1 := at(0, 1), at(0, 2), at(0, 3), at(1, 4)
 	batch := safety.Batch{First: 1, Parent: a0.Hash, Hashes: []common.Hash{{5}}}
+	s1 := safety.SettlementBlock{Hash: common.Hash{6}, Batches: []safety.Batch{batch}}
 	for _, wait := range []safety.Wait{{Number: 1}, {InVain: true}} {
 		for _, rules := range []safety.Rules{safety.Rules1, safety.Rules2} {
 			records := []safety.Record{
@@ -28,7 +30,7 @@ func TestAnAbandonOfTheFirstRulesSparesPostedBlocksOnceTheSecondAreActive(t *tes
 				records = append(records, &safety.Activate{Rules: rules})
 			}
 			records = append(records,
-				&safety.Settlement{Base: s0, Blocks: []safety.SettlementBlock{{Hash: common.Hash{6}, Batches: []safety.Batch{batch}}}},
+				&safety.Settlement{Base: s0, Blocks: []safety.SettlementBlock{s1}},
 				&safety.Head{Chain: 1, Base: b0, Headers: []safety.Header{{Hash: b1.Hash, Time: 1}}},
 				&safety.Digest{Chain: 1, Block: b1, Parent: b0.Hash, Time: 1, Waits: []safety.Wait{wait}})
 			state, err := new(safety.State), error(nil)

@@ -13,7 +13,8 @@ import (
 
 // A log that Belay cannot find is never taken for one that does not exist.
 
-// Belay has called the log valid and finalized. Its index is then out of reach for a while, as on a volume that was not mounted.
+// Belay has called the log valid and finalized.
+// Its index is then out of reach for a while, as on a volume that was not mounted.
 func TestAConsumerStandsThoughTheIndexOfItsDeadSourceIsMislaidForAWhile(t *testing.T) {
 	n, v := alone(t)
 	defer n.keepProducing(n.S, 300*time.Millisecond)()
