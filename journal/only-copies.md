@@ -21,7 +21,7 @@ Once a chain's nodes are gone, the index and the archive are no cache. A review 
 | Each mark has its writer's name, and one right mark proves that writer's lower ones | Tried, in about 70 lines. It passed both tests. But all of de916af3's marks shared one name, so a mixed index stayed believed, and earlier processes' marks still waited for the backfill. |
 | The same, but a mark also names the last earlier one that was proved, and unnamed marks are proved singly and written again | Chosen. A start opens one segment for each earlier process. |
 
-The price is that de916af3's marks below a block which nobody has are never believed. Nothing tells them from a drill's. An object that de916af3 made from a drill's marks is found when it is read back.
+In a test with 100,000 of de916af3's marks, the lowest counted after 1.5 s at the first start, and after 1.3 ms at the next. The price is that its marks below a block which nobody has are never believed. Nothing tells them from a drill's. An object that de916af3 made from a drill's marks is found when it is read back.
 
 ## What was tried, and what is left
 
