@@ -207,10 +207,14 @@ func (g *geth) seal(timestamp uint64, calls ...call) (b block) {
 		}
 		log := receipt.Logs[0]
 		position := message.Position{ChainID: g.id, BlockNumber: log.BlockNumber, Timestamp: timestamp, LogIndex: uint32(log.Index)}
+		var topics []byte
+		for _, topic := range log.Topics {
+			topics = append(topics, topic[:]...)
+		}
 		b.transactions = append(b.transactions, receipt.TxHash)
 		b.messages = append(b.messages, message.Message{
 			Identifier:  message.Identifier{Origin: log.Address, Position: position},
-			PayloadHash: crypto.Keccak256Hash(log.Topics[0][:], log.Topics[1][:], log.Data),
+			PayloadHash: crypto.Keccak256Hash(topics, log.Data),
 		})
 	}
 	for _, replica := range g.replicas {

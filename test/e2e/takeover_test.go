@@ -38,7 +38,7 @@ func TestAPrintedTakeoverStopsTheOldCluster(t *testing.T) {
 
 	code := regexp.MustCompile(`cast send .* --create (0x\w+)`).FindStringSubmatch(said)[1]
 	n.seal(n.settlement, call{nil, common.FromHex(code)})
-	n.command(1, "has taken over", "status")
+	n.command(4, "has taken over", "status")
 	n.until(func() error {
 		_, err := run(n.program("belay", "chains", "confirm", "--yes", "--config", path+"0"))
 		return err
