@@ -24,6 +24,7 @@ func TestTheCommandsShowTheNoticesFromBeforeARestore(t *testing.T) {
 	outcome{0, "cast send"}.of(t, with("restore %s", backup)...)
 	background(t, with("serve")...)
 	outcome{exitAttention, "AWAITS TAKEOVER"}.eventuallyOf(t, with("status")...)
+	outcome{exitRetry, "is in force here"}.of(t, with("halt --reason theft --timeout 3s")...)
 	outcome{exitFailed, "a transaction with no recipient"}.of(t, with("chains confirm --yes")...)
 	outcome{0, "The chains are confirmed"}.of(t, with("chains confirm --voters-stopped --yes")...)
 

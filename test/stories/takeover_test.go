@@ -282,3 +282,19 @@ func TestWithoutSettlementTheGateIsClosedButGivesTheRebuild(t *testing.T) {
 	waitFor(t, "the gate to open", v.opensGate)
 	v.says(final.Message(0), "valid finalized")
 }
+
+// Their folders have no key for it, but only the admin secret.
+func TestATakeoverStopsAClusterThatWasUpgradedInPlace(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, c *savedCluster) {
+		backup := filepath.Join(t.TempDir(), "backup")
+		c.install(c.nodes...)
+		defer c.keepProducing(c.S, 300*time.Millisecond)()
+		start(c.nodes...)
+		c.nodes[0].saveBackup(backup)
+		c.voters = nil
+		successor := c.found(3)[0]
+		successor.config.Cluster, successor.config.Network = c.nodes[0].config.Cluster, c.nodes[0].config.Network
+		c.S.Add(takeoverIn(t, successor.takeOver(backup)))
+		c.nodes[0].awaitTakenOver()
+	})
+}
