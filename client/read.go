@@ -69,6 +69,12 @@ func (c *Client) Notices(ctx context.Context, after uint64) ([]api.Notice, error
 	return read[[]api.Notice](ctx, c, "belay_notices", hexutil.Uint64(after))
 }
 
+// FormerNotices returns the next few notices after a number, of those that are kept from before the numbers leapt, as they do
+// at a restore. There are more until it returns none. They are history, and no orders: others may have been lost between and after them.
+func (c *Client) FormerNotices(ctx context.Context, after uint64) ([]api.Notice, error) {
+	return read[[]api.Notice](ctx, c, "belay_formerNotices", hexutil.Uint64(after))
+}
+
 // Halts returns the record of halts, including those that have been resumed.
 func (c *Client) Halts(ctx context.Context) ([]api.Halt, error) {
 	return read[[]api.Halt](ctx, c, "belay_halts")

@@ -397,6 +397,7 @@ guard 'Recollections: a checkpoint loses that floor' safety/checkpoint.go ' lost
 
 # The takeover, and what else a restore keeps.
 guard 'Restore: a takeover is not read' safety/settlement.go 't.readTakeovers(b.Takeovers, in)' '' test/stories RunsUnseen/hears_settlement
+guard 'Restore: the old cluster goes on reporting' validator/follow.go 'snapshot.TakenOver()' 'false' test/stories RunsUnseen/hears_settlement
 guard 'Restore: a finalized log needs no settlement' verdict/check.go '!e.ReadsSettlement()' 'false' test/stories RunsUnseen/cut_off
 guard 'Restore: a gate needs no settlement' validator/taken_over.go 'q.ReadsSettlement()' 'true' test/stories RunsUnseen/cut_off
 guard 'Restore: a halt is acknowledged at once' validator/halt.go 'snapshot.AwaitsTakeover()' 'false' test/stories RecoverGaveUp

@@ -83,7 +83,7 @@ func eachNotice(ctx context.Context, c *client.Client, status api.Status, after 
 		if k := slices.IndexFunc(status.FormerNotices, endsHere); k >= 0 {
 			after, leapt = uint64(kept[k+1].First)-1, cmp.Or(leapt, after)
 		}
-		notices, err := c.Notices(ctx, after)
+		notices, err := noticesAfter(ctx, c, status, after)
 		if err != nil || len(notices) == 0 {
 			return after, leapt, err
 		}
@@ -94,6 +94,17 @@ func eachNotice(ctx context.Context, c *client.Client, status api.Status, after 
 			after = uint64(notice.Number)
 		}
 	}
+}
+
+// noticesAfter returns the next few notices after a cursor, with no gap, even if they are from before a restore.
+func noticesAfter(ctx context.Context, c *client.Client, status api.Status, after uint64) ([]api.Notice, error) {
+	for _, former := range status.FormerNotices {
+		if uint64(former.First) <= after+1 && after < uint64(former.Last) {
+			notices, err := c.FormerNotices(ctx, after)
+			return slices.DeleteFunc(notices, func(n api.Notice) bool { return n.Number > former.Last }), err
+		}
+	}
+	return c.Notices(ctx, after)
 }
 
 func (o *output) followNotices(ctx context.Context, c *client.Client, after uint64) error {

@@ -106,15 +106,12 @@ func exposureCommand() *cobra.Command {
 	})
 }
 
-// undoneBy names the notice that undid a block, and says how to see it if it is kept.
+// undoneBy names the notice that undid a block.
 func (o *output) undoneBy(ctx context.Context, c *client.Client, number uint64) {
-	notices, err := c.Notices(ctx, number-1)
-	switch {
-	case err != nil || len(notices) == 0:
-		o.line("Notice %d undid it.", number)
-	case notices[0].BeforeRestore:
-		o.line("Notice %d undid it, before the restore. To see all that fell with it: belay notices --after %d", number, number-1)
-	default:
-		o.line("Notice %d undid it. To see all that fell with it: belay notices --after %d", number, number-1)
+	when := ""
+	former, _ := c.FormerNotices(ctx, number-1) // The report stands without this.
+	if len(former) > 0 && former[0].BeforeRestore {
+		when = ", before the restore"
 	}
+	o.line("Notice %d undid it%s. To see all that fell with it: belay notices --after %d", number, when, number-1)
 }

@@ -118,6 +118,11 @@ methods:
     params: [{ name: after, schema: { $ref: "#/components/schemas/Quantity" } }]
     result: { name: notices, schema: { type: array, items: { $ref: "#/components/schemas/Notice" } } }
     errors: [{ code: -32010, message: the notices after the cursor are no longer all kept }]
+  - name: belay_formerNotices
+    summary: Up to 64 of the notices that are kept from before a restore, or another leap of the numbers. They are history, and no orders.
+    paramStructure: by-position
+    params: [{ name: after, schema: { $ref: "#/components/schemas/Quantity" } }]
+    result: { name: notices, schema: { type: array, items: { $ref: "#/components/schemas/Notice" } } }
   - name: belay_subscribe
     summary: Over a WebSocket, pushes each notice after a cursor, or from now, as a belay_subscription notification.
     paramStructure: by-position

@@ -12,14 +12,22 @@ import (
 // FormerNotices returns the notices after a cursor from before a leap, as far as they have no gap.
 // What came after the last of them was lost, or may have been. The caller must not change them.
 func (s *State) FormerNotices(after uint64) []api.Notice {
-	former := s.notices.former
-	byNumber := func(n api.Notice, number uint64) int { return cmp.Compare(uint64(n.Number), number) }
-	first, _ := slices.BinarySearchFunc(former, after+1, byNumber)
-	end := first
-	for end < len(former) && uint64(former[end].Number) == after+1+uint64(end-first) {
+	former, end := s.AllFormerNotices(after), 0
+	for end < len(former) && uint64(former[end].Number) == after+1+uint64(end) {
 		end++
 	}
-	return former[first:end]
+	return former[:end]
+}
+
+// AllFormerNotices is [State.FormerNotices], but passes over the gaps.
+func (s *State) AllFormerNotices(after uint64) []api.Notice {
+	former := s.notices.former
+	byNumber := func(n api.Notice, number uint64) int { return cmp.Compare(uint64(n.Number), number) }
+	first, found := slices.BinarySearchFunc(former, after, byNumber)
+	if found {
+		first++
+	}
+	return former[first:]
 }
 
 // FormerRanges says which notices [State.FormerNotices] can give, oldest first.

@@ -254,13 +254,8 @@ func (m *machine) judgeRestored(status api.Status) {
 	}
 	m.process.Go(func() {
 		var refusal *api.Error
-		notices, err := m.opened.Notices(context.Background(), cursor)
-		stillRight := len(notices) > 0
-		for k, notice := range notices {
-			stillRight = stillRight && notice.BeforeRestore && uint64(notice.Number) == cursor+1+uint64(k)
-		}
-		if !stillRight && !errors.As(err, &refusal) {
-			m.violate("durability", "a cursor from before a restore gets a gap", "%d, where the notices go on from %d", cursor, m.judge.base)
+		if _, err := m.opened.Notices(context.Background(), cursor); !errors.As(err, &refusal) {
+			m.violate("durability", "a cursor from before a restore gets no error", "%d, where the notices go on from %d", cursor, m.judge.base)
 		}
 	})
 }

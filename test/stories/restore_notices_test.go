@@ -27,17 +27,17 @@ func TestARestoreKeepsItsBackupsNoticesAsHistory(t *testing.T) {
 			want = append(want, notice)
 		}
 
-		if got, err := v.client.FormerNotices(t.Context()); err != nil || !reflect.DeepEqual(got, want) {
+		if got, err := v.client.FormerNotices(t.Context(), 0); err != nil || !reflect.DeepEqual(got, want) {
 			t.Fatalf("the former notices are %+v (%v), and not %+v", got, err, want)
 		}
 		if page, err := v.client.Undone(t.Context(), first, nil); err != nil || len(page.Blocks) != 2 {
 			t.Errorf("notice %d undid %+v (%v)", first, page, err)
 		}
-		for _, cursor := range []uint64{last, lost} {
+		// No sequencer is given one again.
+		for _, cursor := range []uint64{0, first - 1, first, last, lost} {
 			_, err := v.client.Notices(t.Context(), cursor)
 			wantCode(t, err, api.CodeCursorTooOld)
 		}
-		// No sequencer is given one again.
 		err = v.client.FollowNotices(t.Context(), first-1, func(old api.Notice) { t.Errorf("notice %d is pushed", old.Number) })
 		wantCode(t, err, api.CodeCursorTooOld)
 		v.shows("cross-unsafe", n.B.Head())

@@ -79,6 +79,18 @@ func (v *node) awaitTakenOver() {
 	})
 }
 
+// appendsNothing demands that a new block adds no entry to the agreed log.
+func (v *node) appendsNothing() {
+	v.t.Helper()
+	before, err := v.client.Node(v.t.Context())
+	must(v.t, err)
+	v.B.Add(hello)
+	time.Sleep(time.Second)
+	if after, err := v.client.Node(v.t.Context()); err != nil || after.Applied != before.Applied {
+		v.t.Errorf("the log has grown from %d to %d entries (%v)", before.Applied, after.Applied, err)
+	}
+}
+
 func (v *node) opensGate() bool {
 	draft := client.Draft{ChainID: v.B.ID, Sources: []message.ChainID{v.C.ID}, OnBranch: func(api.Block) bool { return false }}
 	return v.client.BeforeSeal(v.t.Context(), draft).Action == client.Seal
@@ -138,6 +150,7 @@ func TestATakeoverStopsAWholeClusterThatRunsUnseen(t *testing.T) {
 			reader.neverValid(final)
 			if deaf < len(old) {
 				old[0].awaitTakenOver()
+				old[0].appendsNothing()
 			}
 		})
 	}

@@ -4,7 +4,7 @@ import { createClient, createTransport, type EIP1193RequestFn, rpcSchema, type T
 import { announce, type Rewind } from './announce.js'
 import { check } from './check.js'
 import { Cluster, type Options } from './cluster.js'
-import { type FollowNotices, followNotices, type FollowRebuilds, followRebuilds, formerNotices } from './notices.js'
+import { type FollowNotices, followNotices, type FollowRebuilds, followRebuilds } from './notices.js'
 import { beforeSeal, type Declaration, declareLinks, type Draft, gate } from './seal.js'
 import { type Check, decode, type Notice } from './wire.js'
 
@@ -49,8 +49,8 @@ function actions(cluster: Cluster) {
     declareLinks: (declaration: Declaration) => declareLinks(cluster, declaration),
     /** Returns the next few notices after a number. There are more until it returns none. */
     getNotices: async ({ after }: { after: bigint }) => decode<Notice[]>(await cluster.call('belay_notices', [after])),
-    /** Returns the notices that are kept from before the numbers leapt, as they do at a restore. Later ones may have been lost. */
-    getFormerNotices: () => formerNotices(cluster),
+    /** The same for the notices that are kept from before a restore. They are history, and no orders. */
+    getFormerNotices: async ({ after }: { after: bigint }) => decode<Notice[]>(await cluster.call('belay_formerNotices', [after])),
     /**
      * Calls `onNotice` with every notice after a number: in order, once each, and one at a time, whichever validators
      * come and go. It returns when the signal aborts. It throws if the handler does, if the cursor is too old, or if the

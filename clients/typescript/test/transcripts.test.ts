@@ -64,6 +64,7 @@ const calls: [string, number, (belay: ReturnType<typeof createBelayClient>) => P
   ['belay.txt', 9, (belay) => belay.getNotices({ after: 0n }), -32010],
   ['belay.txt', 10, (belay) => belay.getNotices({ after: 1n }), [{ number: 2n, cause: 'rollback', fault: { chainID: 901n, block: block(99) }, chains: null }]],
   ['belay.txt', 11, (belay) => belay.getNotices({ after: 2n }), []],
+  ['belay.txt', 211, (belay) => belay.getFormerNotices({ after: 0n }), [{ number: 1n, cause: 'rollback', fault: { chainID: 901n, block: block(99) }, chains: null, beforeRestore: true }]],
   ['belay.txt', 12, (belay) => belay.request({ method: 'belay_halts' }), []],
   ['belay.txt', 90, (belay) => belay.announceRewind(rewind), -32012],
   ['belay.txt', 94, (belay) => belay.beforeSeal({ chainID: 901n, sources: [902n, 901n], notice: 2n, onBranch: () => true }).then((d) => d.action), 'recheck'],

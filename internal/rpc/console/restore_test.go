@@ -3,8 +3,12 @@ package console_test
 import (
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/meridian-network/belay/api"
 )
+
+func (s *script) FormerNotices(after hexutil.Uint64) []api.Notice { return s.Notices(after) }
 
 func TestThePageMarksTheNoticesFromBeforeARestore(t *testing.T) {
 	s, server := serve(t, 3)

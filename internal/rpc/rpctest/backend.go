@@ -250,6 +250,14 @@ func (b *Backend) Notices(_ context.Context, after uint64) ([]api.Notice, error)
 	return notices, err
 }
 
+// FormerNotices implements [rpc.Backend]. There is one, with the number 1.
+func (b *Backend) FormerNotices(_ context.Context, after uint64) ([]api.Notice, error) {
+	if after > 0 {
+		return nil, nil
+	}
+	return []api.Notice{{Number: 1, Cause: api.CauseRollback, Fault: api.ChainBlock{ChainID: Chain, Block: *Block(99)}, BeforeRestore: true}}, nil
+}
+
 // CheckCursor implements [rpc.Backend].
 func (b *Backend) CheckCursor(_ context.Context, after uint64) error {
 	_, _, err := b.noticesAfter(after)

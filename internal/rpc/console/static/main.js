@@ -52,9 +52,9 @@ async function pollNotices() {
   for (const range of [...formerNotices, { first: oldestNotice, last: notice }]) {
     const last = Number(range.last);
     for (let after = Math.max(state.noticeCursor, last - noticesKept, Number(range.first) - 1); after < last;) {
-      const page = (await call("belay_notices", hex(after))) ?? [];
+      const page = (await call(formerNotices.includes(range) ? "belay_formerNotices" : "belay_notices", hex(after))) ?? [];
       if (page.length === 0) break;
-      fresh.push(...page);
+      fresh.push(...page.filter(({ number }) => Number(number) <= last));
       after = Number(page.at(-1).number);
     }
   }
