@@ -14,8 +14,16 @@ type doubt struct {
 	// rewoundAt, unless zero, is when its chain dropped it and showed only a lower head.
 	// dropHeardAt is when a validator last heard that head, under a second after one had heard the block.
 	rewoundAt, dropHeardAt time.Duration
-	// sidesteppedAt, unless zero, is when its chain left it for blocks that a notice had replaced.
+	// sidesteppedAt, unless zero, is when its chain left it for a branch that a notice had replaced, or for a
+	// sibling while it owed a rebuild on it.
 	sidesteppedAt time.Duration
+	// merelyLeftFor, unless nil, is the head for which it did, if that surely proves nothing.
+	merelyLeftFor *block
+	// droppedAfterBreak: the sequencer's node shows a lower head, and answered no validator for a second between the two.
+	droppedAfterBreak bool
+	// departures counts the times that its chain has left it, and leftAt is the last.
+	departures int
+	leftAt     time.Duration
 	// servedSince, unless zero, is when a node first served its header after it was posted.
 	servedSince time.Duration
 }
@@ -29,6 +37,7 @@ type heardHead struct {
 // noteHeard follows the heads that any validator hears of a node.
 func (n *node) noteHeard(head heardHead) {
 	last := n.lastHeard
+	n.lastHeardAt = now()
 	if head.askedAt < last.askedAt {
 		return
 	}
@@ -37,6 +46,30 @@ func (n *node) noteHeard(head heardHead) {
 		for _, b := range last.above(head.block) {
 			b.dropHeardAt = now()
 		}
+	}
+}
+
+// noteReturn is called as a chain goes back to a branch. If a notice had rolled that back, "the blocks that replaced
+// them are in doubt".
+func (w *world) noteReturn(tip *block) {
+	head := tip.chain.head
+	fork := tip.fork(head)
+	first := tip.at(fork.Number + 1)
+	if !first.undone() {
+		return
+	}
+	for _, b := range head.above(fork) {
+		b.sidesteppedAt = now()
+		if tip.undone() && !first.invalid && !w.mayHaveReturned(first) {
+			b.merelyLeftFor = tip
+		}
+	}
+}
+
+// noteDeparture is called as a chain moves to another head.
+func (c *chain) noteDeparture(to *block) {
+	for _, b := range c.head.above(c.head.fork(to)) {
+		b.departures, b.leftAt = b.departures+1, now()
 	}
 }
 
@@ -117,7 +150,7 @@ func (w *world) doubtEnded(b *block) time.Duration {
 	if b.announcedAt >= doubted {
 		ended = min(ended, b.announcedAt)
 	}
-	return min(ended, w.nextBlockAfter(c, doubted))
+	return min(ended, w.nextBlockAfter(c, max(b.sidesteppedAt+1, doubted)))
 }
 
 // postedRival returns the first block at which the settled branch differs from the block's own, or nil.

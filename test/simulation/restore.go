@@ -188,7 +188,7 @@ func (w *world) restoreTakes() time.Duration {
 
 // forgetSinceBackup lets go of what a restore may lose. What was finalized stays.
 func (w *world) forgetSinceBackup() {
-	w.judge.halts, w.judge.resumed, w.judge.misledUntil = nil, nil, 0
+	w.judge.halts, w.judge.resumed = nil, nil
 	w.advice = nil
 	for _, b := range w.blocks {
 		// A restore lists a posted block only if its chain shows another at that height.

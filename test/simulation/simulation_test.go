@@ -46,8 +46,10 @@ func TestSimulation(t *testing.T) {
 			"notice: abandoned", "notice: voided", "fault: records are held", "fault: a log reappears", "path: a check is held", "path: a block's links are declared",
 			"path: a block that a notice rolled back returns", "path: a chain is added", "path: the voters change", "path: a backup is restored",
 			"path: the horizons are small", "fault: one validator alone reads a chain",
+			"path: a chain is on a sibling of its target", "path: a chain shows a dropped branch, and builds nothing",
+			"path: replicas keep a branch that their sequencer was told to leave",
 		}
-		for _, f := range slices.Concat(clusterFaults, nodeFaults, chainFaults) {
+		for _, f := range slices.Concat(clusterFaults, nodeFaults, chainFaults, ordinaryFaults) {
 			wanted = append(wanted, "fault: "+f.name)
 		}
 		for _, met := range regexp.MustCompile(`(\d+)  LISTED (.*)`).FindAllStringSubmatch(report, -1) {

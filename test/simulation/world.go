@@ -53,6 +53,7 @@ func simulate(seed uint64, trace io.Writer) *result {
 	w.foundChains()
 	w.foundCluster()
 	w.beginStorm()
+	w.drawOrdinaryFaults()
 	w.every(60*ms, w.askSomething)
 	w.readClocks()
 	sched.Run()
