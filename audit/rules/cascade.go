@@ -31,7 +31,7 @@ func debts(e *evidence) (all []debt) {
 			for b := v.Published[chain]; !v.Level[record.LocalUnsafe].Covers(b); b = b.Below() {
 				lowest = b
 			}
-			if lowest != nil && !seen[lowest] {
+			if lowest != nil && !seen[lowest] && !v.Doubts(lowest) {
 				seen[lowest] = true
 				all = append(all, e.debt(lowest, v))
 			}

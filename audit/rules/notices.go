@@ -93,7 +93,7 @@ func (e *evidence) trueIn(v *truth.View, n *notice) bool {
 // displaced tells whether a batch on the view's settlement chain has another block in b's place. An invalid
 // one counts too, unless one of the notices up to some number had said so.
 func (e *evidence) displaced(v *truth.View, b *truth.Block, notices hexutil.Uint64) bool {
-	return v.Contradicts(b) || slices.ContainsFunc(b.Siblings(), func(rival *truth.Block) bool {
+	return (v.Contradicts(b) && !v.Doubts(b)) || slices.ContainsFunc(b.Siblings(), func(rival *truth.Block) bool {
 		return rival.Posted <= v.At && rival.Doomed <= v.At && v.Posted(rival) && !e.calledInvalid(rival, notices)
 	})
 }

@@ -11,7 +11,7 @@ import (
 )
 
 var batches = []scene{
-	{"a source posts blocks that no node serves; the others go on, until an operator voids them", func(s *stage) {
+	{"a source posts blocks that no node serves; its published ones are in doubt, until an operator voids them", func(s *stage) {
 		s.world.Withhold(world.Source, true)
 		s.wait(3)
 		s.world.Shun(world.Source, true)

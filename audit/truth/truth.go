@@ -174,7 +174,9 @@ func (t *Truth) canonical(v *View) Cut {
 
 // doom makes one pass over the open blocks, and tells whether it learned anything.
 func (t *Truth) doom(v *View) (changed bool) {
-	lost := func(s *Block) bool { return s.Doomed <= v.At || s.Published <= v.At && !v.Canonical.Covers(s) }
+	lost := func(s *Block) bool {
+		return s.Doomed <= v.At || (s.Published <= v.At && !v.Canonical.Covers(s) && !v.Doubts(s))
+	}
 	for _, b := range t.open {
 		if b.Published > v.At || b.Number == 0 {
 			continue
@@ -228,7 +230,7 @@ func (t *Truth) checkedUpTo(cut Cut, chain record.ChainID) uint64 {
 
 func markRolledBack(before, v *View) {
 	mark := func(b *Block, standing Cut) {
-		for ; !standing.Covers(b); b = b.Below() {
+		for ; !standing.Covers(b) && !v.Doubts(b); b = b.Below() {
 			b.RolledBack = min(b.RolledBack, v.At)
 		}
 	}
@@ -239,9 +241,24 @@ func markRolledBack(before, v *View) {
 	mark(before.Published[record.Settlement], v.Published)
 }
 
-// stuck tells whether a chain cannot be on its canonical branch: it is abandoned, or no node has its settled head.
+// Doubts tells whether a published block differs from a batch whose header no node serves. It is then only in doubt.
+func (v *View) Doubts(b *Block) bool {
+	return v.Contradicts(b) && v.Settled[b.Chain].Unserved && v.Published.Covers(b)
+}
+
+// restsOnDoubt tells whether a block is in doubt, or depends on one that is.
+func (v *View) restsOnDoubt(b *Block, seen map[*Block]bool) bool {
+	if seen[b] || v.Level[record.CrossUnsafe].Covers(b) {
+		return false
+	}
+	seen[b] = true
+	return v.Doubts(b) || v.restsOnDoubt(b.Below(), seen) ||
+		slices.ContainsFunc(b.Sources, func(s *Block) bool { return v.restsOnDoubt(s, seen) })
+}
+
+// stuck tells whether a chain cannot go on: it is abandoned, no node has its settled head, or its head rests on a doubt.
 func (v *View) stuck(chain record.ChainID) bool {
-	return slices.Contains(v.Abandoned, chain) || v.Settled[chain].Unserved
+	return slices.Contains(v.Abandoned, chain) || v.Settled[chain].Unserved || v.restsOnDoubt(v.Published[chain], map[*Block]bool{})
 }
 
 // Agrees tells whether a status is exactly this view, at every level. A chain that is stuck may show no head.
