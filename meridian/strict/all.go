@@ -192,7 +192,8 @@ var judgesRules = map[string]string{
 	"valid-only-if-nodes-concur": "P46", "level-only-if-nodes-concur": "P46", "made-up-log-never-valid": "P46", "no-false-notice": "P45 P47",
 	"no-retry-for-a-spare-node": "P45", "frozen-nodes-keep-nothing-valid": "P22", "void-only-if-asked": "P52", "abandon-only-if-silent": "P51",
 	"no-rebuild-for-an-abandon": "P51", "halt-in-a-flood": "P53", "notice-in-a-flood": "P53", "sequencers-checks-in-a-flood": "P53",
-	"no-retry-for-another-chain": "P54", "chains-keep-sealing": "P54",
+	"no-retry-for-another-chain": "P54", "chains-keep-sealing": "P54", "no-retry-for-a-slow-validator": "P53",
+	"no-notice-for-a-doubt": "P8 P48 P49", "replicas-alone-keep-nothing-valid": "P22 P45",
 }
 
 const (

@@ -9,17 +9,17 @@ import (
 
 // "Only proof, the chain's own word or an operator's decree makes a block invalid." This file says when a doubt ends.
 
-// rollbackProved returns when the clock starts for a block that its chain leaves for another head. It is zero unless that
+// rollbackProved returns when it is proved that a chain has left a block for another head. It is zero unless that
 // is only a doubt: a low head after a break, a return to a dropped branch, or a sibling of the block to rebuild on.
-func (t *truth) rollbackProved(b, head *block, now moment) moment {
-	lowAfterBreak := b.covers(head) && t.unheardAround(b.Chain, now, second/2)
+func (t *truth) rollbackProved(b, head *block, now, breakLasts moment) moment {
+	lowAfterBreak := b.covers(head) && t.unheardAround(b.Chain, now, breakLasts)
 	returns := !b.covers(head) && head.born < head.undone && head.undone <= now
 	was := t.headBefore(b.Chain, now)
 	sidesteps := head.parent() == b.parent() && was != b && was.covers(b) && was.path[len(b.path)].undone <= now
 	if !lowAfterBreak && !returns && !sidesteps {
 		return 0
 	}
-	proved := min(b.undone, t.nextBlockAfter(b.Chain, now))
+	proved := t.nextBlockAfter(b.Chain, now)
 	for _, a := range t.announces {
 		if a.Sent >= now && b.covers(t.find(&a.First)) {
 			proved = min(proved, a.Sent)
@@ -79,4 +79,40 @@ func (t *truth) lateConsumerWaits(consumer *block, sources []*block) moment {
 		}
 	}
 	return until
+}
+
+// judgeProofs holds that no notice comes while its blocks are surely only in doubt.
+func (j *judge) judgeProofs(f findings) {
+	for _, n := range j.notices {
+		for _, b := range n.first {
+			if len(b.falls) == 0 || b.undone != n.received || n.era > 0 || j.decrees > 0 {
+				continue
+			}
+			if until := max(b.falls[0].doubted, j.idleSourceMoves(b)); f.broke(ruleProof, until <= n.received) {
+				f.say(ruleProof, n.received, "notice %d (%s) replaces %v, which was only in doubt until %s", n.Number, n.Cause, b, j.s(min(until, j.end)))
+			}
+		}
+	}
+}
+
+// idleSourceMoves returns when a source first built a block after its rollback, if all that is against a consumer is that it
+// came after that notice. It is zero otherwise. Sequencers that announce also declare, which binds them.
+func (j *judge) idleSourceMoves(b *block) moment {
+	if len(j.announces) > 0 || b.bad != nil || b.absent.meets(0, b.undone) {
+		return 0
+	}
+	var moves []moment
+	for _, s := range slices.Concat(b.links...) {
+		if len(s.falls) == 0 || s.falls[0].root > b.undone {
+			continue
+		}
+		if s.dead != nil || s.undone >= b.born || s.falls[0].kind != "rollback" {
+			return 0
+		}
+		moves = append(moves, j.nextBlockAfter(s.Chain, s.falls[0].root-1))
+	}
+	if len(moves) == 0 {
+		return 0
+	}
+	return slices.Min(moves)
 }

@@ -205,7 +205,8 @@ func (t *trial) judgeInvalid(found *findings, q *history.Check, a *history.Attem
 	}
 	for i := 0; i < len(q.Messages) && !justified; i++ {
 		m, c := q.Messages[i], t.chains[q.Messages[i].Chain]
-		justified = c.mayDeny(m, t.trailing(a.Validator, c, w)) || c.mayDeny(m, t.trailing(a.Validator, t.settler, w))
+		trails := c.mayDeny(m, t.trailing(a.Validator, c, w)) && !c.followsOwedRebuild(m, w)
+		justified = trails || c.mayDeny(m, t.trailing(a.Validator, t.settler, w))
 	}
 	if found.holds(ruleNotInvalid, justified) {
 		return

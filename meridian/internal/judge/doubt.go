@@ -3,6 +3,7 @@ package judge
 import (
 	"slices"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/meridian/internal/history"
 )
 
@@ -35,7 +36,7 @@ func (e *epoch) answers(n *node) bool {
 // provesNothing reports whether a chain that leaves a block for another head at some moment only puts it in doubt.
 func (t *trial) provesNothing(left, head *block, at moment) bool {
 	replacedBefore := len(head.named) > 0 && head.named[0].issued <= at
-	returns := replacedBefore && head.named[0].rolledBack(head) && !head.fits(left)
+	returns := replacedBefore && head.named[0].rolledBack(head) && !head.fits(left) && !t.seemsBack(head, head.named[0], at)
 	sidesteps := head.parent == left.parent && t.owesRebuildOn(left, at)
 	return returns || sidesteps
 }
@@ -99,4 +100,104 @@ func (t *trial) mayBeUnvouched(validator int, q *history.Check, w window) bool {
 			})
 		})
 	})
+}
+
+// judgeProof holds that a notice fells no block which was only in doubt, though the notice be true.
+func (t *trial) judgeProof(found *findings, n *notice, answer string) {
+	for _, b := range n.replaced {
+		f := b.fallBy(n.issued)
+		if f == nil || f.inherited() || b.named[0] != n {
+			continue
+		}
+		if why := t.whyUnproved(f, n.received+t.run.ClockError); !found.holds(ruleProof, why == "") {
+			found.explain(ruleProof, n.received, answer, "%v was only in doubt: %s", b, why)
+		}
+	}
+}
+
+// whyUnproved says why a fall was surely still a doubt at some moment, or nothing.
+func (t *trial) whyUnproved(f *fall, by moment) string {
+	b, c := f.block, f.cascade
+	if f.because != nil {
+		if t.awaitsIdleSource(b, by) {
+			return "it came after its source's notice, and that chain had neither built since nor been abandoned"
+		}
+		return ""
+	}
+	announced := slices.ContainsFunc(t.announces, func(a *history.Announce) bool { return a.First.Hash == b.hash && a.Sent <= by })
+	leftOnce := count(b.left, func(at moment) bool { return at <= by }) == 1
+	if !c.isRewind() || !leftOnce || announced || c.rival <= by {
+		return ""
+	}
+	if t.provesNothing(b, b.chain.headAt(f.at), f.at) {
+		return "its chain had gone to a sibling, or back to a dropped branch, and had neither built on that nor posted it"
+	}
+	unbroken := count(b.chain.deciders, func(n *node) bool {
+		return !t.seemsRestarted(n, n.views.first(window{f.at, never}, func(s *sight) bool { return !b.under(s.head) }))
+	})
+	if unbroken < b.chain.decidersNeed {
+		return "its chain showed only a low head, after a break"
+	}
+	return ""
+}
+
+// awaitsIdleSource reports whether all that is against a block is that it consumed from rolled-back blocks after their
+// notice, and their chains have since stood still. Sequencers that announce also declare, which binds them.
+func (t *trial) awaitsIdleSource(b *block, by moment) bool {
+	if len(t.announces) > 0 || len(t.voids) > 0 || b.wrong || b.circular || !b.chain.moves.always(window{b.appeared + 1, by}, b.under) {
+		return false
+	}
+	return !slices.ContainsFunc(b.needs, func(n need) bool {
+		lost := n.lost()
+		if lost == nil || lost.fallBy(by) == nil {
+			return n.all == 0
+		}
+		f := lost.fallBy(by)
+		notices := f.notices(t.run.ClockError)
+		isLate := len(notices) > 0 && notices[0].received+t.run.ClockError < b.appeared
+		return !isLate || !f.cascade.isRewind() || f.invalid || n.chain.abandon != nil || n.chain.nextBlockSeen(f.at) <= by+healthyLag
+	})
+}
+
+// judgeUnvouched tests any answer about an unposted block that the sequencer's node no longer vouches for.
+func (t *trial) judgeUnvouched(found *findings, q *history.Check, a *history.Attempt, i int, b *block, w window) {
+	c, why := b.chain, ""
+	own, still := c.deciders[0], w.from-c.headAt(w.to).concurred
+	if len(c.deciders) == len(c.nodes) || still <= lowFor+healthyLag {
+		return
+	}
+	lately := window{w.from - cascadeBound, w.to}
+	isLow := func(s *sight) bool { return s.head != b && s.head.under(b) && branch(s.head, b)[0].posted > w.to }
+	switch {
+	case t.surely.always(window{w.from - lowFor, w.to}, func(e *epoch) bool { return !e.answers(own) }):
+		why = "unheard for 8 s"
+	case still > cascadeBound && own.views.always(lately, isLow) && own.shows(b, window{0, w.from}) &&
+		t.maybe.always(lately, func(e *epoch) bool { return e.reachesDeciders(c) }):
+		why = "below it for 10 s"
+	default:
+		return
+	}
+	if !found.holds(ruleUnvouched, a.Answer.Verdict != api.Valid) {
+		found.explain(ruleUnvouched, a.Received, t.describe(q, a, i), "%v was not posted, no block had followed, and the sequencer's node had been %s", b, why)
+	}
+}
+
+// followsOwedRebuild reports whether m's log is in a block that stood all through w, and every rival of it had been
+// replaced before then, with an order to rebuild. Nodes that trail then show a chain that still owes that.
+func (c *chain) followsOwedRebuild(m history.Message, w window) bool {
+	p, holders := c.holders(m)
+	for b := range p.blocks(holders) {
+		notOwed := func(rival *block) bool {
+			if rival == b || rival.appeared > w.to {
+				return false
+			}
+			first := branch(fork(rival, b), rival)[0]
+			n := first.calledInvalid()
+			return rival.has(m) || n == nil || n.received >= w.from || len(first.left) == 0 || first.left[0] < n.received
+		}
+		if b.stands(w) && !slices.ContainsFunc(c.rivals(b.number), notOwed) {
+			return true
+		}
+	}
+	return false
 }

@@ -29,6 +29,63 @@ func (s *story) slow(validator string, seconds float64) {
 }
 
 var doubtPairs = []pair{
+	{"a node that comes back low after a break shows no rollback", falseNotice, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		s.kill(sequencerA, either(bad, 1.1, 0.9))
+		s.at(0.8).view(a.parent, sequencerA)
+		s.at(10).cascade(api.CauseRollback, a)
+	}},
+	{"even if its chain has rewound", []rule{ruleProof}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		s.kill(sequencerA, either(bad, 1.1, 0.9))
+		s.at(0.8).rollBack(a)
+		s.at(10).cascade(api.CauseRollback, a)
+	}},
+	{"a return to a dropped branch is only a doubt", []rule{ruleProof}, func(s *story, bad bool) {
+		_, rival, consumer := s.leaveAndReturn()
+		if !bad {
+			s.grow(chainA)
+		}
+		s.at(5).cascade(api.CauseRollback, rival, consumer)
+	}},
+	{"so is a sibling of the block to rebuild on, until that is announced", []rule{ruleProof}, func(s *story, bad bool) {
+		target, _, consumer := s.sidestep()
+		if !bad {
+			s.out.Write(&history.Announce{Sent: s.tick(), Acked: s.tick(), First: *target.ref(), Last: *target.ref()})
+		}
+		s.at(5).cascade(api.CauseRollback, target, consumer)
+	}},
+	{"a late consumer falls before its source has moved", []rule{ruleProof}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		s.rollBack(a)
+		s.at(9).cascade(api.CauseRollback, a)
+		late := s.grow(chainB, a.log(0))
+		if !bad {
+			s.grow(chainA)
+		}
+		s.at(17).cascade(api.CauseRollback, late)
+	}},
+	{"replicas keep a block valid though the sequencer's node is unheard", []rule{ruleUnvouched}, func(s *story, bad bool) {
+		s.threeNodes(10)
+		a := s.grow(chainA)
+		s.at(2).kill(sequencerA, 20)
+		s.at(either(bad, 10.1, 9.9)).answer(unsafe, a.log(0))
+	}},
+	{"or has come back low", []rule{ruleUnvouched}, func(s *story, bad bool) {
+		s.threeNodes(10)
+		a := s.grow(chainA)
+		s.kill(sequencerA, 2)
+		s.at(2).view(a.parent, sequencerA)
+		s.at(either(bad, 12.1, 11.9)).answer(unsafe, a.log(0))
+	}},
+	{"invalid for a rebuilt block, while the replicas keep the old branch", []rule{ruleNotInvalid}, func(s *story, bad bool) {
+		s.threeNodes(2)
+		old := s.grow(chainA, forged(s.anchors[chainC].log(0)))
+		s.cascade(api.CauseInvalidMessage, old)
+		s.stick(replica0, replica1)
+		s.move(old.parent, history.Obey)
+		s.answer(either(bad, invalid, retry), s.grow(chainA).log(0))
+	}},
 	{"a low head after a break starts its clock at the first rival", []rule{ruleChainTold}, func(s *story, bad bool) {
 		a, b, c := threeHops(s)
 		s.kill(sequencerA, 1.5)

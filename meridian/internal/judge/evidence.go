@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/meridian-network/belay/api"
@@ -31,6 +32,9 @@ func (t *trial) judgeEvidence(found *findings, q *history.Check, a *history.Atte
 		for b = range p.blocks(holders) {
 			posted = posted || b.posted <= w.to
 			shown = shown || posted || t.concurOn(a.Validator, b, lately)
+		}
+		if !posted && bits.OnesCount64(uint64(holders)) == 1 {
+			t.judgeUnvouched(found, q, a, i, b, w)
 		}
 		switch {
 		case shown || b.appeared > w.to:

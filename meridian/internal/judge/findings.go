@@ -43,6 +43,8 @@ const (
 	ruleConcurredLevel
 	ruleMadeUp
 	ruleNoFalseNotice
+	ruleProof
+	ruleUnvouched
 	ruleNoRetry
 	ruleFrozen
 	ruleVoid
@@ -92,6 +94,8 @@ var rules = [ruleCount]struct {
 	ruleConcurredLevel:   {Nodes, "level-only-if-nodes-concur"},
 	ruleMadeUp:           {Nodes, "made-up-log-never-valid"},
 	ruleNoFalseNotice:    {Nodes, "no-false-notice"},
+	ruleProof:            {Nodes, "no-notice-for-a-doubt"},
+	ruleUnvouched:        {Nodes, "replicas-alone-keep-nothing-valid"},
 	ruleNoRetry:          {Nodes, "no-retry-for-a-spare-node"},
 	ruleFrozen:           {Nodes, "frozen-nodes-keep-nothing-valid"},
 	ruleVoid:             {Nodes, "void-only-if-asked"},

@@ -147,6 +147,7 @@ func (t *trial) judgeNotice(found *findings, n *notice) {
 	}
 	if found.broken[ruleOnlyFallen] == before {
 		t.judgeMoment(found, n, answer)
+		t.judgeProof(found, n, answer)
 	}
 	// If a node was faulty, a false notice is also laid at its door.
 	if t.nodeTrouble(window{n.issued - cascadeBound, n.issued}) && !found.holds(ruleNoFalseNotice, found.broken[ruleOnlyFallen] == before) {
