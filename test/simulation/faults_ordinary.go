@@ -84,16 +84,16 @@ func (w *world) obeyBySibling() bool {
 // turnToDropped has a chain roll back, and after the notice show the old branch again for a while.
 func (w *world) turnToDropped() bool {
 	return w.rollBack(func(_, last *block) {
-		c, after := last.chain, w.between(2*time.Second, 4*time.Second)
-		c.withholdsUntil = max(c.withholdsUntil, now()+after)
-		w.during(after, func() bool {
+		const looks = 8 * time.Second
+		c, turned := last.chain, false
+		c.withholdsUntil = max(c.withholdsUntil, now()+looks)
+		w.repeat(looks, w.between(500*ms, 1500*ms), func() {
 			head := c.head
-			if !last.undone() || !w.turnTo(last) {
-				return false
+			if !turned && !w.storm.over && last.undone() && !last.holds(head) && w.turnTo(last) {
+				turned = true
+				w.count("path: a chain shows a dropped branch, and builds nothing")
+				w.stayThenTurn(last, head)
 			}
-			w.count("path: a chain shows a dropped branch, and builds nothing")
-			w.stayThenTurn(last, head)
-			return true
 		})
 	})
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -66,6 +67,33 @@ func (w *world) whyUnproved(b *block) string {
 		return "a block falls for a low head after a break"
 	}
 	return ""
+}
+
+// judgeAnnouncement holds a reply to what the call did. "The call rolls back those blocks that are unposted, even if it is
+// taken back, unless a sound child of last was reported before the notice."
+func (m *machine) judgeAnnouncement(first, last *block, number uint64, reply api.AnnounceReply) {
+	m.count("path: an announcement's outcome is " + string(reply.Outcome))
+	wasReported := last.level > 0
+	isTrue := func() bool {
+		switch reply.Outcome {
+		case api.OutcomePassed:
+			return first.chain.lastAnnouncement > number
+		case api.OutcomePosted:
+			return first.everPosted
+		case api.OutcomeBuiltUpon:
+			return slices.ContainsFunc(last.children, func(child *block) bool { return child.everPublished || child.everPosted })
+		case api.OutcomeRolledBack:
+			return !wasReported || last.undoneUntil > 0 || first.undoneUntil > 0
+		}
+		return false
+	}
+	judge := func() *breach {
+		if isTrue() {
+			return nil
+		}
+		return &breach{"nodes", "an announcement's reply says what it did not do"}
+	}
+	m.holdAgainst(judge, true, func() string { return fmt.Sprintf("%s says %+v of %v to %v", m.name, reply, first, last) })
 }
 
 func (f fall) sendsToUnreadRival() bool {
