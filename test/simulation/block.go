@@ -41,6 +41,8 @@ type block struct {
 	twins *[]*block
 	// declared has the blocks that its sequencer said it consumes from, but that it does not.
 	declared []*block
+	// nextNotice, unless zero, is the first notice that its sequencer said it had not seen.
+	nextNotice uint64
 	// batches are those of a settlement block. readBy has those to which a node has served them, and recorded is set once a status has shown the block.
 	batches  [][]*block
 	readBy   []batchReader

@@ -191,8 +191,10 @@ func (w *world) forgetSinceBackup() {
 	w.judge.halts, w.judge.resumed = nil, nil
 	w.advice = nil
 	for _, b := range w.blocks {
-		// A restore lists a posted block only if its chain shows another at that height.
-		if b.invalid && b.everPosted && b.invalidAt >= w.restoration.from.takenAt && b.Number > b.chain.head.Number && b.holds(b.chain.head) {
+		// A restore lists a posted block only if its chain shows another at that height. A dead one could not obey.
+		head := b.chain.head
+		hasNoRival := (b != head && b.holds(head)) || (b.chain.dead() && head.holds(b))
+		if b.invalid && b.everPosted && b.invalidAt >= w.restoration.from.takenAt && hasNoRival {
 			b.said = said{}
 		}
 		if b.level < api.Finalized {
