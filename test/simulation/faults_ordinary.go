@@ -28,11 +28,11 @@ func (w *world) throttleSettlement() bool {
 	if len(nodes) == 0 {
 		return false
 	}
-	w.afflictFor(w.duration(20*time.Second), nodes, "refuses requests as too many", func(n *node, d time.Duration) {
-		n.throttles, s.throttledUntil = true, now()+d
-	})
+	w.afflictFor(w.duration(20*time.Second), nodes, "refuses requests as too many", throttle)
 	return pick(w, w.rewindUnderBatch, w.rewindUnderBatch, w.silentRollback)()
 }
+
+func throttle(n *node, d time.Duration) { n.throttles, n.chain.throttledUntil = true, now()+d }
 
 // restartSlowly has a sequencer's node die, and come back on an older head for a long time. Its chain may truly have lost those blocks.
 func (w *world) restartSlowly() bool {

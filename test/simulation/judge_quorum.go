@@ -11,6 +11,9 @@ func (w *world) withQuorum() (have []*machine) {
 	if w.restoration.waiting || now() < w.restoration.unreadUntil {
 		return nil // "The cascade's clock stops until then, and until it has read settlement and every chain to their heads."
 	}
+	if w.takeover.in != nil {
+		return nil
+	}
 	working := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !m.works() })
 	// Sets of those are bits. Each has the set to which it is connected.
 	links := make([]uint, len(working))

@@ -36,6 +36,8 @@ func (w *world) demandRecovery() {
 		case w.wantsRestore():
 			w.restore()
 			w.demandRecovery()
+		case w.endsInTakeover():
+			w.giveUp()
 		default:
 			w.end()
 		}

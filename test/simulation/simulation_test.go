@@ -47,7 +47,7 @@ func TestSimulation(t *testing.T) {
 			"path: a block that a notice rolled back returns", "path: a chain is added", "path: the voters change", "path: a backup is restored",
 			"path: the horizons are small", "fault: one validator alone reads a chain",
 			"path: a chain is on a sibling of its target", "path: a chain shows a dropped branch, and builds nothing",
-			"path: replicas keep a branch that their sequencer was told to leave",
+			"path: replicas keep a branch that their sequencer was told to leave", "path: a takeover is posted",
 		}
 		for _, f := range slices.Concat(clusterFaults, nodeFaults, chainFaults, ordinaryFaults) {
 			wanted = append(wanted, "fault: "+f.name)

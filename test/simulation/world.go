@@ -37,6 +37,7 @@ type world struct {
 	// advice has the commands that an operator has run because the diagnosis said so.
 	advice      []string
 	restoration restoration
+	takeover    takeover
 	aim         aim
 	weather     weather
 	storm       storm

@@ -21,6 +21,7 @@ type nodes interface {
 	AskHeader(ctx context.Context, url, key string, again time.Duration) (Header, error)
 	AskReceipts(ctx context.Context, url string, block common.Hash) (*Logs, []Batch, error)
 	RawHeader(common.Hash) []byte
+	TakeoversIn(block common.Hash) [][]byte
 	Subscribe(url string, pushed func())
 }
 
@@ -126,7 +127,7 @@ func (c *Chain) BatchesAndLogs(ctx context.Context, header Header, _ common.Addr
 		batch.Hashes = batch.Hashes[:min(len(batch.Hashes), all.room(batch.ChainID))]
 		all.keep(batch)
 	}
-	return all.batches, nil, err
+	return all.batches, sched.Host[nodes]().TakeoversIn(header.Hash), err
 }
 
 func (d dialer) dial(context.Context) (*conn, error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/raftlog"
@@ -16,7 +17,9 @@ import (
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
-func doorOptions(*config.Config) (rpc.Options, error) { return rpc.Options{}, nil }
+func doorOptions(*config.Config) (rpc.Options, error) {
+	return rpc.Options{JWTSecret: sched.Host[interface{ AdminSecret() [32]byte }]().AdminSecret()}, nil
+}
 
 func listen(addresses ...string) ([]net.Listener, error) {
 	return make([]net.Listener, len(addresses)), nil
@@ -37,6 +40,12 @@ func (v *Validator) keepRereadingVoters(ctx context.Context) {
 func (v *Validator) Diverge() {
 	extra := safety.Encode(&safety.IssueKey{Name: "spoiled", Hash: common.Hash{1}})
 	v.replica.Apply([]raftlog.Entry{{Index: v.replica.Load().Index, Data: extra}})
+}
+
+// SuccessorsTakeover returns the log that a restore of this cluster would print, just after settlement had a head.
+func (v *Validator) SuccessorsTakeover(head api.Block) []byte {
+	head.Number++
+	return v.replica.Load().WithTakeover(safety.PublicKeyOf(v.takeoverKey), &head, false).SignTakeover(v.takeoverKey)
 }
 
 // Foresee names the kind of a record, and says what it would do now. Faults are aimed by it, and nothing is judged by it.
