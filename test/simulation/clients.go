@@ -128,6 +128,8 @@ func (m *machine) followNotices() {
 		notices, err := v.AwaitNotices(context.Background(), after)
 		if restores != m.restoration.count {
 			return // The validator has run through a restore, and gets a new subscriber.
+		} else if err != nil && m.takeover.in != nil {
+			return
 		} else if err != nil {
 			m.violate("order", "a subscription ends", "%s: %v", m.name, err)
 			return
