@@ -88,7 +88,8 @@ var cascade = []rule{
 
 	each("cascade: no check that rests on a rollback is valid after 10 s", checks, func(e *evidence, c *record.Check) finding {
 		if !e.anyMessage(c, func(b *truth.Block) bool {
-			return !b.Tainted && b.Published < c.Sent-cascadeBound && !e.reached(b, record.LocalUnsafe, c.Sent-cascadeBound, c.Received)
+			stands := func(v *truth.View) bool { return v.Level[record.LocalUnsafe].Covers(b) && !v.RestsOnDoubt(b) }
+			return !b.Tainted && b.Published < c.Sent-cascadeBound && !e.ever(c.Sent-cascadeBound, c.Received, stands)
 		}) {
 			return irrelevant
 		}

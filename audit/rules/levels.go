@@ -43,7 +43,11 @@ func (e *evidence) supported(b *truth.Block, by record.Time) bool {
 	if b == nil || b.Tainted || b.Published > by {
 		return false
 	}
-	return e.reached(b, record.CrossUnsafe, b.Published, by) || e.fallen(b, b.Published, by) && e.mayHaveRisen(b, by)
+	if e.reached(b, record.CrossUnsafe, b.Published, by) {
+		return true
+	}
+	doubted := e.ever(b.Published, by, func(v *truth.View) bool { return v.RestsOnDoubt(b) })
+	return (doubted || e.fallen(b, b.Published, by)) && e.mayHaveRisen(b, by)
 }
 
 // mayHaveRisen tells whether a block that was never truly cross-unsafe had all its support at "its former level".

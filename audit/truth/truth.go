@@ -246,7 +246,12 @@ func (v *View) Doubts(b *Block) bool {
 	return v.Contradicts(b) && v.Settled[b.Chain].Unserved && v.Published.Covers(b)
 }
 
-// restsOnDoubt tells whether a block is in doubt, or depends on one that is.
+// RestsOnDoubt tells whether a block is in doubt, or depends on one that is.
+func (v *View) RestsOnDoubt(b *Block) bool {
+	anyUnserved := slices.ContainsFunc(record.Chains, func(c record.ChainID) bool { return v.Settled[c].Unserved })
+	return anyUnserved && v.restsOnDoubt(b, map[*Block]bool{})
+}
+
 func (v *View) restsOnDoubt(b *Block, seen map[*Block]bool) bool {
 	if seen[b] || v.Level[record.CrossUnsafe].Covers(b) {
 		return false
@@ -258,7 +263,7 @@ func (v *View) restsOnDoubt(b *Block, seen map[*Block]bool) bool {
 
 // stuck tells whether a chain cannot go on: it is abandoned, no node has its settled head, or its head rests on a doubt.
 func (v *View) stuck(chain record.ChainID) bool {
-	return slices.Contains(v.Abandoned, chain) || v.Settled[chain].Unserved || v.restsOnDoubt(v.Published[chain], map[*Block]bool{})
+	return slices.Contains(v.Abandoned, chain) || v.Settled[chain].Unserved || v.RestsOnDoubt(v.Published[chain])
 }
 
 // Agrees tells whether a status is exactly this view, at every level. A chain that is stuck may show no head.

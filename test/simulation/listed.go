@@ -17,6 +17,7 @@ const (
 	bugLostWitness    listedBug = "C16-lost-witness"
 	bugSlowSettlement listedBug = "C-slow-settlement"
 	bugSlowChain      listedBug = "C-slow-chain"
+	bugDeadRival      listedBug = "C-dead-rival"
 	bugRestart        listedBug = "C-restart"
 	bugWaitsInARow    listedBug = "C13-waits-in-a-row"
 	bugFurtherBatch   listedBug = "C13-further-batch"

@@ -28,7 +28,7 @@ type lateness struct {
 
 // explained returns the listed bug for which the notice may be as late as it is now, or none.
 func (l lateness) explained() listedBug {
-	return cmp.Or(l.awaitsSettlement(), l.afterRestart(), l.afterLostWitness(), l.afterFurtherFall(), l.awaitsChain())
+	return cmp.Or(l.awaitsSettlement(), l.afterRestart(), l.afterLostWitness(), l.afterFurtherFall(), l.awaitsChain(), l.behindUnreadBatch())
 }
 
 // grows reports whether the clock ran in the last tick. If not, a lateness that was explained stays so.
@@ -167,6 +167,17 @@ func (l lateness) afterLostWitness() listedBug {
 		return ""
 	}
 	return l.begunAgain(bugLostWitness, l.lowHeadUntil(), cascadeWithin+l.longer)
+}
+
+// behindUnreadBatch covers a conflict whose batch waits behind a misplaced one, as no node serves the header that would show that.
+func (l lateness) behindUnreadBatch() listedBug {
+	var last time.Duration
+	for _, b := range l.fallen {
+		if b.postedRival() != nil {
+			last = max(last, b.chain.misledUntil)
+		}
+	}
+	return l.begunAgain(bugDeadRival, last, cascadeWithin+l.longer)
 }
 
 // afterFurtherFall covers a wrong message whose source replaces more blocks, or has them displaced, while it waits for its proof.
