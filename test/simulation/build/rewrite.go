@@ -30,6 +30,9 @@ var twins = map[string][]string{
 // twinNames has the twins that go by another name. One that sched still lacks fails the build.
 var twinNames = map[string]string{"time.Ticker": "Timer", "context.AfterFunc": "AfterContext", "sync.RWMutex": "Mutex", "errgroup.WithContext": "GroupWithContext"}
 
+// limiterCalls gives the simulated time to those methods of a rate.Limiter that would read the real clock.
+var limiterCalls = map[string]string{"Allow": ".AllowN(sched.Now(), 1)", "Tokens": ".TokensAt(sched.Now())"}
+
 // stillUsed has a use of each of those packages, for a file that is left with none.
 var stillUsed = map[string]string{
 	"time": "time.Second", "context": "context.TODO", "sync": "sync.OnceFunc", "rand": "rand.Int", "errgroup": "errgroup.WithContext",
@@ -168,6 +171,9 @@ func (r *rewriter) scheduledTwin(n ast.Node) string {
 	case *ast.CallExpr:
 		if f, ok := n.Fun.(*ast.Ident); ok && f.Name == "close" {
 			return "sched.Close(" + r.text(n.Args[0]) + ")"
+		}
+		if method, ok := n.Fun.(*ast.SelectorExpr); ok && len(n.Args) == 0 && limiterCalls[method.Sel.Name] != "" {
+			return r.text(method.X) + limiterCalls[method.Sel.Name]
 		}
 	case *ast.GoStmt:
 		if len(n.Call.Args) > 0 {
