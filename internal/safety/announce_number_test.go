@@ -54,6 +54,8 @@ func TestAnAnnouncementsReplySaysWhatItDid(t *testing.T) {
 		"they were never seen": {[]string{"doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 0},
 		"the first is posted":  {[]string{"see A1 A2", "post A1", "doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 1},
 		"both are posted":      {[]string{"see A1 A2", "post A1..A2", "doubt A1..A2", "unposted A"}, api.OutcomePosted, 0},
+		"a rival is posted":    {[]string{"post A1'..A2'", "doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 0},
+		"a shorter one is":     {[]string{"post A1'", "doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 0},
 		"the last has a child": {[]string{"see A1 A2", "doubt A1..A2", "see A3"}, api.OutcomeBuiltUpon, 0},
 	} {
 		t.Run(name, func(t *testing.T) {

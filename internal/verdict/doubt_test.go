@@ -208,3 +208,17 @@ func TestTheSequencersNodeAloneOnAnOldBranchCastsNoDoubtWhileTheChainBuilds(t *t
 		t.Errorf("it does, and the doubt is %d", why)
 	}
 }
+
+// The chain has had its notice from another validator, and this one applies it only later.
+func TestASiblingThatWasSeenBeforeItsRebuildWasKnownIsOnlyADoubtToo(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.head = s.rival(2)
+	held := s.gives(2 * MaxLag)
+	s.apply(&safety.Refutation{Block: s.blocks[3].Block(), Reason: api.ReasonMalformed})
+	if _, err := s.state.Apply(held); err == nil {
+		t.Error("the core takes the fall that was judged before")
+	}
+	s.givesNothing(forEver, "once the rebuild is known")
+	s.head = s.child(s.head, s.now)
+	s.apply(s.gives(2 * MaxLag))
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
@@ -157,4 +158,18 @@ func TestTheUnpostedPartOfAnAnnouncementFallsWhileSettlementIsUnreached(t *testi
 	replace(batch)
 	v.endpoints[n.S].Heal()
 	v.shows("invalid", b1)
+}
+
+func TestAnAnnouncementBelowTheFinalizedHeadSaysWhetherItsBlockIsTheFinalOne(t *testing.T) {
+	n, v := alone(t)
+	sequencer, a := v.sequencerOf(n.A), grow(n.A, 3)
+	n.S.Finalize(n.S.Add(post(a...)))
+	v.shows("finalized", a[2])
+	for b, want := range map[*block]api.AnnounceOutcome{a[0]: api.OutcomePosted, a[0].Parent.Child(): api.OutcomeRolledBack} {
+		reply, err := sequencer.Announce(t.Context(), n.A.ID, client.Rewind{First: b.Block, Last: b.Block})
+		if err != nil || reply.Outcome != want {
+			t.Errorf("for %v the outcome is %q, and not %s: %v", b, reply.Outcome, want, err)
+		}
+	}
+	v.told()
 }
