@@ -61,6 +61,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 
 ## Running it
 
+- [Formats](formats.md): numbered rules, stopping at what a later release wrote, and the saved data of each release.
 - [Calls that did other than they said](strict-calls.md): unknown fields, and incomplete answers.
 - [Operations](operations.md): adding a chain, halting automatically, and changing voters.
 - [Anchors and restores](anchors-and-restores.md): beginning in the middle of a history, with no guess.
