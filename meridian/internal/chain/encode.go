@@ -19,7 +19,7 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
-// Receipts are written straight into the buffer that is hashed or sent. go-ethereum's types take ten times
+// Receipts are written straight into the buffer that is hashed or sent. go-ethereum's types take many times
 // as long (journal/quick-simulator.md), so they only check this code: see rebuild.go.
 
 // The first bytes of an empty string and an empty list in RLP.

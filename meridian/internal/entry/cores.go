@@ -9,7 +9,7 @@ const (
 	// checksPerCore a second keep a core about a quarter busy.
 	checksPerCore = 20_000
 	// A lane that is fallenBehind gets all the cores, until it has been on time for liftedFor.
-	fallenBehind = 20 * Tick
+	fallenBehind = 20 * time.Millisecond
 	liftedFor    = 2 * time.Second
 )
 
