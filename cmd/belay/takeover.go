@@ -8,7 +8,7 @@ import (
 )
 
 const noTakeover = `The voters that were given up may still be running, and no takeover can stop them: settlement was
-skipped, or the saved log is of an earlier release, or its voters had another admin secret than this one.
+skipped, or the saved log is of a drill or an earlier release, or its voters had another admin secret.
 Make sure that they have stopped, and then give --voters-stopped to "belay chains confirm".`
 
 const postTakeover = `The voters that were given up may still be running. To stop them, post this takeover on settlement,

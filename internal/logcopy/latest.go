@@ -1,6 +1,7 @@
 package logcopy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,35 +50,60 @@ func (s *Store) Named(ctx context.Context, key [32]byte, name string) (Found, er
 	return f.assemble(ctx, l.series[k])
 }
 
-// Latest returns the copies that nothing has replaced. There are several only if clusters have run side by side.
+// UnreadableError says that a copy which may be the latest has no whole log that is sound.
+type UnreadableError struct {
+	history uint64
+	// Others are the latest of the copies that can be read.
+	Others []Found
+}
+
+func (e *UnreadableError) Error() string {
+	return fmt.Sprintf("the copy %x cannot be read, as its whole log is missing or damaged", e.history)
+}
+
+// Latest returns the copies that nothing has replaced. There are several only if clusters have run side by side,
+// or if a restore that did not take the latest has yet to be confirmed.
 func (s *Store) Latest(ctx context.Context, key [32]byte) ([]Found, error) {
 	f := s.folderOf(key)
 	l, err := f.list(ctx)
 	if err != nil {
 		return nil, err
 	}
-	// A series with no whole log ended as it began. No restore is confirmed before it has one.
-	l.series = slices.DeleteFunc(l.series, func(s series) bool { return len(s.wholes()) == 0 })
+	l.series = slices.DeleteFunc(l.series, series.isEmpty)
 	current, err := f.currentRestores(ctx, l)
 	if err != nil {
 		return nil, err
 	}
-	var all []Found
-	for _, s := range l.series {
-		// Two restores may each have replaced the other. Then every copy is in question.
-		if len(current) > 0 && !slices.Contains(current, s[0].restore) {
-			continue
-		}
-		found, err := f.assemble(ctx, s)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, found)
+	// Two restores may each have replaced the other. Then every copy is in question.
+	isReplaced := func(s series) bool { return len(current) > 0 && !slices.Contains(current, s[0].restore) }
+	found, unreadable, err := f.latestOf(ctx, slices.DeleteFunc(slices.Clone(l.series), isReplaced))
+	if err != nil || len(unreadable) == 0 {
+		return found, err
 	}
-	return slices.DeleteFunc(slices.Clone(all), func(earlier Found) bool {
+	others, _, err := f.latestOf(ctx, l.series)
+	return nil, cmp.Or[error](err, &UnreadableError{unreadable[0].History.Name, others})
+}
+
+// latestOf reads some series, and leaves out each that another of its restore has gone on from.
+// Those that are unreadable have only their names.
+func (f *folder) latestOf(ctx context.Context, all []series) (found, unreadable []Found, _ error) {
+	for _, s := range all {
+		one, err := f.assemble(ctx, s)
+		if _, damaged := errors.AsType[*UnreadableError](err); damaged {
+			one = Found{Copy: new(raftlog.Copy), Restore: s[0].restore}
+			one.History.Name = s[0].history
+			unreadable = append(unreadable, one)
+		} else if err != nil {
+			return nil, nil, err
+		} else {
+			found = append(found, one)
+		}
+	}
+	isFollowed := func(earlier Found) bool {
 		follows := func(c Found) bool { return c.Restore == earlier.Restore && c.History.Follows(earlier.History) }
-		return slices.ContainsFunc(all, follows)
-	}), nil
+		return slices.ContainsFunc(found, follows)
+	}
+	return slices.DeleteFunc(slices.Clone(found), isFollowed), slices.DeleteFunc(unreadable, isFollowed), nil
 }
 
 // HasPassed reports whether the copy of a restore, by its notice base, has reached the end of a log,
@@ -118,7 +144,7 @@ func (f *folder) assemble(ctx context.Context, s series) (Found, error) {
 	if err != nil {
 		return Found{}, err
 	} else if whole == nil {
-		return Found{}, fmt.Errorf("the copy %x has no whole log that is sound", s[0].history)
+		return Found{}, &UnreadableError{history: s[0].history}
 	}
 	for {
 		end := whole.Copy.Index

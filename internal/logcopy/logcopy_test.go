@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"reflect"
 	"slices"
@@ -39,7 +41,7 @@ type voter struct {
 
 func newVoter(t *testing.T, server *s3test.Server, restore uint64, histories ...uint64) *voter {
 	v := &voter{t: t, history: protocol.History{Name: histories[0], Earlier: histories[1:]}}
-	owner := func() *Owner { return &Owner{key, restore, histories[0]} }
+	owner := func() *Owner { return &Owner{Key: key, Restore: restore, History: histories[0]} }
 	v.Writer = NewWriter(must(Open(&server.Archive, "test")), v, owner, slog.New(slog.DiscardHandler))
 	t.Cleanup(v.store.Close)
 	return v
@@ -161,7 +163,7 @@ func TestOldCopiesAreDeletedButNoneOfAClusterThatMayStillNeedIt(t *testing.T) {
 	restored := newVoter(t, server, 8, 4, 2, 1).agrees(1).writesTail().writesWhole()
 	v.finds(restored)
 	v.agrees(1).writesTail().finds(v, restored)
-	v.check(restored.TakeOver(t.Context()))
+	v.check(restored.runs().TakeOver(t.Context()))
 	v.finds(restored)
 }
 
@@ -220,5 +222,36 @@ func TestANoticeWaitsOnlyAMomentForAStoreThatHangs(t *testing.T) {
 	}
 	if shortest < maxWait || shortest > 100*time.Millisecond {
 		t.Errorf("the shortest wait is %v", shortest)
+	}
+}
+
+func TestAWriterWhoseTailsHaveNoWholeLogIsFailing(t *testing.T) {
+	server := s3test.Start(t)
+	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(server.Archive.Endpoint)))
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength >= int64(len(checkpoint)) {
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+		} else {
+			proxy.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(front.Close)
+	server.Archive.Endpoint = front.URL
+	eventually.Holds(t, "the writer is failing", newVoter(t, server, 0, 1).agrees(1).runs().Failing)
+}
+
+func TestAListingGoesOnForAsLongAsItsPagesCome(t *testing.T) {
+	t.Parallel()
+	const page = `<ListBucketResult><IsTruncated>%t</IsTruncated><NextContinuationToken>more</NextContinuationToken>
+		<Contents><Key>a</Key></Contents></ListBucketResult>`
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(listTimeout * 11 / 20)
+		fmt.Fprintf(w, page, !r.URL.Query().Has("continuation-token"))
+	}))
+	t.Cleanup(slow.Close)
+	server := s3test.Start(t)
+	server.Archive.Endpoint = slow.URL
+	if names, err := newVoter(t, server, 0, 1).store.list(t.Context(), "folder"); len(names) != 2 {
+		t.Errorf("it lists %v, and ends with %v", names, err)
 	}
 }

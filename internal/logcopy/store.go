@@ -14,6 +14,7 @@ package logcopy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -41,8 +42,12 @@ const (
 	// A write or a delete may take requestTimeout, and a second more for each minBytesPerSecond.
 	requestTimeout    = 5 * time.Second
 	minBytesPerSecond = 1 << 20
-	listTimeout       = 10 * time.Second
 	readTimeout       = 10 * time.Minute
+	// A listing may take listTimeout for each page. Old objects are deleted only after a listing, so a limit on the
+	// whole of it, once passed, would never be met again.
+	listTimeout = 10 * time.Second
+	// maxListed is about what three voters write in a week.
+	maxListed = 4 << 20
 )
 
 var errDamaged = errors.New("the object is damaged")
@@ -78,13 +83,18 @@ func (s *Store) delete(ctx context.Context, name string) error {
 }
 
 func (s *Store) list(ctx context.Context, folder string) (names []string, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stalled := time.AfterFunc(listTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer stalled.Stop()
 	for name, err := range s.bucket.List(ctx, s.root+"/"+folder) {
 		if err != nil {
-			return nil, err
+			return nil, cmp.Or(context.Cause(ctx), err)
+		} else if len(names) == maxListed {
+			return nil, fmt.Errorf("%s has over %d objects", folder, maxListed)
 		}
 		names = append(names, name)
+		stalled.Reset(listTimeout)
 	}
 	return names, nil
 }

@@ -1,10 +1,11 @@
 package logcopy
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/raftlog"
@@ -17,6 +18,9 @@ const (
 	minBytesPerWhole = 16 << 20
 )
 
+// deletesAtOnce lets one voter delete faster than all of them write, however slow the store.
+const deletesAtOnce = 16
+
 var errRejoining = errors.New("this validator is rejoining")
 
 // keepWhole writes a whole log whenever one is wanted. That may take long, so the tails go on meanwhile.
@@ -27,7 +31,9 @@ func (w *Writer) keepWhole(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		if before, err = w.copyWhole(ctx, before); err == nil {
+		before, err = w.copyWhole(ctx, before)
+		w.wholeErr.Store(err)
+		if err == nil {
 			pause = tailPace
 			continue
 		}
@@ -52,7 +58,7 @@ func (w *Writer) copyWhole(ctx context.Context, before listing) (listing, error)
 	}
 	f := w.store.folderOf(owner.Key)
 	now, err := f.list(ctx)
-	if err == nil && owner.Restore != 0 && !slices.Contains(now.names, replacesName(owner.Restore)) {
+	if err == nil && owner.Restore != 0 && !owner.Provisional && !slices.Contains(now.names, replacesName(owner.Restore)) {
 		err = f.replaceOthers(ctx, now, owner.Restore)
 	}
 	if err != nil {
@@ -66,14 +72,24 @@ func (w *Writer) copyWhole(ctx context.Context, before listing) (listing, error)
 		return before, err
 	}
 	w.whole.Store(extent{whole.History.Name, whole.Index, whole.Bytes()})
+	var needless []part
 	for _, s := range now.series {
-		for _, p := range s.needless(owner.Restore, whole, before) {
-			if err := w.store.delete(ctx, f.name+"/"+p.String()); err != nil {
-				return now, err
-			}
+		needless = append(needless, s.needless(owner.Restore, whole, before)...)
+	}
+	return now, f.deleteAll(ctx, needless)
+}
+
+func (f *folder) deleteAll(ctx context.Context, parts []part) error {
+	for some := range slices.Chunk(parts, deletesAtOnce) {
+		var deleting errgroup.Group
+		for _, p := range some {
+			deleting.Go(func() error { return f.store.delete(ctx, f.name+"/"+p.String()) })
+		}
+		if err := deleting.Wait(); err != nil {
+			return err
 		}
 	}
-	return now, nil
+	return nil
 }
 
 // needless returns the parts that may go now that a whole log has been written.
@@ -94,25 +110,4 @@ func (s series) needless(restore uint64, written *raftlog.Copy, before listing) 
 		return nil
 	}
 	return s[spare+1:]
-}
-
-// TakeOver returns once the store has this restored cluster's log, and says that it replaces the other copies.
-// A later restore then knows that this cluster may have decided something.
-func (w *Writer) TakeOver(ctx context.Context) error {
-	if w == nil {
-		return nil
-	}
-	owner := w.owner()
-	if owner == nil {
-		return nil
-	}
-	if _, err := w.whole.Await(ctx, func(whole extent) bool { return whole.index > 0 }); err != nil {
-		return cmp.Or(w.progress.Load().err, err)
-	}
-	f := w.store.folderOf(owner.Key)
-	now, err := f.list(ctx)
-	if err != nil {
-		return err
-	}
-	return f.replaceOthers(ctx, now, owner.Restore)
 }

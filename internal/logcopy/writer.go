@@ -26,6 +26,9 @@ type Owner struct {
 	// Key is the cluster's secret, and Restore its notice base, as of one history of the log.
 	Key              [32]byte
 	Restore, History uint64
+	// Provisional is set until a restore that may have passed over a later copy is confirmed.
+	// It replaces no copy meanwhile, so the operator can still restore from that one instead.
+	Provisional bool
 }
 
 // Log is a [raftlog.Log], or a test's stand-in.
@@ -45,7 +48,11 @@ type Writer struct {
 	progress latest.Value[progress]
 	// wanted is the end of the tail that last called for a whole log, and whole is the last whole log that was written.
 	wanted, whole latest.Value[extent]
+	wholeErr      latest.Value[error]
 	counted       latest.Value[raftlog.Count]
+	// These are for [Writer.TakeOver].
+	takeoverAsked latest.Value[time.Time]
+	tookOver      latest.Value[bool]
 
 	// These belong to [Writer.copyTail]. The count and the bytes are of the tails since the last call for a whole log.
 	tail  extent
@@ -104,8 +111,10 @@ func (w *Writer) Await(ctx context.Context) {
 	_, _ = w.progress.Await(ctx, func(p progress) bool { return !p.began.Before(at) })
 }
 
-// Failing reports whether the last write has failed.
-func (w *Writer) Failing() bool { return w != nil && w.progress.Load().err != nil }
+// Failing reports whether the last tail has failed, or the last renewal of the whole log.
+func (w *Writer) Failing() bool { return w != nil && (w.tailFails() || w.wholeErr.Load() != nil) }
+
+func (w *Writer) tailFails() bool { return w.progress.Load().err != nil }
 
 // Run copies the log until ctx ends, and then once more unless the store is down. It closes the store.
 func (w *Writer) Run(ctx context.Context) {
@@ -116,6 +125,7 @@ func (w *Writer) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { w.keepWhole(ctx) })
 	workers.Go(func() { w.keepOneCount(ctx) })
+	workers.Go(func() { w.takeOverWhenAsked(ctx) })
 	for ctx.Err() == nil {
 		_, hurried := w.news.Watch()
 		began := time.Now()
@@ -124,7 +134,7 @@ func (w *Writer) Run(ctx context.Context) {
 		}
 		sleep.Unless(ctx, tailPace-time.Since(began), hurried)
 	}
-	if workers.Wait(); !w.Failing() {
+	if workers.Wait(); !w.tailFails() {
 		last, cancel := context.WithTimeout(context.WithoutCancel(ctx), tailPace)
 		defer cancel()
 		err := w.copyNews(last)
@@ -136,9 +146,9 @@ func (w *Writer) Run(ctx context.Context) {
 }
 
 func (w *Writer) report(p progress) {
-	if p.err != nil && !w.Failing() {
+	if p.err != nil && !w.tailFails() {
 		w.logger.Warn("cannot copy the agreed log to the archive, so a restore would lose more", "error", p.err)
-	} else if p.err == nil && w.Failing() {
+	} else if p.err == nil && w.tailFails() {
 		w.logger.Info("copying the agreed log to the archive again")
 	}
 	w.progress.Store(p)

@@ -83,6 +83,8 @@ func TestARestoreOffersOnlyATakeoverThatAllOldVotersHeed(t *testing.T) {
 	first, second := operatorKey(1), operatorKey(2)
 	backup := foundedWith(t, 1, first)
 	waiting := restoredAt(t, backup, second, 100, 5000)
+	drill := mustApply(t, backup, &safety.Restored{NoticeBase: 5000})
+	drill = drill.WithTakeover(safety.PublicKeyOf(second), &api.Block{Number: 100}, true)
 	for name, c := range map[string]struct {
 		saved   *safety.State
 		offered bool
@@ -92,6 +94,8 @@ func TestARestoreOffersOnlyATakeoverThatAllOldVotersHeed(t *testing.T) {
 		"a log with both":                         {foundedWith(t, 1, first, second), true},
 		"a restored log whose old voters may run": {waiting, false},
 		"a restored log that was confirmed":       {mustApply(t, waiting, waiting.Confirmation()), true},
+		"a drill's log":                           {drill, false},
+		"a drill's log that was confirmed":        {mustApply(t, drill, drill.Confirmation()), false},
 	} {
 		if offered := restoredAt(t, c.saved, second, 101, 6000).SignTakeover(second) != nil; offered != c.offered {
 			t.Errorf("%s: a takeover is offered: %t", name, offered)
@@ -106,6 +110,23 @@ func TestARestoreOffersOnlyATakeoverThatAllOldVotersHeed(t *testing.T) {
 	changed, takeover := foundedWith(t, 1, first, second), takeoverOf(t, restoredAt(t, backup, first, 100, 5000), first)
 	if !mustApply(t, changed, nextSettlementBlock(changed, takeover)).TakenOver() {
 		t.Error("a takeover by the former secret is ignored")
+	}
+}
+
+// Settlement's nodes have restarted far behind by the second restore.
+func TestARestoreIsLaterThanTheOneWhoseLogItContinues(t *testing.T) {
+	key := operatorKey(1)
+	first := restoredAt(t, foundedWith(t, 1, key), key, 100, 5000)
+	posting := func(state *safety.State, in uint64) *safety.Takeovers {
+		return &safety.Takeovers{In: api.Block{Number: in}, Signed: []safety.SignedTakeover{takeoverOf(t, state, key)}}
+	}
+	second := restoredAt(t, mustApply(t, first, posting(first, 101)), key, 50, 6000)
+	if after, _ := second.Apply(posting(first, 101)); after.TakenOver() {
+		t.Error("the first restore's takeover stops the second")
+	}
+	second = restoredAt(t, first, key, 50, 6000)
+	if after, _ := first.Apply(posting(second, 102)); !after.TakenOver() {
+		t.Error("the first restore ignores the second's takeover")
 	}
 }
 

@@ -49,7 +49,10 @@ func (v *Validator) copyOwner() *logcopy.Owner {
 	if !isCurrent || !v.votesIn(snapshot) || snapshot.Drill() {
 		return nil
 	}
-	return &logcopy.Owner{Key: snapshot.Network().Key, Restore: snapshot.NoticeBase(), History: snapshot.Generation}
+	return &logcopy.Owner{
+		Key: snapshot.Network().Key, Restore: snapshot.NoticeBase(), History: snapshot.Generation,
+		Provisional: snapshot.Provisional(),
+	}
 }
 
 // hurryCopy has a notice, a halt or a resume copied at once.

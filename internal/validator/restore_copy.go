@@ -52,6 +52,10 @@ func (r *Restoration) latestCopy(ctx context.Context, own *raftlog.Copy) (*raftl
 		if err != nil {
 			return nil, err
 		}
+		// The name only says which cluster is the real one.
+		if order, _ := own.Compare(named.Copy); order > 0 && named.Restore == state.NoticeBase() {
+			return own, nil
+		}
 		return r.take(named), nil
 	}
 	return r.choose(ctx, store, own, state)
@@ -62,7 +66,9 @@ func (r *Restoration) choose(
 	ctx context.Context, store *logcopy.Store, own *raftlog.Copy, state *safety.State,
 ) (*raftlog.Copy, error) {
 	all, err := store.Latest(ctx, state.Network().Key)
-	if err != nil {
+	if unreadable, is := errors.AsType[*logcopy.UnreadableError](err); is && len(unreadable.Others) > 0 {
+		return nil, fmt.Errorf("%w; to give up what it held, name another:%s", err, offer(unreadable.Others))
+	} else if err != nil {
 		return nil, err
 	}
 	rivals := slices.DeleteFunc(slices.Clone(all), func(c logcopy.Found) bool { return len(all) > 1 && wasTakenOver(c) })
@@ -103,9 +109,18 @@ func wasTakenOver(c logcopy.Found) bool {
 }
 
 func errRivalCopies(rivals []logcopy.Found) error {
+	return fmt.Errorf("clusters have run side by side, as in a drill, or a restore that was given --copy "+
+		"was never confirmed, so name the copy to go on from:%s", offer(rivals))
+}
+
+// offer lists some copies for the operator.
+func offer(copies []logcopy.Found) string {
 	var list strings.Builder
-	for _, c := range rivals {
+	for _, c := range copies {
 		fmt.Fprintf(&list, "\n  --copy %v", c)
+		if state, err := stateOf(c.Contents()); err == nil && state.Confirmation() != nil {
+			list.WriteString(" (restored, and never confirmed)")
+		}
 	}
-	return fmt.Errorf("clusters have run side by side, as in a drill, so name the copy of the real one:%s", &list)
+	return list.String()
 }

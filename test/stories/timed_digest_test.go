@@ -3,13 +3,8 @@
 package stories
 
 import (
-	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,23 +32,9 @@ func slowStore(t *testing.T, delay time.Duration, pages uint32) (*network, *node
 	grow(n.A, 10)
 	n.B.Move(n.B.Head().ChildAt(n.A.Head().Time))
 
-	target, err := url.Parse(store.Archive.Endpoint)
-	must(t, err)
-	var slow atomic.Bool
-	proxy := httputil.NewSingleHostReverseProxy(target)
-	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
-	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if slow.Load() {
-			time.Sleep(delay)
-		}
-		proxy.ServeHTTP(w, r)
-	}))
-	t.Cleanup(front.Close)
-	archive := store.Archive
-	archive.Endpoint = front.URL
-
+	archive, slow := slowArchive(t, store, delay)
 	v := n.configure("validator-0")
-	v.config.Archive = &archive
+	v.config.Archive = archive
 	v.start().hasFilled()
 	v.stop()
 	must(t, os.RemoveAll(filepath.Join(v.config.DataDir, "index")))      // as the disk's budget would in time
