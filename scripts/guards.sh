@@ -175,7 +175,7 @@ guard 'Doubt: a low head under an unread batch is proof' verdict/drops.go 'd.dip
 guard "Doubt: replicas vouch while the sequencer's node is unheard" verdict/nodes.go 'awaited || n.mayHaveRewoundUnheard(agreed, now)' 'awaited' internal/verdict .
 guard 'Doubt: replicas that trail a rebuild refute' verdict/proof.go 'if f.Block.Number > agreed.Live &&' 'if false &&' internal/verdict .
 guard 'Doubt: replicas that trail a rebuild make a log invalid' verdict/check.go 'return c.Owed() != nil &&' 'return false &&' test/stories ARebuiltBlocksLog
-guard 'Doubt: time ends the wait of a late consumer' verdict/proof.go 'if f.AfterNotice {' 'if false {' test/stories FrozeForLong
+guard 'Doubt: time ends the wait of a late consumer' verdict/proof.go 'if f.AfterNotice {' 'if false {' internal/verdict .
 guard 'Doubt: a node that says slow down is unreached' validator/word.go 'f.settlement.CountsAsReached(' 'f.settlement.Reaches(' test/stories WhileSettlementSaysSlowDown
 guard 'Doubt: a chain that says slow down is silent' ingest/watch/poller.go ' || p.throttled.lately(now)' '' test/stories SaysSlowDownIsNotAbandoned
 guard 'Gate: fallen blocks are not asked for late' verdict/rule.go $'\t\tlate = MaxLag\n' $'\t\tlate = 0\n' internal/verdict .
