@@ -273,7 +273,7 @@ guard 'Gate: a reorganization is recorded before its blocks are read' ingest/wat
 guard 'Gate: an abandon asks settlement at once' ingest/watch/watcher.go 'verdict.Suspicion{Since: time.Now()}' 'verdict.Suspicion{Since: time.Now().Add(-verdict.MaxLag)}' internal/ingest/watch .
 guard 'Gate: a late consumer is linked to an announced block' ingest/digest/fallen.go ' && c.Announced(n)' ' && false' internal/ingest/digest Announce
 guard 'Gate: a late consumer waits for an announcement that was dropped' ingest/digest/fallen.go ' && c.Announced(n)' '' internal/ingest/digest Announce
-guard 'Gate: an early consumer outlives an announced block' ingest/digest/fallen.go 'return announced && ' 'return true || announced && ' internal/ingest/digest Announce
+guard 'Gate: an early consumer is not linked to an announced block' ingest/digest/fallen.go 'return announced && ' 'return true || announced && ' internal/ingest/digest Announce
 guard 'Gate: a false declaration fells its block with no word from the nodes' ingest/digest/declared.go 'if !c.IsInvalid(link.Block) {' 'if false {' test/stories RollbackIsTakenBack
 guard 'Gate: a false declaration is never refuted' ingest/digest/declared.go 'if !proven {' 'if !proven || true {' test/stories FalselyDeclaresAFallenSource
 guard 'Gate: a link is declared to an announced block' safety/declaration.go ' && !source.announced(n)' '' internal/ingest/digest Announce

@@ -56,6 +56,7 @@ func TestAnAnnouncementsReplySaysWhatItDid(t *testing.T) {
 		"both are posted":      {[]string{"see A1 A2", "post A1..A2", "doubt A1..A2", "unposted A"}, api.OutcomePosted, 0},
 		"a rival is posted":    {[]string{"post A1'..A2'", "doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 0},
 		"a shorter one is":     {[]string{"post A1'", "doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 0},
+		"its child is invalid": {[]string{"see A3", "void A3", "doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 2},
 		"the last has a child": {[]string{"see A1 A2", "doubt A1..A2", "see A3"}, api.OutcomeBuiltUpon, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -70,5 +71,14 @@ func TestAnAnnouncementsReplySaysWhatItDid(t *testing.T) {
 				t.Errorf("the reply is %+v, and not %+v: %v", got, want, err)
 			}
 		})
+	}
+}
+
+func TestTheRecordOfAnAnnouncementThatHasEndedIsRefused(t *testing.T) {
+	s := newScript(t, 2)
+	s.run("doubt A1")
+	rewind := s.observeUnposted(s.model.mayFall(0)[0]).record
+	if _, err := mustApply(t, s.state, rewind).Apply(rewind); !errors.Is(err, safety.ErrStale) {
+		t.Errorf("a second copy gives %v", err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/meridian-network/belay/api"
 )
 
 // These hold the rules of release de916af3, by which its log is replayed.
@@ -62,6 +63,9 @@ func TestADoubtEndsWithItsCauseAndFellsNothing(t *testing.T) {
 		}
 		s.apply(end(s))
 		s.wantWaiting("once " + name)
+		if kept := s.state.chains[0].rewinds; len(kept) > 0 {
+			t.Errorf("once %s, it keeps blocks out: %+v", name, kept)
+		}
 	}
 }
 
@@ -112,5 +116,15 @@ func TestAnAnnouncementWithNoNumberThatWasBuiltUponRefusesItsHeldRewind(t *testi
 	before := s.state.Basis(0)
 	if s.apply(s.next(0, 1)); s.state.Basis(0) == before {
 		t.Error("the basis is the same")
+	}
+}
+
+func TestAnAnnouncementIsNarrowedOnlyToItsOwnBlocks(t *testing.T) {
+	s, a := announcedThree(t)
+	s.apply(&Announce{Was: a.First, First: s.block(0, 2), Last: a.Last})
+	for _, first := range []api.Block{a.First, {Number: 3}} {
+		if _, err := s.state.Apply(&Announce{Was: s.block(0, 2), First: first, Last: a.Last}); !errors.Is(err, ErrStale) {
+			t.Errorf("narrowing it to %v gives %v", first, err)
+		}
 	}
 }

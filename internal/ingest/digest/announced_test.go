@@ -159,3 +159,10 @@ func TestAConsumerThatIsNewerThanARollbacksMomentDoesNotFallByItsDeclaration(t *
 		t.Error("it has fallen")
 	}
 }
+
+// It can then fall in its source's own notice.
+func TestAnAnnouncementHoldsUpNoConsumerThatCameBeforeIt(t *testing.T) {
+	if !newAnnouncedScene(t, 2, true).look() {
+		t.Error("the consumer has not matched")
+	}
+}
