@@ -25,6 +25,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [A voter that comes back](returning-voter.md): trusting no disk, not even for who the voters are, and the models of that rule.
 - [Sealing a notice](seal.md): how one log shows which of its notices were agreed.
 - [The agreed log in the object store](log-copy.md): tails against whole backups, and drills that share the bucket.
+- [Trying to break recovery](breaking-recovery.md): slow and damaged stores, two restores in a row, and old voters.
 - [What no system can do](what-no-system-can-do.md): five limits of the promises, each with its proof.
 - [Elections with no deadline](elections.md): voters say whom they back, so that no wait grows.
 - [The read path](read-path.md): floors against linearizable reads.

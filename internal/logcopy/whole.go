@@ -58,7 +58,8 @@ func (w *Writer) copyWhole(ctx context.Context, before listing) (listing, error)
 	}
 	f := w.store.folderOf(owner.Key)
 	now, err := f.list(ctx)
-	if err == nil && owner.Restore != 0 && !owner.Provisional && !slices.Contains(now.names, replacesName(owner.Restore)) {
+	replaces := owner.Restore != 0 && !owner.Provisional
+	if err == nil && replaces && !slices.Contains(now.names, replacesName(owner.Restore)) {
 		err = f.replaceOthers(ctx, now, owner.Restore)
 	}
 	if err != nil {
