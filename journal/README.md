@@ -81,4 +81,5 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [Auditing several nodes](audit.md): one world with every arrangement, and forbidding a retry on a busy machine.
 - [Capacity, return and history](capacity.md): finding a validator's limit, and what set it.
 - [Hunting with chaos](hunting-with-chaos.md): three times the faults, power loss, and a slow disk.
+- [Judging doubts](judging-doubts.md): how the four judges time a wait, and forbid a notice that has no proof.
 - [Simulating whole clusters](simulation.md): the real validator under a seeded scheduler, and what still has a stand-in.

@@ -169,12 +169,12 @@ func (l lateness) afterLostWitness() listedBug {
 	return l.begunAgain(bugLostWitness, l.lowHeadUntil(), cascadeWithin+l.longer)
 }
 
-// behindUnreadBatch covers a conflict whose batch waits behind a misplaced one, as no node serves the header that would show that.
+// behindUnreadBatch covers any notice for a chain that has posted a rival, or a misplaced block, whose header no node serves.
 func (l lateness) behindUnreadBatch() listedBug {
 	var last time.Duration
 	for _, b := range l.fallen {
-		if b.postedRival() != nil {
-			last = max(last, b.chain.misledUntil)
+		if rival := b.postedRival(); rival != nil {
+			last = max(last, b.chain.misledUntil, rival.headerServedSince())
 		}
 	}
 	return l.begunAgain(bugDeadRival, last, cascadeWithin+l.longer)
