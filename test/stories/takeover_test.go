@@ -121,7 +121,7 @@ func TestATakeoverStopsAWholeClusterThatRunsUnseen(t *testing.T) {
 	t.Parallel()
 	for _, how := range []string{"hears settlement", "hears it only through its reader", "is cut off from it"} {
 		t.Run(how, func(t *testing.T) {
-			n, old := threeVoters(t)
+			n, old := threeVoters(heavy(t)) // Each case has seven validators, so they take turns.
 			reader := n.configure("reader-0")
 			must(t, os.Remove(reader.config.JWTSecretFile))
 			old = append(old, reader.start())
