@@ -236,3 +236,16 @@ func TestDeclarationsOfBlocksThatNeverComeTakeBoundedRoom(t *testing.T) {
 		t.Error("there is no room, though that height is final")
 	}
 }
+
+func TestABlockIsOvertakenOnceItsDeclaredSourceArrivesOnAnInvalidOne(t *testing.T) {
+	s := newScript(t, 2)
+	s.run("see A1")
+	s.run("void A1")
+	s.run("head B1")
+	s.block("B1").nextNotice = 1
+	s.run("declare B1 A2")
+	s.run("head A2")
+	if s.state.Chain(1).IsLive(s.block("B1").ref()) {
+		t.Error("B1 is still live")
+	}
+}

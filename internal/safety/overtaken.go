@@ -45,7 +45,8 @@ func (t *step) overtakenLink(i int, b *block) (lost Link, found bool) {
 	lookedAtBefore := b.Number > was.Posted && b.Number <= was.live() && was.at(b.Number) == b
 	for _, u := range b.Unsure {
 		source, before := &t.chains[u.Chain], &t.before.chains[u.Chain]
-		sourceLostNothing := source.Revision == before.Revision && source.gone == before.gone
+		gainedInvalid := source.branch != before.branch && source.top() > source.live()
+		sourceLostNothing := source.Revision == before.Revision && source.gone == before.gone && !gainedInvalid
 		if (!lookedAtBefore || !sourceLostNothing) && t.overtaken(u) {
 			return u.Link, true
 		}
