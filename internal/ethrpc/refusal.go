@@ -34,7 +34,8 @@ const (
 // Providers share no code for these two refusals, and one's code for a rate is another's for a size.
 // So the words count.
 var (
-	saysTooOften = regexp.MustCompile(`(?i)rate.?limit|rate exceeded|too many requests|request limit|compute units`)
+	saysTooOften = regexp.MustCompile(
+		`(?i)rate.?limit|rate exceeded|too many requests|request limit|compute units|quota|credits|throttl`)
 	saysTooLarge = regexp.MustCompile(`(?i)too (large|big)|size|batch limit`)
 )
 
@@ -50,7 +51,8 @@ func (r *refusal) Is(target error) bool {
 func (r *refusal) tooOften() bool {
 	has429 := r.status == http.StatusTooManyRequests || r.Code == http.StatusTooManyRequests
 	overSomeLimit := r.Code == codeLimitExceeded || r.Code == codeOverRateLimit
-	return has429 || saysTooOften.MatchString(r.Message) || (overSomeLimit && !r.tooLarge())
+	planIsSpent := r.status == http.StatusPaymentRequired
+	return has429 || planIsSpent || saysTooOften.MatchString(r.Message) || (overSomeLimit && !r.tooLarge())
 }
 
 func (r *refusal) tooLarge() bool {
@@ -63,8 +65,18 @@ func Answered(err error) bool {
 	return refused || errors.Is(err, ErrNotFound) || errors.Is(err, ErrBadReply)
 }
 
-// refusalIn returns the refusal in a response whose status is an error.
-// Proxies put JSON-RPC's errors under such statuses.
+// unreadable returns the error for a reply that is no answer to its request.
+// A gateway may refuse a call as one too many in a form of its own, with no error for a status.
+func (c *conn) unreadable(reply []byte, why error) error {
+	if len(reply) < freeBytes {
+		if r := refusalIn(&http.Response{StatusCode: http.StatusOK, Status: "200 OK"}, reply, c.url); r.tooOften() {
+			return r
+		}
+	}
+	return fmt.Errorf("%w: %w", ErrBadReply, why)
+}
+
+// refusalIn returns the refusal in a response that has no result. Proxies put JSON-RPC's errors under any status.
 func refusalIn(reply *http.Response, body []byte, from *url.URL) *refusal {
 	r := &refusal{Code: reply.StatusCode, Message: "HTTP " + reply.Status}
 	var said struct {

@@ -38,6 +38,10 @@ func TestThrottlingIsToldFromOtherRefusals(t *testing.T) {
 		{200, -32016, "slow down", true},
 		{200, -32007, "100/second request limit reached", true},
 		{403, -32090, "Too many requests", true},
+		{402, -32000, "upgrade your plan", true},
+		{403, -32000, "Monthly quota exceeded", true},
+		{200, -32003, "out of credits", true},
+		{200, -32000, "request throttled", true},
 		{200, -32007, "Request is too big", false},
 		{200, -32005, "Number of requests exceeds max batch size", false},
 		{503, -32011, "no backend is healthy", false},
@@ -52,6 +56,24 @@ func TestThrottlingIsToldFromOtherRefusals(t *testing.T) {
 			if err == nil || errors.Is(err, ErrThrottled) != c.throttled || !strings.Contains(err.Error(), c.text) {
 				t.Errorf("%+v gave %v", c, err)
 			}
+		}
+	}
+}
+
+func TestThrottlingIsKnownInAReplyThatIsNotJSONRPC(t *testing.T) {
+	for body, throttled := range map[string]bool{
+		`{"error":"rate limit exceeded"}`:                     true,
+		`{"id":"0","error":{"code":-32005,"message":"wait"}}`: true,
+		`{"message":"Too Many Requests"}`:                     true,
+		`Too many requests`:                                   true,
+		`{"error":"no backend"}`:                              false,
+	} {
+		p := behindProxy(t, func(w http.ResponseWriter, _ *http.Request, _ string) bool {
+			_, _ = w.Write([]byte(body))
+			return true
+		})
+		if err := p.poll(t); err == nil || errors.Is(err, ErrThrottled) != throttled {
+			t.Errorf("%s gave %v", body, err)
 		}
 	}
 }
