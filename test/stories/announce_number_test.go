@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"math"
 	"testing"
 
 	"github.com/meridian-network/belay/api"
@@ -47,4 +48,32 @@ func TestAnAnnouncementsNumberWorksOnceAndOutlastsARestart(t *testing.T) {
 	if want := (api.AnnounceReply{Outcome: api.OutcomeRolledBack, Notice: 2, LastAnnouncement: 6}); err != nil || got != want {
 		t.Errorf("the client's own number got %+v, %v", got, err)
 	}
+}
+
+func TestNoAnnouncementsNumberSilencesItsChainEvenAcrossARestore(t *testing.T) {
+	n, v := alone(t)
+	sequencer := v.sequencerOf(n.A)
+	announces := func() {
+		t.Helper()
+		dropped := n.A.Add(hello)
+		v.shows("cross-unsafe", dropped)
+		n.A.Move(dropped.Parent)
+		got, err := sequencer.Announce(t.Context(), n.A.ID, client.Rewind{First: dropped.Block, Last: dropped.Block})
+		if err != nil || got.Outcome != api.OutcomeRolledBack || got.Notice == 0 {
+			t.Fatalf("the announcement got %+v, %v", got, err)
+		}
+	}
+	takes := func(number uint64) error {
+		unseen := n.A.Head().Child().Block
+		return sequencer.Call(t.Context(), nil, "belay_announceRewind", announcement(n.A, unseen, unseen, number)...)
+	}
+	announces()
+	restore := v.backUp()
+	wantCode(t, takes(math.MaxUint64-1), api.CodeMalformed)
+	wantCode(t, takes(math.MaxUint64), api.CodeMalformed)
+	must(t, takes(math.MaxInt64))
+	announces()
+	restore()
+	v.confirm()
+	announces()
 }
