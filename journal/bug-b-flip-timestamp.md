@@ -47,7 +47,9 @@ The core demands headers only of dated records, which are all that a validator p
 **Tests.** `TestABlockRisesThoughItsSourcesTimestampWasMisread`, and those named `TestTimestamp…`. One flips every bit of a head's record in turn. `scripts/guards.sh Timestamps` disables each of seven parts of the cure, and a test notices each.
 
 **Cost.** A header of 626 bytes takes 2.8 µs to read and hash, in each of three runs on a busy machine. At the target's 60 blocks a second the agreed log grows by 38 kB more a second.
-A record holds 512 kB of headers, so a chain catches up by about 850 blocks at a time, where it did by 2,048. A whole cluster's speed was not compared.
+A record holds 512 kB of headers, so a chain catches up by about 850 blocks at a time, where it did by 2,048.
+`TestAChainWithALongBacklogStallsNobodyByItsAnnouncements` has three voters agree on 250,000 blocks. On three cores it took 118 s, against 98 s at de916af3.
+That is one run of each on a busy machine, and the first has this release's other changes too. No workload was compared.
 A forgery that only an unread anchor or the oldest indexed block rules out now waits until a node of its source serves that header.
 
 **Left.** Timestamps that de916af3 agreed stay believed.
