@@ -30,4 +30,9 @@ The signed log is in no public answer, and not in the agreed log. Otherwise whoe
 - If settlement drops the takeover's block after the wait, voters that were paused throughout never see it. The transaction is usually included again, and may be sent again.
 - Copies of most voters' folders that are started at the same addresses, beside their originals and with no restore, are two clusters with one identity. Neither has anything to post.
 
+[What no system can do](what-no-system-can-do.md#old-voters-that-no-takeover-reaches) has the proofs.
+
+**Old secrets, again.** A restore at first dropped every earlier key. A later restore from an older backup, with its secret, then waited out a takeover that nobody heeded.
+So a cluster now keeps them (`TestARestoredClusterHeedsTheSecretOfAnOlderBackup`), and only `--forget-old-secrets` drops them.
+
 **Tests.** `test/stories/takeover_test.go`, `TestMostVotersThatRecoverGaveUpConfirmNothingWhenTheyWake`, and on real geth `TestAPrintedTakeoverStopsTheOldCluster`.

@@ -38,3 +38,16 @@ Test: `TestANoticeThatWasHeldUpNamesANewerBlockOnlyIfBuiltOnOneThatItReplaces`.
 A block's receipts may never be served. It consumed one message in one world, and two in the other. Its notice is due within 10 s in both. So a notice counts the blocks that were read, and says how many were not.
 
 Tests: `TestANoticeCountsTheMessagesOfEveryBlockThatWasRead` and `TestANoticeSaysHowManyBlocksItsCountLeavesOut`.
+
+## Old voters that no takeover reaches
+
+**Copies of most voters' folders are started elsewhere, at the same addresses, with no restore.** In one world the voters have only restarted, and must serve within 15 s with no operator.
+In the other their originals still run, cut off. The copies have the same disks, addresses and replies in both. The originals see nothing new, as nobody has posted anything, and must serve too.
+An object store cannot part the two, since no check may wait for it. `belay recover` is the input that differs.
+
+**Settlement drops the takeover after the wait, and the old voters were paused throughout.** They wake to the same settlement as in a world with no restore, where they must serve within 20 s.
+The new cluster cannot foresee the reorganization. Only a wait for finality would help, which is 13 minutes on Ethereum, with no halt acknowledged, where the promise has 50 s.
+So this holds for any system that waits only the promised time. A takeover that was dropped is not posted, and the operator can post it again.
+
+**The takeover is signed with a secret that the running cluster never had, or was told to forget.** The cluster must ignore it, or any stranger or thief could stop it.
+The restore has an older backup and no store. It sees the same as in a world where that backup's own cluster was the last, and heeds the secret.

@@ -130,6 +130,23 @@ func TestARestoreIsLaterThanTheOneWhoseLogItContinues(t *testing.T) {
 	}
 }
 
+func TestARestoredClusterHeedsTheSecretOfAnOlderBackup(t *testing.T) {
+	first, second := operatorKey(1), operatorKey(2)
+	backup := foundedWith(t, 1, first)
+	takeover := takeoverOf(t, restoredAt(t, backup, first, 200, 7000), first)
+	ends := func(live *safety.State) bool {
+		live = mustApply(t, live, live.Confirmation())
+		return mustApply(t, live, nextSettlementBlock(live, takeover)).TakenOver()
+	}
+	live := restoredAt(t, restoredAt(t, backup, second, 100, 5000), second, 101, 6000)
+	if !ends(live) {
+		t.Error("the cluster ignores a takeover that a restore would wait out")
+	}
+	if ends(viaCheckpoint(t, live.WithoutFormerKeys())) {
+		t.Error("a secret that the operator has had forgotten stops the cluster")
+	}
+}
+
 func TestAReaderCanNeitherGiveAKeyNorEndTheWaitForATakeover(t *testing.T) {
 	for _, record := range []safety.Record{&safety.TakeoverKey{}, &safety.Takeovers{}} {
 		if safety.Observes(safety.Encode(record)) {

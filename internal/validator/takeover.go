@@ -66,6 +66,9 @@ func (r Restoration) withTakeover(ctx context.Context, state *safety.State) (*sa
 	}
 	key := takeoverKeyOf(secret)
 	state = state.WithTakeover(safety.PublicKeyOf(key), head, r.Drill)
+	if r.ForgetSecrets {
+		state = state.WithoutFormerKeys()
+	}
 	if r.Takeover != nil {
 		r.Takeover(takeoverCode(state, key))
 	}

@@ -287,6 +287,9 @@ func TestWithoutSettlementTheGateIsClosedButGivesTheRebuild(t *testing.T) {
 	replace(source)
 	waitFor(t, "the gate to close", func() bool { return !v.opensGate() })
 	v.neverValid(final)
+	if code := v.opStackCode(nil, n.B); code != 0 {
+		t.Errorf("an empty access list gives %d", code)
+	}
 	v.owes(n.B, "B1")
 	if v.opensGate() {
 		t.Error("a sequencer that has rebuilt may seal")
