@@ -166,13 +166,18 @@ func TestATakeoverOutwaitsAClusterWhoseSettlementNodeHasFrozen(t *testing.T) {
 	fresh.follows(n.S).BlockTime = blockTime
 	fresh.start()
 	old.outlives(final)
-	old.endpoints[n.S].Lag(n.S.Head())
+	frozenAt := n.S.Head()
+	old.endpoints[n.S].Lag(frozenAt)
 	n.S.Add(takeover)
 	posted := time.Now()
 	fresh.halt("held by the new cluster")
 	if waited := time.Since(posted); waited < 4*blockTime+2*time.Second {
 		t.Errorf("the halt is acknowledged %v after the takeover", waited)
 	}
+	old.neverValid(final)
+	old.endpoints[n.S].Lag(frozenAt.Parent) // The node restarts behind, and freezes where it did.
+	time.Sleep(time.Second)
+	old.endpoints[n.S].Lag(frozenAt)
 	old.neverValid(final)
 }
 
