@@ -44,6 +44,9 @@ Replicas that trail a rebuild could refute a consumer of the new block, where no
 - The new search for a header asked the core only once it had found one. A hash that Belay had read at another height then held its chain up for ever. Two stories showed it.
 - It kept the header that it had found. One hash that was posted 16,000 times then gave a record at every look, and put a rollback off by over 30 s. A notice now goes first.
 - A validator that applied a notice 70 ms late had already taken the sibling for proof, and kept that. The simulation found it. Such a proof is now given up, and the core refuses its record.
+- Any new block of its source ended a late consumer's wait, even one below the block that it named. A node that thawed block by block then felled it.
+- Time on an old branch or a sibling counted towards a low head's 8 s, so leaving it by way of the common ancestor was a rollback at once.
+- A refusal counted for a second. Refusals that each took longer left gaps, which added up to an outage. Holding it until the next poll ended was not enough either.
 - The status timed each posted block by itself, so 300 misplaced batches in a row would never have been named.
 
 ## What is left

@@ -177,7 +177,7 @@ guard 'Doubt: replicas that trail a rebuild refute' verdict/proof.go 'if f.Block
 guard 'Doubt: replicas that trail a rebuild make a log invalid' verdict/check.go 'return c.Owed() != nil &&' 'return false &&' test/stories ARebuiltBlocksLog
 guard 'Doubt: time ends the wait of a late consumer' verdict/proof.go 'if f.AfterNotice {' 'if false {' internal/verdict .
 guard 'Doubt: a node that says slow down is unreached' validator/word.go 'f.settlement.CountsAsReached(' 'f.settlement.Reaches(' test/stories WhileSettlementSaysSlowDown
-guard 'Doubt: a chain that says slow down is silent' ingest/watch/poller.go ' || p.throttled.lately(now)' '' test/stories SaysSlowDownIsNotAbandoned
+guard 'Doubt: a chain that says slow down is silent' ingest/watch/poller.go ' || p.throttled()' '' test/stories SaysSlowDownIsNotAbandoned
 guard 'Gate: fallen blocks are not asked for late' verdict/rule.go $'\t\tlate = MaxLag\n' $'\t\tlate = 0\n' internal/verdict .
 guard 'Gate: a batch displaces before settlement is asked late' verdict/astray.go 'l.ask(&l.AskSettlement, s, MaxLag)' 'l.ask(&l.AskSettlement, s, 0)' internal/verdict .
 guard 'Gate: a chain is sent back before it is asked late' verdict/astray.go 'l.ask(&l.Ask, &s.Suspicion, MaxLag)' 'l.ask(&l.Ask, &s.Suspicion, 0)' internal/verdict .

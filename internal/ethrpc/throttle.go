@@ -18,6 +18,8 @@ const (
 	// up to maxBackoff.
 	minBackoff = 50 * time.Millisecond
 	maxBackoff = time.Second
+	// throttleMemory is how long after a pause the next refusal is awaited. A busy node may take seconds over it.
+	throttleMemory = 5 * time.Second
 	// maxRetryAfter bounds the pause that a node can ask for. A spent quota may be raised long before it is renewed.
 	maxRetryAfter = 5 * time.Minute
 )
@@ -40,6 +42,14 @@ func (t *throttle) check() error {
 		return fmt.Errorf("%w for another %v, as it %w", errHeldBack, left.Round(time.Millisecond), t.reason)
 	}
 	return nil
+}
+
+// Throttled reports whether the node has lately refused a call as too many, and has served none since.
+func (n *Node) Throttled() bool {
+	t := n.heads.throttle
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.backoff > 0 && time.Since(t.until) < throttleMemory
 }
 
 // pass makes a call unless the node is being left alone, and begins a pause if the node refuses it as too many.

@@ -24,10 +24,23 @@ func (v *node) explains(kind api.ProblemKind, words string) {
 	})
 }
 
-func saysSlowDown(e *chaintest.Endpoint) {
+func saysSlowDown(e *chaintest.Endpoint) { saysSlowDownAfter(e, 0) }
+
+func saysSlowDownAfter(e *chaintest.Endpoint, delay time.Duration) {
 	e.Tamper(chaintest.Everything, func(string) string {
+		time.Sleep(delay)
 		return `{"jsonrpc":"2.0","id":null,"error":{"code":-32005,"message":"over the rate limit"}}`
 	})
+}
+
+func TestSettlementCountsAsReachedBetweenRefusalsThatComeSlowly(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	saysSlowDownAfter(v.endpoints[n.S], 1700*time.Millisecond)
+	n.S.Add(post(a1))
+	replace(a1)
+	v.outlasts(20*time.Second, b1)
 }
 
 // A batch lands meanwhile, and its sequencer fails over to a rival.
@@ -179,4 +192,51 @@ func TestNothingStaysValidAfterARewindThatNoValidatorHears(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A has built the same logs again behind a frozen node, which then thaws block by block.
+func TestANodeThatCatchesUpBelowALateConsumersBlockRefutesNothing(t *testing.T) {
+	n, v := alone(t)
+	a1, a2, a3 := n.A.Add(hello), n.A.Add(hello), n.A.Add(hello)
+	v.shows("cross-unsafe", a3)
+	n.A.Move(a1.Parent)
+	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a3.Block))
+	v.endpoints[n.A].Lag(a1.Parent)
+	t1 := a1.Parent.ChildRepeating(a1)
+	t2 := t1.ChildRepeating(a2)
+	t3 := n.A.Move(t2.ChildRepeating(a3))
+	b1 := n.B.Add(consume(t3.Message(0)))
+	v.outlasts(10*time.Second, b1)
+	v.endpoints[n.A].LagFor(500*time.Millisecond, t1)
+	v.shows("cross-unsafe", b1)
+}
+
+// A node changes branch by way of the common ancestor.
+func TestTimeOnAnOldBranchDoesNotCountTowardsALowHead(t *testing.T) {
+	n, v := alone(t)
+	stale := n.A.Add(hello)
+	v.shows("cross-unsafe", stale)
+	rival := n.A.Move(stale.Parent.Child(emit("other")))
+	v.told("rollback A1: A0")
+	a2, b1 := n.A.Add(), n.B.Add(consume(rival.Message(0)))
+	v.shows("cross-unsafe", b1, a2)
+	v.endpoints[n.A].Lag(stale)
+	v.outlasts(11*time.Second, b1)
+	v.endpoints[n.A].LagFor(500*time.Millisecond, stale.Parent)
+	v.outlasts(3*time.Second, b1)
+}
+
+func TestTimeOnASiblingDoesNotCountTowardsALowHead(t *testing.T) {
+	n, v := alone(t)
+	b1 := n.B.Add(hello)
+	c1 := n.C.Add(consume(b1.Message(0)))
+	a1, b2 := n.pair()
+	v.shows("cross-unsafe", b2, c1)
+	replace(a1)
+	v.told("rollback A1: A0 B1")
+	v.endpoints[n.B].Lag(b1.Parent.ChildRepeating(b1))
+	v.outlasts(11*time.Second, c1)
+	n.B.Move(b1)
+	v.endpoints[n.B].LagFor(500*time.Millisecond, b1.Parent)
+	v.outlasts(3*time.Second, c1)
 }

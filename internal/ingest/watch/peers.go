@@ -133,7 +133,7 @@ func (w *Watcher) Reaches(now time.Time) bool { return w.hearing(now) == reached
 // CountsAsReached is [Watcher.Reaches], if a node that refuses requests as too many is healthy.
 // It is there, and may have a batch. So no block counts as unposted for that.
 func (w *Watcher) CountsAsReached(now time.Time) bool {
-	return w.hearingWith(now, func(p *poller) bool { return p.throttled.lately(now) }) == reached
+	return w.hearingWith(now, (*poller).throttled) == reached
 }
 
 // Word returns what the validator has to tell its peers.
