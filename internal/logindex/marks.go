@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/message"
 )
 
@@ -86,15 +88,17 @@ func (d *disk) mark(at height) *record {
 	return nil
 }
 
-// earlierMark returns the mark that another names, or nil if that is gone.
+// earlierMark returns the mark that another names, or nil if it names none. Of one that has made room, only
+// the writer and the number are left. That writer's lower marks may still be on the disk, and be right.
 func (d *disk) earlierMark(mark *record) *record {
 	name, number := binary.BigEndian.Uint64(mark.Parent[:]), binary.BigEndian.Uint64(mark.Parent[8:])
-	if name != 0 {
-		if earlier := d.mark(height{mark.Chain, number}); earlier != nil && earlier.Time == name {
-			return earlier
-		}
+	if name == 0 {
+		return nil
 	}
-	return nil
+	if earlier := d.mark(height{mark.Chain, number}); earlier != nil && earlier.Time == name {
+		return earlier
+	}
+	return &record{Block: Block{Chain: mark.Chain, Number: number, Time: name}}
 }
 
 // confirm takes a block that is known to be final, and reports whether the disk has a mark for it. That then counts.
@@ -118,3 +122,38 @@ func (x *Index) link(id blockID) {
 		x.keep(finalMark(id))
 	}
 }
+
+// resolveByDigest is [Index.resolve] for a segment's highest block, if the disk's blocks give the agreed digest.
+// An object has no parent links, so nothing else leads past the segments above, once they are only in the archive.
+func (x *Index) resolveByDigest(id blockID) blockID {
+	in := id.segment()
+	if !id.wantsFinal() || id.number != in.first+segmentHeights-1 || !x.vouchedFor(in) {
+		return id
+	}
+	if s := x.disk.existing(in); s != nil {
+		for _, r := range s.slot(id.number).blocks {
+			if digest, whole := x.digestDownFrom(r.id()); whole && digest == x.digests.Of(in.chain, in.first) {
+				return r.id()
+			}
+		}
+	}
+	return id
+}
+
+// digestDownFrom returns the digest of the object that has a block as its highest, if all of its blocks are held.
+func (x *Index) digestDownFrom(id blockID) (digest common.Hash, whole bool) {
+	object := &objectWriter{to: nowhere{}}
+	for range segmentHeights {
+		p := x.whole(id)
+		if p == nil || object.add(p) != nil {
+			return digest, false
+		}
+		id = blockID{height{id.chain, p.Number - 1}, p.Parent}
+	}
+	digest, _, err := object.finish()
+	return digest, err == nil
+}
+
+type nowhere struct{}
+
+func (nowhere) WriteAt(data []byte, _ int64) (int, error) { return len(data), nil }

@@ -94,3 +94,32 @@ func TestADeadChainsOldMarksPushNoNewBlockOutOfMemory(t *testing.T) {
 	}
 	fresh.expect(t, x, Matches)
 }
+
+// An archived segment makes room before a lower one that the store has yet to take. It had the first process's last mark.
+func TestAnEarlierProcesssMarksCountThoughItsLastHasMadeRoom(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, 600, 1), t.TempDir()
+	finalizeIn(t, dir, blocks[:100]...)
+	finalizeIn(t, dir, blocks[99:300]...)
+	if err := finalizeIn(t, dir, blocks[299:]...).disk.remove(blocks[299].id().segment()); err != nil {
+		t.Fatal(err)
+	}
+	n := startNode(t, dir, deadA, new(fakeChain))
+	n.setFinal(blocks[599])
+	n.finds(t, Matches, Public, claimsOf(blocks[100:segmentHeights])...)
+}
+
+// The disk has de916af3's marks, and has dropped the segment above them. A is dead, and the store then loses their object.
+func TestTheAgreedDigestProvesBlocksThatNoParentLinkReaches(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, 2*segmentHeights+10, 1), t.TempDir()
+	s3, first := archived(t, Options{}, blocks), blocks[:segmentHeights]
+	finalizeUnnamed(t, dir, slices.Concat(forkOf(first), first, blocks[2*segmentHeights:], forkOf(first))...)
+	file := s3.Objects()[0]
+	sound := contentOf(t, file)
+	overwrite(t, file, nil)
+	n := startOnDisk(t, dir, deadA, s3, blocks[len(blocks)-1])
+	awaitContent(t, file, sound)
+	eventually.Holds(t, "the walk ends", func() bool { return n.chain(chainA).markedBelow.Load() > 0 })
+	expectFinal(t, n.index, true, first...)
+}
