@@ -91,3 +91,23 @@ func TestAProxysPageIsNotTakenForAListing(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheStoreCanSayThatTheBucketIsGone(t *testing.T) {
+	c, proxy := s3test.Start(t).Archive, httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(proxy.Close)
+	c.Bucket, c.Region = "deleted", "us-east-1"
+	for endpoint, want := range map[string]bool{c.Endpoint: true, proxy.URL: false} {
+		c.Endpoint = endpoint
+		b, err := Open(&c)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(b.Close)
+		for _, failure := range b.List(t.Context(), "folder") {
+			err = failure
+		}
+		if err == nil || IsGone(err) != want {
+			t.Errorf("that %v means a deleted bucket is %v", err, !want)
+		}
+	}
+}

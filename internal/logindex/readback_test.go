@@ -3,6 +3,7 @@ package logindex
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -114,4 +115,26 @@ func TestAnObjectOfAnotherHistoryIsWrittenAgainThoughItsDigestIsAgreed(t *testin
 	finalizeUnnamed(t, dir, blocks...)
 	startOnDisk(t, dir, Options{}, s3, blocks[len(blocks)-1])
 	awaitContent(t, s3.Objects()[0], contentOf(t, right.Objects()[0]))
+}
+
+// A is dead, and its object has a receipt. The store then says that the whole bucket is gone, which is no outage.
+func TestTheLastCopyDoesNotMakeRoomOnceTheBucketIsDeleted(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, segmentHeights, pageEntries), t.TempDir()
+	s3, last := archived(t, Options{}, blocks), blocks[len(blocks)-1]
+	store(t, manual(t, dir, Options{}), blocks...)
+	reader := startOnDisk(t, t.TempDir(), Options{}, s3, last)
+	awaitReceipt(t, s3, true)
+	reader.Close()
+	if err := os.RemoveAll(filepath.Dir(s3.Folder())); err != nil {
+		t.Fatal(err)
+	}
+	n := startOnDisk(t, dir, Options{BudgetBytes: 2 * fullSegmentBytes, Unserved: chainAIsDead}, s3, last)
+	eventually.Holds(t, "the listing fails", func() bool { return n.chain(chainA).shelf.status.Load().err != nil })
+	for _, s := range run(chainB, 2048, 2048+segmentHeights+10, pageEntries) {
+		if err := n.index.save(t.Context(), s.put(n.index).id()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expectOnDisk(t, n.index, true, last)
 }
