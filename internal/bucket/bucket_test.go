@@ -95,7 +95,7 @@ func TestAProxysPageIsNotTakenForAListing(t *testing.T) {
 func TestOnlyTheStoreCanSayThatTheBucketIsGone(t *testing.T) {
 	c, proxy := s3test.Start(t).Archive, httptest.NewServer(http.NotFoundHandler())
 	t.Cleanup(proxy.Close)
-	c.Bucket, c.Region = "deleted", "us-east-1"
+	c.URL = "s3://deleted/belay"
 	for endpoint, want := range map[string]bool{c.Endpoint: true, proxy.URL: false} {
 		c.Endpoint = endpoint
 		b, err := Open(&c)

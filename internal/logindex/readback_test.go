@@ -2,30 +2,49 @@ package logindex
 
 import (
 	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/meridian-network/belay/internal/bucket"
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/test/eventually"
 	"github.com/meridian-network/belay/test/s3test"
 )
 
 // startOnDisk starts a validator that has a folder and a store, but no node of A. It scrubs often.
 func startOnDisk(t *testing.T, dir string, o Options, s3 *s3test.Server, head sample) node {
-	b, err := bucket.Open(&s3.Archive)
+	n := openOnDisk(t, dir, o, s3.Archive)
+	n.setFinal(head)
+	return n
+}
+
+func openOnDisk(t *testing.T, dir string, o Options, c config.Archive) node {
+	b, err := bucket.Open(&c)
 	if err != nil {
 		t.Fatal(err)
 	}
-	o.Digests = digestsOf(s3.Archive)
-	n := startNodeWith(t, dir, o, new(fakeChain), func(f *Filler) {
+	o.Digests = digestsOf(c)
+	return startNodeWith(t, dir, o, new(fakeChain), func(f *Filler) {
 		f.scrubInterval = 100 * time.Millisecond
 		f.UseArchive(ArchiveOptions{Bucket: b, Rank: always(0)})
 	})
-	n.setFinal(head)
-	return n
+}
+
+// fillWithB writes a little more than a segment of B.
+func (n node) fillWithB(t *testing.T) {
+	for _, s := range run(chainB, 2048, 2048+segmentHeights+10, pageEntries) {
+		if err := n.index.save(t.Context(), s.put(n.index).id()); err != nil {
+			t.Fatal(err)
+		}
+	}
 }
 
 func awaitReceipt(t *testing.T, s3 *s3test.Server, want bool) {
@@ -80,11 +99,7 @@ func TestTheLastSoundCopyDoesNotMakeRoomOnTheStrengthOfADamagedObject(t *testing
 	awaitReceipt(t, s3, true)
 	flipBitOf(t, s3.Objects()[0], tableBytes+leafHeadBytes)
 	awaitReceipt(t, s3, false)
-	for _, s := range run(chainB, 2048, 2048+segmentHeights+10, pageEntries) {
-		if err := n.index.save(t.Context(), s.put(n.index).id()); err != nil {
-			t.Fatal(err)
-		}
-	}
+	n.fillWithB(t)
 	expectOnDisk(t, n.index, true, last)
 }
 
@@ -131,10 +146,72 @@ func TestTheLastCopyDoesNotMakeRoomOnceTheBucketIsDeleted(t *testing.T) {
 	}
 	n := startOnDisk(t, dir, Options{BudgetBytes: 2 * fullSegmentBytes, Unserved: chainAIsDead}, s3, last)
 	eventually.Holds(t, "the listing fails", func() bool { return n.chain(chainA).shelf.status.Load().err != nil })
-	for _, s := range run(chainB, 2048, 2048+segmentHeights+10, pageEntries) {
-		if err := n.index.save(t.Context(), s.put(n.index).id()); err != nil {
-			t.Fatal(err)
-		}
-	}
+	n.fillWithB(t)
 	expectOnDisk(t, n.index, true, last)
+}
+
+// A is dead. Its object is damaged between two daily readings, and the disk then needs room.
+func TestADeadChainsSegmentMakesRoomOnlyIfItsObjectIsStillSound(t *testing.T) {
+	t.Parallel()
+	for _, damaged := range []bool{true, false} {
+		blocks, dir := run(chainA, 0, segmentHeights, pageEntries), t.TempDir()
+		s3, last := archived(t, Options{}, blocks), blocks[len(blocks)-1]
+		reader := startOnDisk(t, t.TempDir(), Options{}, s3, last)
+		awaitReceipt(t, s3, true)
+		reader.Close()
+		if damaged {
+			flipBitOf(t, s3.Objects()[0], tableBytes+leafHeadBytes)
+		}
+		store(t, manual(t, dir, Options{}), blocks...)
+		// With no finalized head, it makes no regular reading.
+		n := openOnDisk(t, dir, Options{BudgetBytes: 2 * fullSegmentBytes, Unserved: chainAIsDead}, s3.Archive)
+		eventually.Holds(t, "the files are listed", n.index.disk.catalog.complete.Load)
+		n.fillWithB(t)
+		expectOnDisk(t, n.index, damaged, last)
+	}
+}
+
+// The store lists the object, but for a while a proxy's page comes in its place.
+func TestAProxysPageGetsNoReceipt(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, segmentHeights, 1), t.TempDir()
+	s3 := archived(t, Options{}, blocks)
+	store(t, manual(t, dir, Options{}), blocks...)
+	target, _ := url.Parse(s3.Archive.Endpoint)
+	var pages atomic.Int64
+	var mended atomic.Bool
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && r.URL.RawQuery == "" && !mended.Load() {
+			pages.Add(1)
+			w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			_, _ = w.Write([]byte("<html>Please sign in</html>"))
+		} else {
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(proxy.Close)
+	behind := s3.Archive
+	behind.Endpoint = proxy.URL
+	digestsOf(behind).receipts.Clear()
+	openOnDisk(t, dir, deadA, behind).setFinal(blocks[len(blocks)-1])
+	eventually.Holds(t, "it has asked again", func() bool { return pages.Load() > 1 })
+	if digestsOf(behind).HasReceipt(chainA, 0) {
+		t.Error("the page has a receipt")
+	}
+	mended.Store(true)
+	awaitReceipt(t, s3, true)
+}
+
+// A is dead, and nobody has the blocks of its newer segments. Those are more than a round attempts.
+func TestADamagedObjectIsWrittenAgainThoughNewerOnesCannotBe(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, 2*minBatch*segmentHeights, 1), t.TempDir()
+	s3 := archived(t, Options{}, blocks[:segmentHeights])
+	store(t, manual(t, dir, Options{}), blocks[:segmentHeights]...)
+	file := s3.Objects()[0]
+	sound := contentOf(t, file)
+	flipBitOf(t, file, tableBytes+leafHeadBytes)
+	n := startOnDisk(t, dir, deadA, s3, blocks[len(blocks)-1])
+	n.index.MarkFinal(chainA, segmentHeights-1, blocks[segmentHeights-1].Hash)
+	awaitContent(t, file, sound)
 }

@@ -56,7 +56,20 @@ func (s *shelf) lacks(first uint64) bool {
 func (s *shelf) reportDamage(first uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.listed[first] && !s.damaged[first] {
+	if s.listed[first] {
+		s.noteDamage(first)
+	}
+}
+
+// distrust is reportDamage for an object with a receipt, which counts even before the bucket has been listed.
+func (s *shelf) distrust(first uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.noteDamage(first)
+}
+
+func (s *shelf) noteDamage(first uint64) {
+	if !s.damaged[first] {
 		s.damaged[first] = true
 		archiveDamagedTotal.Inc()
 		s.wake.Send()
