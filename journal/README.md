@@ -59,6 +59,9 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [A vast batch](vast-batches.md): reading a settlement block that does not fit in memory.
 - [The log index](log-index.md): keyed fingerprints against whole hashes.
 - [The archive](archive.md): a week of history in an object store, against the validators' own disks; what vouches for a page; who gets the reads.
+- [A missing log proves nothing](missing-logs.md): what an abandon fells.
+- [A dead chain's only copies](only-copies.md): receipts, scrubbing, and marks of finality.
+- [Trying to break the storage and the upgrade](testing-storage-and-upgrades.md): four losses of logs, and what held.
 
 ## Running it
 

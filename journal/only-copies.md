@@ -27,7 +27,7 @@ In a test with 100,000 of de916af3's marks, the lowest counted after 1.5 s at th
 
 - A trial's receipt checked only the object's table, and missed a damaged leaf. It synced every file in the writer, where a slow disk would have cost unwritten blocks.
 - Verifying a whole segment before its first block counted as copied was dropped before it was measured. A rollback would have read and uncached its chain's newest segment in the middle of the cascade. Each block is verified alone.
-- An object that is damaged after its receipt is believed until it is next read: at once when its chain dies, and then daily. A disk may drop its copy meanwhile. To demand a fresh reading for each deletion would refuse new blocks whenever the store is down.
+- An object that is damaged after its receipt is believed until it is next read: at once when its chain dies, and then daily. A disk may drop its copy meanwhile. To demand a fresh reading for each deletion would refuse new blocks whenever the store is down. It is [now read if the store answers](testing-storage-and-upgrades.md).
 - Fingerprints do not hash to a header, so nothing can prove an object whose digest is lost (C-lost-digests). A restore now takes the digests from the log's copy in the same store. Without that and the notes, the object is kept and its consumers wait. To adopt objects by decree was not built.
 - A disk that is full of only copies keeps new logs only in memory, with an alert. If they are lost with their chain, a consumer waits. To make *finalized* wait for two synced disks was not built.
 - The tests model a loss of power: they rebuild a folder from just the bytes and names that were synced. No machine's power was cut.

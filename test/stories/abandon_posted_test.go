@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // A log that Belay cannot find is never taken for one that does not exist.
@@ -94,4 +95,36 @@ func TestAnOldDisksAbandonFellsNoConsumerUntilSettlementIsReadAgain(t *testing.T
 	v.endpoints[v.S].Heal()
 	v.endpoints[v.A].Heal()
 	v.shows("cross-unsafe", consumer)
+}
+
+// restartedWithoutSettlement has a block that waits for dead A, and a voter that has not read settlement since its start.
+func restartedWithoutSettlement(t testing.TB) (v *node, consumer *block) {
+	n, v := alone(t)
+	v.stop()
+	refusesAll(v.endpoints[n.A])
+	refusesAll(v.endpoints[n.S])
+	v.start()
+	_, consumer = n.pair()
+	v.shows("needs source A1", consumer)
+	return v, consumer
+}
+
+func TestAVoidNeedsOnlyAQuorumAfterARestart(t *testing.T) {
+	v, consumer := restartedWithoutSettlement(t)
+	_, err := v.admin.VoidBlock(t.Context(), api.VoidRequest{ChainID: v.B.ID, Hash: consumer.Hash, Reason: "a story"})
+	must(t, err)
+	v.shows("invalid", consumer)
+	v.told("voided B1: B0")
+	v.endpoints[v.S].Heal() // Without settlement Belay vouches for no block.
+	defer v.keepProducing(v.S, 300*time.Millisecond)()
+	v.shows("cross-unsafe", replace(consumer))
+}
+
+func TestAForcedAbandonNeedsOnlyAQuorumAfterARestart(t *testing.T) {
+	if known.Bug(t, "C-abandon-after-restart", `has yet to read settlement`) {
+		return
+	}
+	v, consumer := restartedWithoutSettlement(t)
+	must(t, v.abandonByForce(v.A))
+	v.fallsInTime(consumer)
 }
