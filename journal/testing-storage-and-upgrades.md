@@ -28,6 +28,7 @@ Its successor took 5.1 to 18.4 s (median 8.3), and was late once.
 ## What is left
 
 - While the store fails, or takes over 4 s for an object, a receipt alone lets a dead chain's segment make room. Damage to that object then loses its logs, as it would a moment later.
+  That was then narrowed to a full file system: until then the index exceeds its budget (`TestADeadChainsSegmentOutlastsTheBudgetWhileItsObjectCannotBeRead`).
 - A segment that was never archived, below one that is on no disk, cannot be proved if its marks are de916af3's.
 - An upgrade drops an announcement that still waits, where a restart of de916af3 gave its notice. That is [deliberate](binding-announcements.md), and the guide now says so.
 - C-abandon-after-restart: a log from an old disk looks like the latest, so a forced abandon waits for settlement. Obeying it could fell the consumer of a finalized log. A void works.

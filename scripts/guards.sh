@@ -88,7 +88,7 @@ guard 'Room: a fallen block makes room' logindex/room.go 'case x.hasFallen(id):'
 guard 'Room: a block that may fall makes room' logindex/room.go 'known && head.(uint64)' 'false && known && head.(uint64)' internal/logindex ThatMayFallMakesRoom
 guard 'Room: an archived block pushes others out until the bucket is listed' logindex/room.go 's.(*shelf).unlisted() &&' 's.(*shelf).unlisted() && false &&' internal/logindex MakesNoRoomForWhatItHas
 guard 'Room: a digest passes for an object' logindex/room.go '!s.(*shelf).lacks(id.first)' 's != nil' internal/logindex MakesRoomForWhatTheArchiveLacks
-guard 'Room: an old receipt is enough' logindex/lastcopy.go 'return err != nil' 'return false' internal/logindex IsStillSound
+guard 'Room: an old receipt is enough' logindex/lastcopy.go 'return objectLost' 'return objectSound' internal/logindex IsStillSound
 guard 'Room: receipts outlast their bucket' logindex/archiver.go 'if bucket.IsGone(err)' 'if false && bucket.IsGone(err)' internal/logindex BucketIsDeleted
 guard 'Room: a listing passes for a receipt' logindex/room.go ' && x.digests.HasReceipt(id.chain, id.first)' '' internal/logindex OnlyListedMakesNoRoom
 guard "Archive: a receipt needs only the table" logindex/readback.go 'i <= segmentHeights && err == nil' 'false' internal/logindex SoundToItsLastByte

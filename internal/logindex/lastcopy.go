@@ -6,7 +6,18 @@ import (
 )
 
 // An object may have been damaged since its receipt. So it is read once more just before a dead chain's segment makes
-// room. Only while the store does not answer is the receipt enough, or an outage would keep new blocks off the disk.
+// room. While the store does not answer, the index exceeds its budget instead. Only once the file system is full is the
+// receipt enough, as the new blocks that would be refused are in no object at all.
+
+// lastReading is what came of that reading.
+type lastReading uint8
+
+const (
+	objectSound lastReading = iota
+	// objectLost is damaged or missing, and no longer counts as archived.
+	objectLost
+	objectUnread
+)
 
 const (
 	// New blocks wait in memory meanwhile, which holds about 5 s of them at the highest load.
@@ -21,20 +32,20 @@ type lastReader struct {
 	failed time.Time
 }
 
-// rereadObject reports whether an object has proved damaged or missing. It then no longer counts as archived.
-func (r *lastReader) rereadObject(id segmentID) (lost bool) {
+func (r *lastReader) rereadObject(id segmentID) lastReading {
 	if time.Since(r.failed) < lastReadingPause {
-		return false
+		return objectUnread
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, lastReadingTimeout)
 	defer cancel()
 	_, err := r.index.verifyObject(ctx, id, r.index.archive.digest(id))
 	if count("read", err) && r.ctx.Err() == nil { // A validator that is stopping drops nothing unread.
 		r.failed = time.Now()
-		return false
+		return objectUnread
 	}
 	if err != nil {
 		r.chain(id.chain).shelf.distrust(id.first)
+		return objectLost
 	}
-	return err != nil
+	return objectSound
 }

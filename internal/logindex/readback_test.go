@@ -171,6 +171,26 @@ func TestADeadChainsSegmentMakesRoomOnlyIfItsObjectIsStillSound(t *testing.T) {
 	}
 }
 
+func TestADeadChainsSegmentOutlastsTheBudgetWhileItsObjectCannotBeRead(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, segmentHeights, pageEntries), t.TempDir()
+	s3, last := archived(t, Options{}, blocks), blocks[len(blocks)-1]
+	reader := startOnDisk(t, t.TempDir(), Options{}, s3, last)
+	awaitReceipt(t, s3, true)
+	reader.Close()
+	down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusBadGateway)
+	}))
+	t.Cleanup(down.Close)
+	behind := s3.Archive
+	behind.Endpoint = down.URL
+	store(t, manual(t, dir, Options{}), blocks...)
+	n := openOnDisk(t, dir, Options{BudgetBytes: 2 * fullSegmentBytes, Unserved: chainAIsDead}, behind)
+	eventually.Holds(t, "the files are listed", n.index.disk.catalog.complete.Load)
+	n.fillWithB(t)
+	expectOnDisk(t, n.index, true, last)
+}
+
 // The store lists the object, but for a while a proxy's page comes in its place.
 func TestAProxysPageGetsNoReceipt(t *testing.T) {
 	t.Parallel()
