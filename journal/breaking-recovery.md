@@ -7,6 +7,7 @@ The [seal](seal.md), the [log's copy](log-copy.md) and the [takeover](takeover.m
 | Case | What happened | Cure | Test |
 |---|---|---|---|
 | A drill that has its own admin secret is restored for real. | The command printed a takeover that the real cluster ignored. That one said valid after the new one's halt. | A drill's log yields no takeover. | `TestARestoreOffersOnlyATakeoverThatAllOldVotersHeed` |
+| A given-up voter's settlement node is frozen, restarts behind, and comes back to the same head. | Each change of head counted as a sign of life, and the voter said valid after the new cluster's halt. | A head that the node had shown before is no such sign. | `TestATakeoverOutwaitsAClusterWhoseSettlementNodeHasFrozen` |
 | A second restore goes on from the first one's log, while settlement's nodes are behind. | It named the lower head. So the first one's takeover stopped it, and its own stopped nobody. | A restore names no lower head than the one that it continues. | `TestARestoreIsLaterThanTheOneWhoseLogItContinues` |
 | The command asks for `--copy NAME`, and the backup has more than that copy. | It lost an acknowledged halt. `recover` chooses in the same way, and writes over the disk. | The name picks the cluster, and the later log of that cluster is taken. | `TestNamingACopyLosesNothingOfALaterBackupOfItsCluster` |
 | The store comes back after `--copy none`, and the operator restores again. | It took the first attempt's stale log for the latest copy. | Such a restore replaces no copy until it is confirmed. | `TestARestoreThatSkippedTheArchiveReplacesItsCopyOnlyOnceConfirmed` |
@@ -33,3 +34,4 @@ which undid the cure for `--copy none`. Now each call begins at most one attempt
 
 - A restore reads tails one by one: 4 s for 100 s of log, from a store that takes 30 ms, on a busy machine. If old voters still run, they may delete one meanwhile. The command then fails, and can be repeated.
 - A restore from an earlier cluster's backup, on settlement nodes that are rising but still below the last restore's head, makes a takeover that the last cluster ignores. Such nodes count as lying.
+- A given-up voter that restarts forgets which heads its node had shown. If that node then rises through old blocks, it counts as lying too, and the voter may say valid until it is frozen again. That was not tried.
