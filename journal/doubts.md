@@ -47,11 +47,14 @@ Replicas that trail a rebuild could refute a consumer of the new block, where no
 - Any new block of its source ended a late consumer's wait, even one below the block that it named. A node that thawed block by block then felled it.
 - Time on an old branch or a sibling counted towards a low head's 8 s, so leaving it by way of the common ancestor was a rollback at once.
 - A refusal counted for a second. Refusals that each took longer left gaps, which added up to an outage. Holding it until the next poll ended was not enough either.
+- The sequencer's low head ended a rebuild while its replicas were still on the sibling, which then felled the target.
 - The status timed each posted block by itself, so 300 misplaced batches in a row would never have been named.
 
 ## What is left
 
 Belay knows when a consumer was *agreed*, and not when it was published. So one that was published just before the notice, and agreed after it, waits like a later one (C-idle-source).
+With no block time, nodes that freeze on an invalid block still refute its late consumer, though the chain may have rebuilt the log. They count as lying.
+A first refusal that takes over a second looks unreached until it comes.
 A validator whose wall clock and monotonic clock both stand still across a node's restart sees no break.
 
 Two timers can still let a fall go ahead: `SlowPeerWait` and `OverdueSlowPeerWait`, now in `bounds.go`. Without them one slow validator could hold up every notice.

@@ -222,3 +222,13 @@ func TestASiblingThatWasSeenBeforeItsRebuildWasKnownIsOnlyADoubtToo(t *testing.T
 	s.head = s.child(s.head, s.now)
 	s.apply(s.gives(2 * MaxLag))
 }
+
+func TestARebuildStaysOwedWhileReplicasAreOnTheSibling(t *testing.T) {
+	s := newSceneOfThree(t, 3)
+	s.apply(&safety.Refutation{Block: s.blocks[3].Block(), Reason: api.ReasonMalformed})
+	target, sibling := s.blocks[2], s.child(s.blocks[1], s.now)
+	s.eachShows(3*dipLasts, target, sibling, sibling)
+	s.want(s.blocks[3], 1)
+	s.allShow(MaxLag, target)
+	s.want(target, 1)
+}
