@@ -204,7 +204,9 @@ func (e *evidence) lateConsumerWaits(b *truth.Block) record.Time {
 		if !e.fallen(source, b.Published, b.Published) {
 			continue
 		}
-		if b.Tainted || !e.undone(source, published) {
+		head := e.Views[e.Index(b.Published)].Published[source.Chain]
+		rebuilt := head.Number >= source.Number && !head.Covers(source)
+		if b.Tainted || rebuilt || !e.undone(source, published) {
 			return 0
 		}
 		later := e.During(b.Published, record.Never)

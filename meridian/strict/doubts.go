@@ -13,7 +13,7 @@ import (
 // is only a doubt: a low head after a break, a return to a dropped branch, or a sibling of the block to rebuild on.
 func (t *truth) rollbackProved(b, head *block, now, breakLasts moment) moment {
 	lowAfterBreak := b.covers(head) && t.unheardAround(b.Chain, now, breakLasts)
-	returns := !b.covers(head) && head.born < head.undone && head.undone <= now
+	returns := !b.covers(head) && head.born < head.undone && head.undone <= now && head.dead == nil
 	was := t.headBefore(b.Chain, now)
 	sidesteps := head.parent() == b.parent() && was != b && was.covers(b) && was.path[len(b.path)].undone <= now
 	if !lowAfterBreak && !returns && !sidesteps {
@@ -71,6 +71,10 @@ func (t *truth) nextBlockAfter(chain int, at moment) moment {
 func (t *truth) lateConsumerWaits(consumer *block, sources []*block) moment {
 	if !slices.ContainsFunc(sources, func(s *block) bool { return s.undone <= consumer.born && s.gone != nil }) {
 		return 0
+	}
+	head := t.headBefore(sources[0].Chain, consumer.born)
+	if head.Number >= sources[0].Number && head.undone > consumer.born && !slices.ContainsFunc(sources, head.covers) {
+		return 0 // It has built one already.
 	}
 	until := t.nextBlockAfter(sources[0].Chain, consumer.born)
 	for _, a := range t.abandons {

@@ -55,12 +55,12 @@ func (w *world) noteReturn(tip *block) {
 	head := tip.chain.head
 	fork := tip.fork(head)
 	first := tip.at(fork.Number + 1)
-	if !first.undone() {
+	if !first.undone() || first.invalid {
 		return
 	}
 	for _, b := range head.above(fork) {
 		b.sidesteppedAt = now()
-		if tip.undone() && !first.invalid && !w.mayHaveReturned(first) {
+		if tip.undone() && !w.mayHaveReturned(first) {
 			b.merelyLeftFor = tip
 		}
 	}
@@ -202,9 +202,18 @@ func (w *world) lateConsumerWaitsUntil(consumer, source *block) time.Duration {
 	if !source.undone() || neverLeft || c == consumer.chain || consumer.matched || shown < source.undoneAt {
 		return 0
 	}
+	if source.hasHadRivalSince(consumer.publishedAt) {
+		return 0
+	}
 	until := w.nextBlockAfter(c, consumer.publishedAt)
 	if c.abandonedUntil > consumer.publishedAt {
 		until = min(until, c.abandonedAt)
 	}
 	return until
+}
+
+// hasHadRivalSince reports whether a block's chain had built another in its place by some time, and still shows that.
+func (b *block) hasHadRivalSince(at time.Duration) bool {
+	shown := b.chain.head.at(b.Number)
+	return shown.Number == b.Number && shown.born >= b.leftAt && shown != b && shown.publishedAt <= at
 }

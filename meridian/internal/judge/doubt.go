@@ -59,7 +59,9 @@ func (t *trial) lateConsumerWaits(f *fall) moment {
 	}
 	source, notices := f.because.block.chain, f.because.notices(t.run.ClockError)
 	neverLeft := f.because.invalid && len(f.because.block.left) == 0
-	if neverLeft || len(notices) == 0 || notices[0].issued > f.block.seen()+t.run.ClockError {
+	head := source.headAt(f.block.appeared)
+	rebuilt := head.number >= f.because.block.number && head.published >= f.because.at && !f.because.block.under(head)
+	if neverLeft || rebuilt || len(notices) == 0 || notices[0].issued > f.block.seen()+t.run.ClockError {
 		return 0
 	}
 	until := source.nextBlockSeen(f.block.appeared)

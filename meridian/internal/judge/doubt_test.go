@@ -123,6 +123,15 @@ var doubtPairs = []pair{
 		s.at(7).grow(chainA)
 		s.at(either(bad, 17.1, 16.9)).cascade(api.CauseInvalidMessage, late)
 	}},
+	{"but not if the source has built its rival already", []rule{ruleChainTold}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		s.rollBack(a)
+		s.grow(chainA)
+		s.at(2).cascade(api.CauseRollback, a)
+		late := s.at(3).grow(chainB, a.log(0))
+		s.at(7).grow(chainA)
+		s.at(either(bad, 13.1, 12.9)).cascade(api.CauseInvalidMessage, late)
+	}},
 	{"a consumer from before the notice falls though its source never rebuilds", []rule{ruleChainTold}, func(s *story, bad bool) {
 		a := s.grow(chainA)
 		s.rollBack(a)
