@@ -146,6 +146,19 @@ func TestABlockWaitsForAnAbandonedChainsLateBatchButNotForWhatFollowsIt(t *testi
 	v.waitsForAVoid(c1)
 }
 
+// A's first batch is off by one, which no node can show. Its second is right, so A2 is posted.
+func TestABlockWaitsForAnAbandonedChainsBatchBehindAMisnumberedOne(t *testing.T) {
+	n, v, a1 := abandoned(t)
+	a2 := n.A.Add(hello)
+	n.S.Add(misnumbered(a1.Parent, a2), post(a1, a2), post(n.C.Add()))
+	v.shows("cross-safe", n.C.Head())
+	c2 := n.C.Add(consume(a2.Message(0)))
+	v.shows("invalid", n.C.Add(consume(a2.Child(hello).Message(0))))
+	v.outlasts(2*time.Second, c2)
+	v.endpoints[n.A].Heal()
+	v.shows("cross-unsafe", c2)
+}
+
 // waitsForAVoid fails unless a block stands for 10 s, and then falls by the void that the status advises.
 func (v *node) waitsForAVoid(b *block) {
 	v.t.Helper()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // risesUnharmed waits for a sound block to become cross-unsafe.
@@ -64,4 +65,25 @@ func TestTimestampThatIsMisreadInTheOldestIndexedBlockFellsNothing(t *testing.T)
 	v.outlasts(time.Second, consumer)
 	v.endpoints[n.A].Heal()
 	v.risesUnharmed(consumer)
+}
+
+// The message names a block below the anchor, with a later timestamp than the anchor's. A's node has neither block.
+func TestTimestampOfAnAnchorRefutesInTimeThoughNoNodeServesItsHeader(t *testing.T) {
+	if known.Bug(t, "C-old-header", `10 s after its publication, B1 is not invalid`) {
+		return
+	}
+	n := newNetwork(t)
+	past := grow(n.A, 2)
+	v := n.configure("validator-0")
+	head := grow(n.A, 2)[1]
+	v.endpoints[n.A].Tamper(chaintest.Everything, func(reply string) string {
+		if strings.Contains(reply, past[0].Hash.Hex()) {
+			return notFound(reply)
+		}
+		return reply
+	})
+	v.start().shows("cross-unsafe", head)
+	wrong := past[0].Message(0)
+	wrong.Identifier.Timestamp = head.Time
+	v.fellsNewBlock(n.B.Move(n.B.Head().ChildAt(head.Time, consume(wrong))))
 }
