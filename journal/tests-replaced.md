@@ -3,6 +3,57 @@
 Since d5541dd the promises have changed, and the agreed log has left etcd. These tests asserted what is no longer true, or tested code that is gone.
 An independent review compared each with its replacement and with the promises. It made six stricter, which are marked *tightened*.
 
+## Since de916af3
+
+The contract changed, and so did the tests that demanded the old behaviour. [The review](tests-reviewed.md#the-changes-since-de916af3) has the verdicts, and the changes that had no record.
+
+### The gate
+
+| Old | New | The promise now |
+|---|---|---|
+| Eight tests of frozen nodes, such as `TestAFrozenNodeKeepsNothingValid` | The same, with longer waits | A node is frozen after at least 8 s. |
+| `TestALowerHeadIsARollbackThoughNobodySawItFall`, `TestALowHeadIsReportedAfterEveryValidatorHasRestarted` | `TestALowerHeadThatNobodySawFallIsOnlyADoubtUntilTheChainBuilds`, `TestALowHeadIsReportedOnlyIfEnoughNodesWereSeenToComeDown` | A low head after a break is only a doubt. |
+| The restart or break in `TestARewindThatOnlyTheSequencersNodeShows…`, `TestWhoeverSawANodeShowAndLeave…`, `TestBlocksAboveALowHeadOfUnknownAge…`, `TestALowHeadCountsOnlyWhile…` and `TestARestartDoesNotCreditANode…` | No notice is demanded after it. | The same |
+| `TestReplicasThatAnswerFirstAfterAnOutage…` | Retry lasts until the chain builds. | Retry, once the sequencer's node is unheard and no block has come for 8 s |
+| `TestALateConsumerFallsThoughTheSourceNeverRebuilds`, `…ThoughItsSourceHasRewoundAndStopped`, `TestALateConsumerOfAnAnnouncedRewindFalls…` | `TestALateConsumerFallsOnceTheSourceRebuilds`, `…HasRewoundAndStoppedFallsByAnAbandon`, `…WaitsUntilTheReplicasShowANewBlock`. In two more stories the source now builds. | A consumer from after the notice waits for its source to build. |
+| The announced cases of `absent_test.go`; `TestABlockThatWasAnnouncedIsNotNewWhenAReplicaGetsIt` | `TestNoTimeRefutesAConsumerFromAfterTheNotice`, `TestAnAnnouncementRefutesAConsumerFromBeforeItsNotice…` | The same |
+| `TestAConflictIsReportedThoughNodesThatAreHeardWithholdItsHeader`, `TestAConflictHidesNoRollbackThatALowHeadShows`, `TestNoConflictIsTakenOnTrustWhileARestoreCatchesUp` | `TestAConflictIsReportedOnceANodeServesItsHeader`, `TestALowHeadUnderAMisnumberedBatchIsReported…`, `TestNoNoticeRestsOnAPostedBlockUntilItsHeaderIsServed`. Five more keep their names. | A conflict's clock starts once its header is served. |
+| `TestAChainThatObeysMayShowTheSiblingForLonger` | `TestASiblingOfTheBlockToRebuildOnIsOnlyADoubtUntilItHasAChild`. In three stories and `wentBack`, the chain now builds or announces. `TestAttackLateALowHeadOnAnOldBranch` is marked. | A return, or a sibling of `rebuildOn`, is only a doubt. |
+| 15 stories and 9 tests of `verdict` in which a late or withdrawn announcement did nothing, or the nodes had to bear it out; `TestOnlyAConsumerThatCameBeforeAnAnnouncementFallsWithIt` | `TestAnAnnouncementCountsThoughItIsTakenBack`, `TestAnAnnouncementFellsNothingOnceItsLastBlockHasAChild`, `verdict/announcement_test.go`, `TestAConsumerThatCameBeforeAnAnnouncementsNoticeFallsWithIt` | An announcement binds, even if it is taken back. |
+| Six scripts of announcements; `restores/held-announcement`; the core's `doubt_test.go` | Rewritten; `TestAfterARestoreAnAnnouncementWaits…`; the same, under rules 1 | The same |
+| Every raw call of `belay_announceRewind` | It sends a number, and expects an outcome. | A call with no number is refused. |
+
+### Abandons and the index
+
+| Old | New | The promise now |
+|---|---|---|
+| `TestNoBlockWaitsFor…`: an abandoned chain's old logs, its late batch, logs that every voter lacks, lost logs while a voter is down, a dripped second reading | `TestABlockWaitsFor…` and `TestAVoidEndsTheWaitFor…`. Each demands the wait, and then the rise or the advised void. | A block that needs an abandoned chain's posted logs waits for them, or for a void. |
+| `TestAForgeryOfAnAbandonedChainFallsThoughOnlyOneValidatorIsServed`; two `TestAWayOut…` | `…WaitsWhileOnlyOneValidatorIsServed`; the advice is now a void | The same |
+| Four scripts of abandons, and the model's `waitingFor` | They fell a block that waits for an unposted one. | The same |
+| Four tests of `ConfirmLost`, and the guards of that code | Deleted with it. `TestAnObjectWhoseDigestIsForgottenIsKeptAndItsConsumerWaits` | The same |
+| `TestFinalMayPrecedeItsBlock`, `TestARefusedBlockIsLeftToTheArchiveOnlyOnceTheBucketHasListedIt` | The mark is first linked; `…OnlyOnceItHasItsReceipt` | [A stored fact must link to an agreed one.](only-copies.md) |
+
+### The log, restores and formats
+
+| Old | New | The promise now |
+|---|---|---|
+| Three `TestARecovery…` of notices that a voter had not seen agreed; `TestARecoveryIsGivenWhatAnotherSurvivorHadCounted` | `TestARecoveryKeepsJustTheSealedNotices`, `TestARecoveryGuessesNothingAboutALogFromBeforeSeals`, `TestACountOfAnotherNoticeVouchesForNoRollback` | Durability, by [the seal](seal.md) |
+| The marked tests of A20, A21 and B13-restore | Each passes with a store, and has a twin without one. | [Three limits](what-no-system-can-do.md) |
+| The marked tests of B13-held-notice and D-lost-count | `TestANoticeThatWasHeldUpNamesANewerBlockOnlyIfBuiltOnOneThatItReplaces`, `TestANoticeCountsTheMessagesOfEveryBlockThatWasRead` | A notice's moment leaves out blocks built since. It counts the blocks that were read. |
+| `TestMostVotersThatRecoverGaveUp…`; `TestFinalizedHoldsAfterARestartAgainstANodeThatIsBehind`; every confirmation | A takeover is posted; a finalized log is retry while settlement is unread; it gives `votersStopped` | Voters that were given up say nothing valid. |
+| `TestSyncStatusGoesByANoteThatComesLate`, and four guards | Deleted with those notes. `TestSyncStatusDoesNotGoBackThoughNoNoteHasTheLostRetirement` passes. | It may say retry after a restore. |
+| `TestYesVoidsNoBlockThatMayHaveBeenFinalized` | `--yes` voids nothing at all. | Only an operator's decree |
+| 16 tests that read versions before de916af3; `TestAFolderOfAnEarlierVersionIsRefusedBeforeItIsTouched` | Deleted with that code; `TestUpgradeRefusesAFolderFromBeforeDe916af3Untouched` | Upgrades begin at de916af3. |
+| `TestCheckpointFormatIsPinned`, and three `TestACheckpointWithout…IsRead` | `TestSavedLogsGiveWhatTheirReleaseGave` | The same |
+| `TestAnotherKeyDiscardsTheFiles`, `TestAnEarlierVersionIsRefusedWhicheverEndCalls` | `TestAnotherKeyNeitherReadsNorDeletesTheFiles`, `TestPeersVersionsMustOverlapWhicheverEndCalls` | A later format changes nothing. |
+| `TestAMisreadTimestampFellsNoSoundBlock` wanted an alarm. | It wants the consumer to rise. | A flipped bit spoils nothing that is for ever. |
+
+### The judges
+
+[Judging doubts](judging-doubts.md) says what each now allows and forbids. In Meridian's judge, the case for B13-held-notice became a pair, and in four pairs the late block is now the first, or the source builds.
+The strict check lost the rule that a notice counts all its blocks, and demands an exact count of those that were read in scenes too. The audit's false announcement names only posted blocks.
+The simulator may import Belay's Keccak, and its judge and the strict check may not. `TestAnInterruptedRunnerLeavesNothingBehind` expects one process fewer, as two nodes share one.
+
 ## Since baa0000
 
 Each file `journal/bug-…` names the tests that its cure replaced. These went with [the gate's timers](read-or-unreached.md).

@@ -1,6 +1,6 @@
 # Reviews of the tests
 
-The first two are from before baa0000, and [the last](#every-change-since-baa0000) covers all that has changed since. [The list of replaced tests](tests-replaced.md) has the verdicts in between.
+The first two are from before baa0000, [the next](#every-change-since-baa0000) go up to de916af3, and [the last](#the-changes-since-de916af3) covers what has changed since. [The list of replaced tests](tests-replaced.md) has the verdicts in between.
 
 ## An independent review
 
@@ -221,3 +221,51 @@ Each was read by a tester who had not made it.
 | The strict check | Two scenes and three rules more. | No rule, limit or seed has changed. |
 | The marks of open bugs, and two of Meridian's tests | Tightened, as above. | Sound. |
 | Three tests of the index's room, `awaitArchive`, two tests of history, and `TestAnEmptyValidatorChecksOldMessagesFromTheArchive` | Their set-up keeps within one budget, and history is not done while its head is unread. | As strict. They caught six planted defects. |
+
+## The changes since de916af3
+
+A model that had written none of them read the whole difference of every test that de916af3 had, of the four judges and of the two naive models, against the contract. [The replacements](tests-replaced.md#since-de916af3) are listed apart.
+Of the 1,805 tests, 77 names are gone, and the authors' lists covered each. No existing workload, seed or bound of a promise was changed. All is as strict as the contract, but for what follows.
+
+### What was made stricter
+
+| Where | It allowed | Now |
+|---|---|---|
+| The simulation, widened after seed 11 failed | An abandon could fell a consumer whose source's batch lay behind a misnumbered one that nobody could read. | Taken back. That source is posted, so the notice was false. The core now spares such a block, and `TestABlockWaitsForAnAbandonedChainsBatchBehindAMisnumberedOne` failed without that. |
+| All four judges | A late consumer's clock waited for a further block, even if its source had already built a rival. | It starts at the consumer's publication. |
+| The simulation and the strict check | A return to an *invalid* branch stopped the clock, as one to a rolled-back branch does. | It does not. |
+| `TestALowHeadUnderAMisnumberedBatch…` | It demanded that a real rollback go untold for 12 s. | It demands the notice in 10 s, and is marked C-dead-rival. |
+| Two forgeries that a cure leaves standing | They had no known issue. | C-lost-logs and C-old-header, with marked tests |
+| A deleted test of lost retirements | Its case of a chain that is added before the confirmation had no replacement. | `TestSyncStatusDoesNotGoBackThoughAChainIsAddedBeforeTheConfirmation` |
+| `docs/promises.md` | A disk held a notice only once it held the seal, and a forced abandon could need settlement. The contract says neither. | Both sentences are gone. The second is the known issue C-abandon-after-restart. |
+
+The reviewer made these changes, the core's cure and its model's too, and nobody else has read them.
+
+### The simulation's two loose excuses
+
+Both are gone. A restored cluster that waits for a dead chain's logs must give advice within 20 s. That chain is then brought back, and all must recover in 20 s more.
+After a restore, the cascade's clock starts when the nodes have served every head, or sooner if Belay says that it has caught up.
+
+### What is weaker, and stays so
+
+- **A break after a low head was seen** leaves only a doubt. The contract asks for that only if the break came between the two heads. Three tests of `verdict` follow the code, and the judges count it as C-restart.
+- **The gate's model** takes any branch that was left for a doubt, as the gate does. It leaves an announcement's sound child to the core's model.
+- **No bytes are pinned for what this release writes,** but for one fingerprint. Its own data must be saved when it is released.
+- **The audit** accepts any outcome of an announcement, and stages none that is partly posted. The simulation judges the outcomes, and stories stage that case.
+- **Meridian's judge and the strict check** take an outage of half a second for a break that may have lasted one, as they record no polls.
+- **The core and the log's protocol** are tested without the race detector. They start no goroutine.
+
+### Changes that had no record, and are sound
+
+| Change | Why it stands |
+|---|---|
+| After a restore, the simulation forgets that a dead chain's posted block had been voided since the backup. | That chain could not obey, and the promise presumes that it did. |
+| Its chains stop consuming from a dead one, once a block has been voided for want of its logs. | Each such block rightly waits for a void, so a seed would never end. |
+| Its operator stops a voter with a later log for `restore`, as for `recover`. | A restore takes the latest copy. |
+| It counts a notice that waits behind an unread batch as C-dead-rival. | The seed is not clean, and has 10 s from when the header is served. |
+| `TestAQuestionOutwaitsAFullQueue` waits until its queue stays full. | Only its set-up changed. |
+
+### What was not read
+
+The tests that are new were read only where they replace one, or were changed after they were added. Nor were the simulation's stand-ins, the simulator's roles, its report of its own lateness, or the wire's transcripts.
+The guards and mutants were compared by name, and not run. The stricter rules of the audit and the strict check passed their own tests, and were not run on real processes by the reviewer.
