@@ -147,12 +147,16 @@ func TestReplicasThatKeepAnInvalidBlockRefuteNothingOnceTheSequencerHasRebuilt(t
 			own = s.child(s.blocks[1], s.now)
 		}
 		suspicion, refutes := Suspicion{Since: s.now}, false
+		s.eachShows(MaxLag+2*tick, own, old, old)
+		why, _ := s.nodes.Doubt(s.agreed(), s.now)
+		last := s.nodes.Readings[0] // From now on the replicas answer first.
 		for range 3 {
 			s.eachShows(MaxLag, own, old, old)
+			s.nodes.Readings[0] = last
 			c, settlement := s.state.Chain(0), quietSettlement(s.state, s.now)
 			refutes = suspicion.Refutes(Finding{Outcome: Absent, Block: c.At(2)}, c, &s.nodes, settlement, s.now)
 		}
-		if why, _ := s.nodes.Doubt(s.agreed(), s.now); refutes == rebuilt || (why == ReplicasTrail) != rebuilt {
+		if refutes == rebuilt || (why == ReplicasTrail) != rebuilt {
 			t.Errorf("rebuilt: %v. That they refute is %v, and the doubt is %d", rebuilt, refutes, why)
 		}
 	}
