@@ -66,8 +66,8 @@ func (t *truth) nextBlockAfter(chain int, at moment) moment {
 	return next
 }
 
-// lateConsumerWaits applies the rule that "a consumer that is published after the notice is retry until its source builds a
-// new block or is abandoned". It is zero for any other.
+// lateConsumerWaits applies the rule that "a consumer that is published after the notice is retry until its source
+// builds a new block or is abandoned". It is zero for any other.
 func (t *truth) lateConsumerWaits(consumer *block, sources []*block) moment {
 	if !slices.ContainsFunc(sources, func(s *block) bool { return s.undone <= consumer.born && s.gone != nil }) {
 		return 0
@@ -93,14 +93,15 @@ func (j *judge) judgeProofs(f findings) {
 				continue
 			}
 			if until := max(b.falls[0].doubted, j.idleSourceMoves(b)); f.broke(ruleProof, until <= n.received) {
-				f.say(ruleProof, n.received, "notice %d (%s) replaces %v, which was only in doubt until %s", n.Number, n.Cause, b, j.s(min(until, j.end)))
+				f.say(ruleProof, n.received, "notice %d (%s) replaces %v, which was only in doubt until %s",
+					n.Number, n.Cause, b, j.s(min(until, j.end)))
 			}
 		}
 	}
 }
 
-// idleSourceMoves returns when a source first built a block after its rollback, if all that is against a consumer is that it
-// came after that notice. It is zero otherwise. Sequencers that announce also declare, which binds them.
+// idleSourceMoves returns when a source first built a block after its rollback, if all that is against a consumer is
+// that it came after that notice. It is zero otherwise. Sequencers that announce also declare, which binds them.
 func (j *judge) idleSourceMoves(b *block) moment {
 	if len(j.announces) > 0 || b.bad != nil || b.absent.meets(0, b.undone) {
 		return 0

@@ -6,7 +6,8 @@ import (
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
-// ordinaryFaults are what real nodes and providers do every day. Each looks like a rollback, or hides a batch, and proves nothing.
+// ordinaryFaults are what real nodes and providers do every day. Each looks like a rollback, or hides a batch, and
+// proves nothing.
 var ordinaryFaults = []fault{
 	{"settlement's provider refuses requests as too many", (*world).throttleSettlement},
 	{"sequencer's node restarts slowly", (*world).restartSlowly},
@@ -21,7 +22,8 @@ func (w *world) drawOrdinaryFaults() {
 	}
 }
 
-// throttleSettlement leaves too few of settlement's nodes serving. Meanwhile a chain drops blocks, whose batch may land.
+// throttleSettlement leaves too few of settlement's nodes serving. Meanwhile a chain drops blocks, whose batch may
+// land.
 func (w *world) throttleSettlement() bool {
 	s := w.settlement
 	nodes := w.someNodes(s, pick(w, len(s.nodes), len(s.nodes)-s.agree()+1))
@@ -34,7 +36,8 @@ func (w *world) throttleSettlement() bool {
 
 func throttle(n *node, d time.Duration) { n.throttles, n.chain.throttledUntil = true, now()+d }
 
-// restartSlowly has a sequencer's node die, and come back on an older head for a long time. Its chain may truly have lost those blocks.
+// restartSlowly has a sequencer's node die, and come back on an older head for a long time. Its chain may truly have
+// lost those blocks.
 func (w *world) restartSlowly() bool {
 	c := w.steadyChain()
 	if c == nil || len(w.someNodes(c, 1)) == 0 {

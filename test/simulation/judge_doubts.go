@@ -19,7 +19,8 @@ type doubt struct {
 	sidesteppedAt time.Duration
 	// merelyLeftFor, unless nil, is the head for which it did, if that surely proves nothing.
 	merelyLeftFor *block
-	// droppedAfterBreak: the sequencer's node shows a lower head, and answered no validator for a second between the two.
+	// droppedAfterBreak: the sequencer's node shows a lower head, and answered no validator for a second between the
+	// two.
 	droppedAfterBreak bool
 	// departures counts the times that its chain has left it, and leftAt is the last.
 	departures int

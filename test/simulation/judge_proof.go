@@ -13,7 +13,8 @@ import (
 // servedHead is the last head that a node has served to any validator.
 type servedHead struct {
 	*block
-	// answeredAt is when the node last answered anything. broken is set if it has had a break since it served that head.
+	// answeredAt is when the node last answered anything. broken is set if it has had a break since it served that
+	// head.
 	answeredAt time.Duration
 	broken     bool
 }
@@ -69,8 +70,8 @@ func (w *world) whyUnproved(b *block) string {
 	return ""
 }
 
-// judgeAnnouncement holds a reply to what the call did. "The call rolls back those blocks that are unposted, even if it is
-// taken back, unless a sound child of last was reported before the notice."
+// judgeAnnouncement holds a reply to what the call did. "The call rolls back those blocks that are unposted, even if it
+// is taken back, unless a sound child of last was reported before the notice."
 func (m *machine) judgeAnnouncement(first, last *block, number uint64, reply api.AnnounceReply) {
 	m.count("path: an announcement's outcome is " + string(reply.Outcome))
 	wasReported := last.level > 0
@@ -81,7 +82,9 @@ func (m *machine) judgeAnnouncement(first, last *block, number uint64, reply api
 		case api.OutcomePosted:
 			return first.everPosted
 		case api.OutcomeBuiltUpon:
-			return slices.ContainsFunc(last.children, func(child *block) bool { return child.everPublished || child.everPosted })
+			return slices.ContainsFunc(last.children, func(child *block) bool {
+				return child.everPublished || child.everPosted
+			})
 		case api.OutcomeRolledBack:
 			return !wasReported || last.undoneUntil > 0 || first.undoneUntil > 0
 		}
@@ -93,7 +96,9 @@ func (m *machine) judgeAnnouncement(first, last *block, number uint64, reply api
 		}
 		return &breach{"nodes", "an announcement's reply says what it did not do"}
 	}
-	m.holdAgainst(judge, true, func() string { return fmt.Sprintf("%s says %+v of %v to %v", m.name, reply, first, last) })
+	m.holdAgainst(judge, true, func() string {
+		return fmt.Sprintf("%s says %+v of %v to %v", m.name, reply, first, last)
+	})
 }
 
 func (f fall) sendsToUnreadRival() bool {
@@ -103,7 +108,8 @@ func (f fall) sendsToUnreadRival() bool {
 // awaitsIdleSource reports whether all that is against a block is that it consumes from rolled-back blocks after their
 // notice, and that their chains have neither built since, nor been abandoned. A declaration would bind it.
 func (w *world) awaitsIdleSource(b *block) (awaits bool) {
-	if b.forged || b.invalid || b.backdated || b.chain.declares || b.parent.doubted() || b.departures > 0 || b.offSince != never ||
+	if b.forged || b.invalid || b.backdated || b.chain.declares || b.parent.doubted() ||
+		b.departures > 0 || b.offSince != never ||
 		b.disownedAt > 0 || b.chain.abandonedUntil > 0 {
 		return false
 	}
@@ -123,8 +129,8 @@ func (w *world) awaitsIdleSource(b *block) (awaits bool) {
 	return awaits
 }
 
-// followsOwedRebuild reports whether a block has always stood, and all others at its height and above had been replaced by
-// some time, with an order to rebuild. Nodes that trail can then show Belay only a chain that still owes it.
+// followsOwedRebuild reports whether a block has always stood, and all others at its height and above had been replaced
+// by some time, with an order to rebuild. Nodes that trail can then show Belay only a chain that still owes it.
 func (w *world) followsOwedRebuild(b *block, at time.Duration) bool {
 	if b.doubtedUntil > b.born {
 		return false
@@ -157,7 +163,8 @@ func (m *machine) whyUnvouched(q question) *breach {
 	c := q.block.chain
 	own, still := c.nodes[0], q.sentByOwnClock-m.movedAt[c]
 	head := m.heads[own]
-	isLow := head != nil && head != q.block && q.block.holds(head) && head.holds(c.settled) && !q.block.at(head.Number+1).everPosted
+	isLow := head != nil && head != q.block && q.block.holds(head) && head.holds(c.settled) &&
+		!q.block.at(head.Number+1).everPosted
 	switch {
 	case !c.marked:
 	case still > dipLasts+tick && m.stalls.after(own.lastHeardAt, dipLasts+tick) < q.known.sent:

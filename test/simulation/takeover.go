@@ -9,8 +9,9 @@ import (
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
-// Some seeds end with their cluster being given up, though it runs on with a quorum. "Voters that were given up say nothing valid,
-// and open no gate, from 10 s after the takeover is posted on settlement, or four of its block times and 2 s if their nodes froze."
+// Some seeds end with their cluster being given up, though it runs on with a quorum. "Voters that were given up say
+// nothing valid, and open no gate, from 10 s after the takeover is posted on settlement, or four of its block times and
+// 2 s if their nodes froze."
 
 // takeover is a successor's log on settlement.
 type takeover struct {

@@ -87,7 +87,8 @@ func (t *trial) refutable(f *fall) (until moment) {
 		}
 		at := max(f.at, t.lateConsumerWaits(f))
 		until = max(until, at)
-		if f.because == nil || len(f.because.block.named) == 0 || f.lacks.chain.heads[0].before(at+1).value.number >= f.lacks.number {
+		if f.because == nil || len(f.because.block.named) == 0 ||
+			f.lacks.chain.heads[0].before(at+1).value.number >= f.lacks.number {
 			until = max(until, t.absentFrom(f.lacks, at))
 		}
 	}

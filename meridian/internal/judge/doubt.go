@@ -25,7 +25,8 @@ func (t *trial) seemsRestarted(n *node, at moment) bool {
 		}
 	}
 	ended := t.surely.first(window{at, never}, func(e *epoch) bool { return e.answers(n) })
-	return ended > at && t.surely.lasting(window{ended - breakLasts, ended}, func(e *epoch) bool { return e.answers(n) }) == 0
+	return ended > at &&
+		t.surely.lasting(window{ended - breakLasts, ended}, func(e *epoch) bool { return e.answers(n) }) == 0
 }
 
 // answers reports whether a node answers any validator.
@@ -36,19 +37,23 @@ func (e *epoch) answers(n *node) bool {
 // provesNothing reports whether a chain that leaves a block for another head at some moment only puts it in doubt.
 func (t *trial) provesNothing(left, head *block, at moment) bool {
 	replacedBefore := len(head.named) > 0 && head.named[0].issued <= at
-	returns := replacedBefore && head.named[0].rolledBack(head) && !head.fits(left) && !t.seemsBack(head, head.named[0], at)
+	returns := replacedBefore && head.named[0].rolledBack(head) && !head.fits(left) &&
+		!t.seemsBack(head, head.named[0], at)
 	sidesteps := head.parent == left.parent && t.owesRebuildOn(left, at)
 	return returns || sidesteps
 }
 
-// owesRebuildOn reports whether a notice had told a chain to rebuild on b, and it was on the replaced block until that moment.
+// owesRebuildOn reports whether a notice had told a chain to rebuild on b, and it was on the replaced block until that
+// moment.
 func (t *trial) owesRebuildOn(b *block, at moment) bool {
 	before := b.chain.moves.before(at).value
 	if before == b || !b.under(before) {
 		return false
 	}
 	replaced := branch(b, before)[0]
-	return slices.ContainsFunc(replaced.named, func(n *notice) bool { return n.issued <= at && !slices.Contains(b.named, n) })
+	return slices.ContainsFunc(replaced.named, func(n *notice) bool {
+		return n.issued <= at && !slices.Contains(b.named, n)
+	})
 }
 
 // lateConsumerWaits returns until when a fall's clock waits: "A consumer that is published after the notice is retry
@@ -72,7 +77,8 @@ func (t *trial) lateConsumerWaits(f *fall) moment {
 }
 
 // unvouchedFrom returns the lowest block of a chain that may be retry at some moment of w, though agree nodes are
-// healthy, or nil. The sequencer's node has then been unheard, or low, for 8 s in which the chain has shown no new block.
+// healthy, or nil. The sequencer's node has then been unheard, or low, for 8 s in which the chain has shown no new
+// block.
 func (t *trial) unvouchedFrom(validator int, c *chain, w window) *block {
 	for _, step := range c.moves.during(w) {
 		head, at := step.value, min(w.to, c.nextBlockSeen(step.at)-1)
@@ -81,7 +87,9 @@ func (t *trial) unvouchedFrom(validator int, c *chain, w window) *block {
 			continue
 		}
 		unheard := count(c.deciders, func(n *node) bool {
-			return t.maybe.lasting(window{at - lowFor, at}, func(e *epoch) bool { return e.views[validator].unheard[n] }) >= lowFor-pollPace
+			return t.maybe.lasting(window{at - lowFor, at}, func(e *epoch) bool {
+				return e.views[validator].unheard[n]
+			}) >= lowFor-pollPace
 		}) >= c.decidersNeed
 		for _, b := range branch(settled, head) {
 			if unheard || t.stayedLow(b, at, func(*node, moment) bool { return true }) {
@@ -126,7 +134,9 @@ func (t *trial) whyUnproved(f *fall, by moment) string {
 		}
 		return ""
 	}
-	announced := slices.ContainsFunc(t.announces, func(a *history.Announce) bool { return a.First.Hash == b.hash && a.Sent <= by })
+	announced := slices.ContainsFunc(t.announces, func(a *history.Announce) bool {
+		return a.First.Hash == b.hash && a.Sent <= by
+	})
 	leftOnce := count(b.left, func(at moment) bool { return at <= by }) == 1
 	if !c.isRewind() || !leftOnce || announced || c.rival <= by {
 		return ""
@@ -146,7 +156,8 @@ func (t *trial) whyUnproved(f *fall, by moment) string {
 // awaitsIdleSource reports whether all that is against a block is that it consumed from rolled-back blocks after their
 // notice, and their chains have since stood still. Sequencers that announce also declare, which binds them.
 func (t *trial) awaitsIdleSource(b *block, by moment) bool {
-	if len(t.announces) > 0 || len(t.voids) > 0 || b.wrong || b.circular || !b.chain.moves.always(window{b.appeared + 1, by}, b.under) {
+	if len(t.announces) > 0 || len(t.voids) > 0 || b.wrong || b.circular ||
+		!b.chain.moves.always(window{b.appeared + 1, by}, b.under) {
 		return false
 	}
 	return !slices.ContainsFunc(b.needs, func(n need) bool {
@@ -157,7 +168,8 @@ func (t *trial) awaitsIdleSource(b *block, by moment) bool {
 		f := lost.fallBy(by)
 		notices := f.notices(t.run.ClockError)
 		isLate := len(notices) > 0 && notices[0].received+t.run.ClockError < b.appeared
-		return !isLate || !f.cascade.isRewind() || f.invalid || n.chain.abandon != nil || n.chain.nextBlockSeen(f.at) <= by+healthyLag
+		return !isLate || !f.cascade.isRewind() || f.invalid || n.chain.abandon != nil ||
+			n.chain.nextBlockSeen(f.at) <= by+healthyLag
 	})
 }
 
@@ -180,7 +192,8 @@ func (t *trial) judgeUnvouched(found *findings, q *history.Check, a *history.Att
 		return
 	}
 	if !found.holds(ruleUnvouched, a.Answer.Verdict != api.Valid) {
-		found.explain(ruleUnvouched, a.Received, t.describe(q, a, i), "%v was not posted, no block had followed, and the sequencer's node had been %s", b, why)
+		found.explain(ruleUnvouched, a.Received, t.describe(q, a, i),
+			"%v was not posted, no block had followed, and the sequencer's node had been %s", b, why)
 	}
 }
 

@@ -160,7 +160,8 @@ func (r *replay) threat(b *block, n need, source *block) (_ *fall, certain bool)
 		return ground(b, n, nil, r.now), false
 	case source == nil && (lost != nil || n.passedBy(n.chain.tip())):
 		return ground(b, n, lost, never), !r.mayYetBeMet(n)
-	case abandon == nil || b.chain == n.chain || b.appeared > abandon.excusedUntil || source != nil && source.posted <= max(abandon.declared, b.appeared-evidenceAge):
+	case abandon == nil || b.chain == n.chain || b.appeared > abandon.excusedUntil ||
+		source != nil && source.posted <= max(abandon.declared, b.appeared-evidenceAge):
 		return nil, false
 	case n.chain.abandoned(r.now) && source == nil:
 		return &fall{block: b, over: abandon.silentUntil, cascade: abandon}, !r.mayYetBeMet(n)
