@@ -60,6 +60,8 @@ func abandoned(e *evidence, d *record.Decree) finding {
 func voided(e *evidence, d *record.Decree) finding {
 	n := e.noticeOf(d)
 	first := n.of(d.Chain).FirstReplaced
-	return demand(n.Cause == "voided" && n.Fault.Block.Hash == d.Block && first.Hash == d.Block,
+	// A block that no node serves has displaced nothing, so there may be nothing to replace.
+	replaced := first.Hash == d.Block || (first.Null() && e.Blocks[d.Block].Unserved)
+	return demand(n.Cause == "voided" && n.Fault.Block.Hash == d.Block && replaced,
 		"notice %d (%s at %v) replaces from %v, for %v", d.Notice, n.Cause, e.block(n.Fault.Block), e.block(first), e.Blocks[d.Block])
 }
