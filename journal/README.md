@@ -54,6 +54,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [Bursts of receipts, and 1,200 chains](bursts.md): how a full link made more work, and each bottleneck after that.
 - [Reading from any node](any-node.md): hedging, and bounds on what nodes and clients can cost.
 - [Nodes behind providers and proxies](providers.md): rate limits, polls for strangers, large and pruned receipts, and compression.
+- [Trying to break the gate](breaking-the-gate.md): how nodes leave a doubt, odd refusals, and slow validators.
 - [Moving a block's logs](moving-logs.md): JSON against eth/70 on stock geth, and a transaction for each log.
 - [Digesting receipts](receipts.md): streaming a huge block, and hashing it in parallel.
 - [A vast batch](vast-batches.md): reading a settlement block that does not fit in memory.
