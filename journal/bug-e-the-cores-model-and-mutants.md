@@ -1,6 +1,6 @@
 # What the core's model and the mutants did not see
 
-[Testing](../docs/testing.md#the-cores-model-the-mutants-and-the-model-of-the-log-since-400eac2) has the runs. They found no wrong answer of the core. Only tests changed, so nothing cost speed, availability, format or protocol.
+[The record of runs](test-runs-to-de916af3.md#the-cores-model-the-mutants-and-the-model-of-the-log-since-400eac2) has the runs. They found no wrong answer of the core. Only tests changed, so nothing cost speed, availability, format or protocol.
 
 ## The model was too narrow
 

@@ -28,7 +28,7 @@ The notice is late for that bug only while every validator that could give it is
 **A mistake of its own.** The validators' clocks ticked one after another, so a peer seemed to answer 20 ms before it was asked. That put a low head's date off at each exchange, and failed about 1 history in 25.
 
 **What it found.** Three new bugs, all cured: a suspended validator put off its peers' low head, a chain that had obeyed was sent back again, and a replica on a block that was only announced held a late consumer up. It also found further ways into six that were listed, and their rows in the README now say so.
-[Testing](../docs/testing.md#the-gates-model-and-the-audit-since-ec86ea0) has the counts.
+[The record of runs](test-runs-to-de916af3.md#the-gates-model-and-the-audit-since-ec86ea0) has the counts.
 
 **Where it is weak.** The tests of the causes were written from the failures of about 12,000 histories, so new ones still fail now and then, and must be traced.
 A breakage that makes a wait some seconds longer fails only 1 to 7 histories in 150. One that stops a low head's date from passing between validators failed none, and nor did one that ignores a batch that was seen. The directed tests guard those.

@@ -133,7 +133,7 @@ It also found a loop in the digester that never waits, which is why the schedule
 
 ## Planted defects
 
-`scripts/simulated-defects.sh` puts 24 defects into the present Belay, one at a time. [Testing](../docs/testing.md#the-simulation-of-whole-clusters) has the seeds that each took. Eight need a rare meeting
+`scripts/simulated-defects.sh` puts 24 defects into the present Belay, one at a time. [The record of runs](test-runs-to-de916af3.md#the-simulation-of-whole-clusters) has the seeds that each took. Eight need a rare meeting
 of faults, and are searched for with only those. Eight it does not find. For each of those the script runs a test, which must pass without the defect and fail with it.
 
 | Defect | Why the simulation does not find it | Not found in | The test that does |
@@ -160,7 +160,7 @@ Campaigns ran on machines of 8 cores, each with its own 10,000 seeds, and were s
 | 2c29bc1, with the narrower judge | 2200000 | 37,970 | 34 | 20 | 14 |
 | c557235 with the gate's first cures, and a draft of the judge that gives their waits | 2400000 | 40,740 | 10 | 7 | 3 |
 
-[Testing](../docs/testing.md#the-simulation-of-whole-clusters) has the later ones. The rate has only halved, from one seed in 4,000 to one in 7,000, while each campaign's failures were mended or explained.
+[The record of runs](test-runs-to-de916af3.md#the-simulation-of-whole-clusters) has the later ones. The rate has only halved, from one seed in 4,000 to one in 7,000, while each campaign's failures were mended or explained.
 Few causes came twice, and several were the price of the cure before. So the tail is long, and mending seed by seed will not reach 200,000 clean ones. About two thirds of what is left is a notice that is late because
 several waits, each within its own bound, follow each other. Nothing yet budgets them against the cascade's one clock.
 
@@ -253,4 +253,4 @@ several waits, each within its own bound, follow each other. Nothing yet budgets
 - The judge also hid a bug. It excused a batch at the wrong heights whenever any validator had been in trouble, and a restore counts as trouble. So a false notice after a restore
   showed only as a stall, 20 s later.
 
-[Testing](../docs/testing.md) has the results, and [the list of bugs](bugs-found.md#in-belay-by-the-simulation-of-whole-clusters) what it found.
+[The record of runs](test-runs-to-de916af3.md) has the results, and [the list of bugs](bugs-found.md#in-belay-by-the-simulation-of-whole-clusters) what it found.

@@ -201,7 +201,7 @@ A mark passes if its words are anywhere in the test's output. So it could take a
 What is still weak:
 
 - The simulation lets a falsely declared block fall, and never demands it. Only the core's model and the stories hold Belay to that promise, and the model copies the core's rules for it.
-- The strict check's upheavals are in no automatic run. Most of what they flagged was [matched to right outcomes by a script](../docs/testing.md#upheavals). Its scenes do not demand an exact count of lost messages.
+- The strict check's upheavals are in no automatic run. Most of what they flagged was [matched to right outcomes by a script](test-runs-to-de916af3.md#upheavals). Its scenes do not demand an exact count of lost messages.
 - `TestAnAbandonThatTookEffectIsNotRefusedThoughItsChainReturnsAtOnce` passes any error but one refusal and a wrong number, so on a busy machine it may show nothing.
 - With under 16 cores `make test` runs no timed attack and no scene, and so does not try their marks.
 
