@@ -111,7 +111,7 @@ scenes:
 
 # Holds real processes, under load and faults, to docs/promises-checked.md, with new seeds. See meridian/strict/README.md.
 # SEED=7 repeats a run's seeds, SIZE=3 plays three times as many, and CORES=12 sets how much runs at once.
-promises: build clients/typescript/dist
+promises: build bin/versitygw clients/typescript/dist
 	go build -o bin/ ./meridian/strict
 	scripts/build-with-wrong-clock.sh bin/belay-wrong-clock ./cmd/belay
 	bin/strict all $(if $(SEED),-seed $(SEED)) $(if $(SIZE),-size $(SIZE)) $(if $(CORES),-cores $(CORES)) $(if $(ONLY),-only '$(ONLY)')

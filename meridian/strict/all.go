@@ -111,6 +111,10 @@ func (c *campaign) jobs(size int, cores int64) (jobs []job) {
 	})
 	jobs = append(jobs, job{"probes", sceneCost, c.probes}, job{"readme", chaosCost, readme})
 	for _, s := range slices.Concat(furtherScenes, operatorScenes) {
+		if s.name == "upgrade" && os.Getenv(formerVariable) == "" {
+			fmt.Println("Left out upgrade: it needs an earlier release's program in " + formerVariable + ".")
+			continue
+		}
 		jobs = append(jobs, c.scene(s.name, operatorCost))
 	}
 	for _, s := range scenes {
@@ -315,7 +319,7 @@ func (c *campaign) plantLies(whole bool, out io.Writer) error {
 	}
 	dirs := []string{filepath.Join(c.out, fmt.Sprint("validators-", c.seed)), filepath.Join(c.out, "control"), filepath.Join(c.out, "return")}
 	for _, s := range slices.Concat(furtherScenes, operatorScenes) {
-		if !slices.Contains(c.failed, s.name) {
+		if c.results[s.name] != nil && !slices.Contains(c.failed, s.name) {
 			dirs = append(dirs, filepath.Join(c.out, s.name))
 		}
 	}

@@ -294,6 +294,11 @@ var furtherScenes = []scene{
 	{name: "oversize", about: "D publishes a block of a million logs, and then three with one more; A rolls back, and a voter loses its disk", operate: tryOversize},
 	{name: "exposure", about: "every unposted block's exposure is asked for through a pause, a new disk and a restore; rings of two to four chains", operate: tryExposure},
 	{name: "many-notices", about: "over 4,096 notices are made while a voter is dead and C owes a rebuild; then all restart, two with no disk", operate: tryManyNotices},
+	{name: "announcements", about: "A announces rewinds as voters fail, takes one back, and repeats numbers; B declares a late consumer", operate: tryAnnouncements},
+	{name: "log-copy", about: "the store hangs and returns; a second after a halt every disk is lost, and an old backup is restored", operate: tryLogCopy},
+	{name: "takeover", about: "voters that a restore gave up come back, read the takeover, and restart", operate: tryTakeoverHeard},
+	{name: "takeover-frozen", about: "the same, but their node of settlement freezes just before the takeover", operate: tryTakeoverFrozen},
+	{name: "upgrade", about: "an earlier release's cluster is upgraded in a halt as A rolls back; later its backup is restored", operate: tryUpgrade},
 }
 
 func tryContradiction(o *operator) {

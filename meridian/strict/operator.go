@@ -40,6 +40,7 @@ type operator struct {
 	away       map[string]func() // ends the absence of a validator or chain
 	spare      int               // the next validator to join
 	count      int               // makes names unique
+	settings   string            // further lines for each file that init writes
 	stuck      error
 	interrupt  func() // if set, it runs beside the next change of voters, which is then repeated until it is done
 
@@ -204,7 +205,7 @@ func (o *operator) init() {
 	}
 	o.insist(ruleAdds, "belay init", func() error { return o.run(args...) })
 	o.secret = must(client.ReadSecret(filepath.Join(o.cluster(), "jwt.hex")))
-	settings := ""
+	settings := o.settings
 	if o.scene.abandonAfter > 0 {
 		settings += fmt.Sprintf("abandon_after: %v\n", o.scene.abandonAfter)
 	}

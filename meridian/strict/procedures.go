@@ -173,6 +173,8 @@ func (o *operator) expectRefusal(via int, args ...string) {
 	o.expect(ruleMembers, "members "+strings.Join(args, " ")+": refused, and the voters", fmt.Sprint(refused, o.seats), fmt.Sprint(true, before))
 }
 
+var votersInFile = regexp.MustCompile(`(?m)^voters:\n([ -].*\n)*`)
+
 // replace puts a new voter in the place of one. The command is given first to via, which may refuse if it is the one to go.
 func (o *operator) replace(old, via int) {
 	fresh, before := o.spare, slices.Clone(o.seats)
@@ -196,7 +198,7 @@ func (o *operator) replace(old, via int) {
 	o.expect(ruleMembers, "the voters after a replacement", o.seats, after)
 	for _, v := range o.running() {
 		o.edit(v, func(text string) string {
-			return regexp.MustCompile(`(?m)^voters:\n([ -].*\n)*`).ReplaceAllString(text, o.votersSection(o.seats))
+			return votersInFile.ReplaceAllString(text, o.votersSection(o.seats))
 		})
 	}
 }

@@ -36,10 +36,18 @@ const (
 	ruleExposure      = "P60 an exposure is exact, and changes nothing"
 	ruleRing          = "P59 a notice's ring is the cycle"
 	ruleKept          = "P62 the last 4,096 notices are polled and pushed, and an older cursor gets -32010"
+	ruleAnnounced     = "P20 P50 an announcement does what its reply says, once; nextNotice fells a late consumer"
+	ruleTakeover      = "P14 P41 given-up voters fall silent before the new cluster is confirmed or halts"
+	ruleCopied        = "P14 P41 a restore has every notice of the store's copy"
+	ruleUpgraded      = "P43 an earlier release's folders open whole, with the same notices"
 	ruleAdmin         = "P36 P39 with a quorum, an operator's call is acknowledged and a validator gets ready"
 )
 
-var expectations = []string{ruleContradiction, ruleCommands, ruleMembers, ruleRefuses, ruleIndex, ruleRation, ruleTLS, ruleOldLogs, ruleAdds, ruleOversize, ruleClients, ruleExposure, ruleRing, ruleKept, ruleAdmin}
+var expectations = []string{
+	ruleContradiction, ruleCommands, ruleMembers, ruleRefuses, ruleIndex, ruleRation, ruleTLS, ruleOldLogs, ruleAdds,
+	ruleOversize, ruleClients, ruleExposure, ruleRing, ruleKept, ruleAnnounced, ruleTakeover, ruleCopied, ruleUpgraded,
+	ruleAdmin,
+}
 
 func (j *judge) judgeOperations(f findings) {
 	j.judgeFinalKept(f)

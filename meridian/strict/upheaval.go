@@ -61,17 +61,7 @@ func drawUpheaval(name string, seed uint64) scene {
 	}}
 }
 
-func (u *upheaval) issueKeyOfA() {
-	a := u.admin()
-	defer a.Close()
-	u.insist(ruleAdmin, "a key for A", func() error {
-		ctx, cancel := context.WithTimeout(context.Background(), 5*sec)
-		defer cancel()
-		issued, err := a.IssueKey(ctx, api.KeyRequest{Name: u.unique("sequencer"), ChainID: message.ChainIDFromUint64(u.A.id())})
-		u.keyOfA = issued.Key
-		return err
-	})
-}
+func (u *upheaval) issueKeyOfA() { u.keyOfA = u.keyFor(u.A) }
 
 func (u *upheaval) drawWork(r *rand.Rand, backups []string) {
 	i := r.IntN(3)
