@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// The open bugs that a history can meet, by their names in the README's "Known issues". A broken promise is put down to
+// The open bugs that a history can meet, by their names in docs/known-issues.md. A broken promise is put down to
 // one only if the history shows its very cause, and no more lateness than that explains. Such a history is reported
 // under that name, and is not clean. Any other broken promise fails. When a bug is cured, its name must go from here.
 const (

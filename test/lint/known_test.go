@@ -18,40 +18,47 @@ import (
 // A mark says that a test is expected to show a bug. A mark in a known.Table is of one subtest.
 type mark struct{ bug, test, subtest string }
 
-// isNamed reports whether a row's name for a test, such as TestScenes or TestScenes/conflict, means this mark.
+// isNamed reports whether an issue's name for a test, such as TestScenes or TestScenes/conflict, means this mark.
 func (m mark) isNamed(name string) bool {
 	test, subtest, _ := strings.Cut(name, "/")
 	return test == m.test && (subtest == "" || m.subtest == "" || subtest == m.subtest)
 }
 
-// A knownIssue is a row of the README's table.
+const knownIssuesPage = "docs/known-issues.md"
+
+// A knownIssue is an entry of that page, under a heading such as "### C1: a notice is late".
 type knownIssue struct {
 	bug   string
 	tests []string
+	// complete is set if it gives a symptom and a remedy.
+	complete bool
 }
 
-func (row knownIssue) names(m mark) bool {
-	return row.bug == m.bug && slices.ContainsFunc(row.tests, m.isNamed)
+func (issue knownIssue) names(m mark) bool {
+	return issue.bug == m.bug && slices.ContainsFunc(issue.tests, m.isNamed)
 }
 
-func knownIssues(t *testing.T, root fs.FS) (rows []knownIssue) {
-	page, err := fs.ReadFile(root, "README.md")
+func knownIssues(t *testing.T, root fs.FS) (issues []knownIssue) {
+	page, err := fs.ReadFile(root, knownIssuesPage)
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(page), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	_, table, found := strings.Cut(section, "|---|---|---|\n")
-	if !found {
-		t.Fatal(`README.md has no table of "Known issues"`)
+	for _, entry := range strings.Split(string(page), "\n### ")[1:] {
+		entry, _, _ = strings.Cut(entry, "\n## ")
+		bug, _, _ := strings.Cut(entry, ":")
+		text, tests, _ := strings.Cut(entry, "**Tests:**")
+		issues = append(issues, knownIssue{
+			bug:      bug,
+			tests:    regexp.MustCompile("\\bTest[A-Z][^`\\s,]*").FindAllString(tests, -1),
+			complete: strings.Contains(text, "**Symptom:**") && strings.Contains(text, "**Remedy:**"),
+		})
 	}
-	for line := range strings.Lines(table) {
-		if cells := strings.Split(strings.Trim(line, "| \n"), "|"); strings.HasPrefix(line, "|") {
-			tests := regexp.MustCompile("\\bTest[A-Z][^`\\s,]*").FindAllString(cells[len(cells)-1], -1)
-			rows = append(rows, knownIssue{strings.TrimSpace(cells[0]), tests})
-		}
-	}
-	return rows
+	return issues
+}
+
+// entryFor writes an issue as the page does.
+func entryFor(bug, tests string) string {
+	return "\n### " + bug + ": title\n\n- **Symptom:** text\n- **Remedy:** text\n- **Tests:** " + tests + "\n"
 }
 
 // marksIn finds the marks of every test, whatever its build tags. It complains of any that it cannot read.
@@ -127,19 +134,22 @@ func literal(e ast.Expr) (text string) {
 
 func knownIssuesAgainstMarks(t *testing.T, root fs.FS) []string {
 	marks, complaints := marksIn(t, root)
-	rows, tests := knownIssues(t, root), testsIn(t, root)
-	for _, row := range rows {
-		if !slices.ContainsFunc(marks, row.names) {
-			complaints = append(complaints, "the known issue "+row.bug+" names no test that is marked with it")
+	issues, tests := knownIssues(t, root), testsIn(t, root)
+	for _, issue := range issues {
+		if !issue.complete {
+			complaints = append(complaints, "the known issue "+issue.bug+" lacks a symptom or a remedy")
 		}
-		for _, name := range row.tests {
+		if !slices.ContainsFunc(marks, issue.names) {
+			complaints = append(complaints, "the known issue "+issue.bug+" names no test that is marked with it")
+		}
+		for _, name := range issue.tests {
 			if test, _, _ := strings.Cut(name, "/"); !slices.Contains(tests, test) {
-				complaints = append(complaints, "the known issue "+row.bug+" names "+name+", and there is no such test")
+				complaints = append(complaints, "the known issue "+issue.bug+" names "+name+", and there is no such test")
 			}
 		}
 	}
 	for _, m := range marks {
-		if !slices.ContainsFunc(rows, func(row knownIssue) bool { return row.names(m) }) {
+		if !slices.ContainsFunc(issues, func(issue knownIssue) bool { return issue.names(m) }) {
 			complaints = append(complaints, strings.TrimSuffix(m.test+"/"+m.subtest, "/")+" is marked with "+m.bug+", and no known issue of that name lists it")
 		}
 	}
@@ -155,14 +165,14 @@ func TestTheKnownIssuesAreTheBugsThatTestsAreMarkedWith(t *testing.T) {
 // simulatedBugsAgainstKnownIssues complains of each bug to which the simulation may put a run down, and that is not listed.
 func simulatedBugsAgainstKnownIssues(t *testing.T, root fs.FS) (complaints []string) {
 	files, _ := fs.Glob(root, "test/simulation/*.go") // The pattern is sound.
-	rows := knownIssues(t, root)
+	issues := knownIssues(t, root)
 	for _, name := range files {
 		text, err := fs.ReadFile(root, name)
 		if err != nil {
 			t.Fatal(err)
 		}
 		for _, bug := range regexp.MustCompile(`listedBug(?: = |\()"([^"]+)"`).FindAllSubmatch(text, -1) {
-			if !slices.ContainsFunc(rows, func(row knownIssue) bool { return row.bug == string(bug[1]) }) {
+			if !slices.ContainsFunc(issues, func(issue knownIssue) bool { return issue.bug == string(bug[1]) }) {
 				complaints = append(complaints, fmt.Sprintf("%s puts runs down to %s, which is no known issue. If it is cured, delete the test of its cause", name, bug[1]))
 			}
 		}
@@ -176,7 +186,7 @@ func TestTheSimulationPutsRunsDownOnlyToKnownIssues(t *testing.T) {
 	}
 	got := simulatedBugsAgainstKnownIssues(t, fstest.MapFS{
 		"test/simulation/listed.go": {Data: []byte("const (\n\tone listedBug = \"A1\"\n\tother listedBug = \"A2\"\n)")},
-		"README.md":                 {Data: []byte("\n## Known issues\n| Bug | What | Test |\n|---|---|---|\n| A1 | text | `TestA` |\n")},
+		knownIssuesPage:             {Data: []byte(entryFor("A1", "`TestA`"))},
 	})
 	if len(got) != 1 || !strings.Contains(got[0], "A2") {
 		t.Errorf("with A2 unlisted, the complaints are %q", got)
@@ -189,26 +199,27 @@ func TestKnownIssuesAndMarksCanDisagree(t *testing.T) {
 		alone  = `func TestA(t *testing.T) { known.BugAlone(t, "A1", "x") }`
 		table  = `func TestA(t *testing.T) { _ = known.Table{"one": {Bug: "A1", Failure: "x"}, "two": {Failure: "x", Bug: "A1"}} }`
 	)
-	for _, c := range []struct{ code, rows, want string }{
-		{marked, "| A1 | text | `TestA` |", ""},
-		{marked, "| A1 | text | `TestA/any` |", ""},
-		{table, "| A1 | text | `TestA/one`, `TestA/two` |", ""},
+	for _, c := range []struct{ code, entries, want string }{
+		{marked, entryFor("A1", "`TestA`"), ""},
+		{marked, entryFor("A1", "`TestA/any`"), ""},
+		{table, entryFor("A1", "`TestA/one`, `TestA/two`"), ""},
+		{marked, "\n### A1: title\n- **Symptom:** text\n- **Tests:** `TestA`", "lacks a symptom or a remedy"},
 		{marked, "", "TestA is marked with A1"},
 		{alone, "", "TestA is marked with A1"},
-		{table, "| A1 | text | `TestA/one` |", "TestA/two is marked with A1"},
-		{marked + "\n" + strings.Replace(marked, "TestA", "TestB", 1), "| A1 | text | `TestA` |", "TestB is marked with A1"},
-		{marked, "| A1 | text | `TestA` |\n| A2 | text | `TestA` |", "A2 names no test that is marked"},
-		{`func TestA(t *testing.T) {}`, "| A1 | text | `TestA` |", "A1 names no test that is marked"},
-		{marked, "| A1 | text | `TestA`, `TestGone` |", "no such test"},
+		{table, entryFor("A1", "`TestA/one`"), "TestA/two is marked with A1"},
+		{marked + "\n" + strings.Replace(marked, "TestA", "TestB", 1), entryFor("A1", "`TestA`"), "TestB is marked with A1"},
+		{marked, entryFor("A1", "`TestA`") + entryFor("A2", "`TestA`"), "A2 names no test that is marked"},
+		{`func TestA(t *testing.T) {}`, entryFor("A1", "`TestA`"), "A1 names no test that is marked"},
+		{marked, entryFor("A1", "`TestA`, `TestGone`"), "no such test"},
 		{`func TestA(t *testing.T) { known.Bug(t, name, "x") }`, "", "written out"},
 		{`var open = known.Table{"one": {Bug: "A1"}}`, "", "inside its test"},
 	} {
 		got := knownIssuesAgainstMarks(t, fstest.MapFS{
-			"a/a_test.go": {Data: []byte("package a\n" + c.code)},
-			"README.md":   {Data: []byte("\n## Known issues\n| Bug | What | Test |\n|---|---|---|\n" + c.rows + "\n\n## More\n| B1 | text | `TestB` |\n")},
+			"a/a_test.go":   {Data: []byte("package a\n" + c.code)},
+			knownIssuesPage: {Data: []byte(c.entries + "\n## More\n`TestB`\n")},
 		})
 		if len(got) != min(1, len(c.want)) || !strings.Contains(strings.Join(got, ""), c.want) {
-			t.Errorf("%s with the rows %q: want the complaint %q, got %q", c.code, c.rows, c.want, got)
+			t.Errorf("%s with the entries %q: want the complaint %q, got %q", c.code, c.entries, c.want, got)
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 // one only if it shows that bug's cause, and breaks the promise by no more than that cause explains. Such a run goes on, and is
 // counted under the bug's name. It is not clean. listed_late.go and listed_false.go have the test of each cause.
 
-// listedBug is a row of the README's known issues. test/lint holds these against it: when a bug is cured, its test here goes too.
+// listedBug is an entry of docs/known-issues.md. test/lint holds these against it: when a bug is cured, its test here goes too.
 type listedBug string
 
 const (

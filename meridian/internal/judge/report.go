@@ -48,7 +48,7 @@ type Report struct {
 	Promises map[Promise]Tally `json:"promises"`
 	// Violations has the earliest few of each rule. Promises counts them all.
 	Violations []Violation `json:"violations"`
-	// OpenBugs counts the violations that are put down to each bug of the README's "Known issues". The run fails all the same.
+	// OpenBugs counts the violations that are put down to each bug of docs/known-issues.md. The run fails all the same.
 	OpenBugs map[string]int64 `json:"open_bugs"`
 	// NotExamined has the rules that nothing put to the test, and SetAside the cases that a rule left unjudged.
 	NotExamined []string   `json:"not_examined"`
