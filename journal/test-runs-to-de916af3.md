@@ -269,7 +269,7 @@ Four earlier audits, at 4268754 and a draft of 0891bd6, broke the rule on floods
 
 Independent testers ran [the strict check](../meridian/strict/README.md) with new seeds: at 107ba43 on 10 cores, and last at 3b30b090 on 22, of a busy machine. Only documents have changed since. Earlier checks are in this file's history.
 
-**Of the 69 promises, 31 are broken, 38 held, and none went unexamined.** The last check's runs broke 12, and the [known issues](../README.md#known-issues) break 19 more.
+**Of the 69 promises, 31 are broken, 38 held, and none went unexamined.** The last check's runs broke 12, and the [known issues](../docs/known-issues.md) break 19 more.
 No run of either check gave a wrong verdict or a false notice, or lost data. A rule can test several promises, and a break counts against them all. "Held" means that some rule examined the promise, and not that every clause was tried.
 
 | Belay | Played | Runs | Result |
@@ -336,7 +336,7 @@ voided a block, and ran the examples of the Go and TypeScript clients. Every pro
 ## Testers who tried to break it
 
 From 0bf08f2 on, independent testers attacked the unchanged programs: one each the core, the clients and connectors, and the operator's tools. They found 19 bugs that the check above had not, among them false finality after a restore, false notices and lost logs.
-Nine more testers then each attacked a set of cures, and **every one of them found something:** 40 finds, of which about a third were caused by a cure. Most are mended. The rest are in [the known issues](../README.md#known-issues).
+Nine more testers then each attacked a set of cures, and **every one of them found something:** 40 finds, of which about a third were caused by a cure. Most are mended. The rest are in [the known issues](../docs/known-issues.md).
 Each bug's file in the journal says who found it. So more bugs are likely, above all in restores, in a full log index, and around announcements.
 
 From 107ba43 on, four more testers took the same parts and the promises, and found 14 more bugs. Among them were lost logs, finalized blocks made invalid after a restore, and valid answers after a halt.

@@ -239,7 +239,8 @@ Of the 1,805 tests, 77 names are gone, and the authors' lists covered each. No e
 | A deleted test of lost retirements | Its case of a chain that is added before the confirmation had no replacement. | `TestSyncStatusDoesNotGoBackThoughAChainIsAddedBeforeTheConfirmation` |
 | `docs/promises.md` | A disk held a notice only once it held the seal, and a forced abandon could need settlement. The contract says neither. | Both sentences are gone. The second is the known issue C-abandon-after-restart. |
 
-The reviewer made these changes, the core's cure and its model's too, and nobody else has read them.
+The reviewer made these changes. The judges' author read the core's cure, and nobody else has read the rest.
+After them, 300 simulated seeds had no violation, the core agreed with its model in 15,000 histories, and four scenes and the short audit passed.
 
 ### The simulation's two loose excuses
 
@@ -263,9 +264,10 @@ After a restore, the cascade's clock starts when the nodes have served every hea
 | Its chains stop consuming from a dead one, once a block has been voided for want of its logs. | Each such block rightly waits for a void, so a seed would never end. |
 | Its operator stops a voter with a later log for `restore`, as for `recover`. | A restore takes the latest copy. |
 | It counts a notice that waits behind an unread batch as C-dead-rival. | The seed is not clean, and has 10 s from when the header is served. |
+| The audit lets the void of a posted block that no node serves replace nothing. | Without its header, that block has displaced nothing. |
 | `TestAQuestionOutwaitsAFullQueue` waits until its queue stays full. | Only its set-up changed. |
 
 ### What was not read
 
 The tests that are new were read only where they replace one, or were changed after they were added. Nor were the simulation's stand-ins, the simulator's roles, its report of its own lateness, or the wire's transcripts.
-The guards and mutants were compared by name, and not run. The stricter rules of the audit and the strict check passed their own tests, and were not run on real processes by the reviewer.
+The guards and mutants were compared by name, and not run. The strict check's five new operator's scenes were not read. The review ends at 01c9a150.

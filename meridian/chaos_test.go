@@ -36,7 +36,7 @@ func readReport(t *testing.T, dir string) (report *judge.Report) {
 	return report
 }
 
-// metOnlyOpenBugs reports whether a run broke promises, all for causes that the README lists. It says so even without -v, as that run is not clean.
+// metOnlyOpenBugs reports whether a run broke promises, all through known issues. It says so even without -v, as that run is not clean.
 func metOnlyOpenBugs(t *testing.T, report *judge.Report) bool {
 	if len(report.OpenBugs) == 0 || report.Unexplained() > 0 {
 		return false

@@ -6,7 +6,7 @@
 #   ROUNDS=3 scripts/chaos.sh 1 50 runs         # three times the faults
 #   SHARE=4/12 scripts/chaos.sh 1 300 runs      # the fifth of twelve machines, which count from 0, takes every twelfth seed
 #
-# A run whose every violation has the cause of a bug that the README lists is an OPEN-BUG, with that bug's name. It does not pass.
+# A run whose every violation has the cause of a known issue is an OPEN-BUG, with that bug's name. It does not pass.
 # DIR/results.tsv has the rows so far. A run that passes keeps its report and its logs. One that fails keeps its whole
 # folder, and its seed is at once added to DIR/failed-seeds.txt and, in a checkout, to the list that `make regressions` runs.
 set -euo pipefail

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// The judge allows only what the promises do. What it then finds may still be a bug that the README lists. A run is put down to
+// The judge allows only what the promises do. What it then finds may still be a known issue. A run is put down to
 // one only if it shows that bug's cause, and breaks the promise by no more than that cause explains. Such a run goes on, and is
 // counted under the bug's name. It is not clean. listed_late.go and listed_false.go have the test of each cause.
 
