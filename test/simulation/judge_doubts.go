@@ -81,6 +81,9 @@ func (c *chain) noteServed() {
 			b.servedSince = now()
 		}
 	}
+	if rival := c.head.postedRival(); rival != nil && rival.headerServedSince() == never {
+		c.deadRivalAt = now()
+	}
 }
 
 // provedSince returns when the first of a doomed block's causes ceased to be a mere doubt, or never.

@@ -62,12 +62,19 @@ func (w *world) whyUnproved(b *block) string {
 	c := b.chain
 	switch {
 	case b.departures != 1 || b.announcedAt > 0 || b.postedRival() != nil:
-	case b.merelyLeftFor == c.head && w.nextBlockAfter(c, b.sidesteppedAt+1) == never:
+	case b.merelyLeftFor == c.head && w.nextBlockAfter(c, b.sidesteppedAt+1) == never && !b.isAboveLastingLowHead():
 		return "a block falls for a sibling or a return that has no child, and is not posted"
 	case b.droppedAfterBreak && b.holds(c.head) && w.nextBlockAfter(c, b.leftAt) == never:
 		return "a block falls for a low head after a break"
 	}
 	return ""
+}
+
+// isAboveLastingLowHead reports whether the sequencer's node has stayed for 8 s on an ancestor of a block that it had
+// shown. "That is a rollback, whatever the truth."
+func (b *block) isAboveLastingLowHead() bool {
+	low := b.chain.nodes[0].lastServed.block
+	return b.disownedAt > b.leftAt && low != nil && b.parent.holds(low)
 }
 
 // judgeAnnouncement holds a reply to what the call did. "The call rolls back those blocks that are unposted, even if it

@@ -174,6 +174,7 @@ func (l lateness) afterLostWitness() listedBug {
 func (l lateness) behindUnreadBatch() listedBug {
 	var last time.Duration
 	for _, b := range l.fallen {
+		last = max(last, b.chain.deadRivalAt) // The rival may have been voided since.
 		if rival := b.postedRival(); rival != nil {
 			last = max(last, b.chain.misledUntil, rival.headerServedSince())
 		}

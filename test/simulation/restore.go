@@ -193,8 +193,8 @@ func (w *world) forgetSinceBackup() {
 	for _, b := range w.blocks {
 		// A restore lists a posted block only if its chain shows another at that height. A dead one could not obey.
 		head := b.chain.head
-		hasNoRival := (b != head && b.holds(head)) || (b.chain.dead() && head.holds(b))
-		if b.invalid && b.everPosted && b.invalidAt >= w.restoration.from.takenAt && hasNoRival {
+		hasNoRival, couldNotObey := b.everPosted && b != head && b.holds(head), b.chain.dead() && head.holds(b)
+		if b.invalid && b.invalidAt >= w.restoration.from.takenAt && (hasNoRival || couldNotObey) {
 			b.said = said{}
 		}
 		if b.level < api.Finalized {
