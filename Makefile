@@ -2,8 +2,8 @@
 
 # Tests turn on the core's costly audits and the named crash points.
 TAGS := invariants,crashpoints
-# Many tests run a whole network, so each package gets about seven cores, or the machine.
-PACKAGES_AT_ONCE ?= $(shell echo $$((($$(nproc) + 6) / 7)))
+# Many tests run a whole network, so each package gets about five cores, or the machine.
+PACKAGES_AT_ONCE ?= $(shell echo $$((($$(nproc) + 4) / 5)))
 VERSION := $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 export PATH := $(PATH):$(CURDIR)/bin/tools
 
@@ -14,7 +14,7 @@ demo: build
 	bin/meridian up
 
 TEST_INPUTS := needs examples/viem/node_modules contracts/node_modules clients/typescript/dist
-# Kinds of test run side by side, if there are cores for that.
+# Kinds of test run side by side, if there are cores for that. They use `nice` to give way to the heavy stories.
 SIDE_BY_SIDE = $(MAKE) --keep-going --output-sync=target --jobs=$(shell echo $$((($$(nproc) + 7) / 8)))
 
 # All that CI runs.
@@ -31,11 +31,11 @@ untimed: packages stories core lint other-modules
 # These packages start no goroutine, so the race detector would only slow them, eightfold.
 CORE := ./internal/safety ./internal/raftlog/protocol
 core:
-	go test -tags $(TAGS) -timeout 30m $(CORE)
+	nice go test -tags $(TAGS) -timeout 30m $(CORE)
 
-# The slowest come first.
+SLOWEST := ./test/e2e ./cmd/belay ./meridian ./test/simulation ./internal/raftlog ./internal/cluster ./internal/ethrpc
 packages:
-	@go test $(RACE) -tags $(TAGS) -p $(PACKAGES_AT_ONCE) -timeout 30m ./meridian ./cmd/belay ./test/e2e ./internal/raftlog \
+	@nice go test $(RACE) -tags $(TAGS) -p $(PACKAGES_AT_ONCE) -timeout 30m $(SLOWEST) \
 		$(filter-out $(shell go list $(CORE) ./test/stories),$(shell go list ./...))
 
 # RUN=Restore selects stories by name.
@@ -48,7 +48,7 @@ other-modules:
 	go -C audit test ./rules
 
 short-audit:
-	$(MAKE) audit AUDIT=-short
+	nice $(MAKE) audit AUDIT=-short
 
 quick-model:
 	nice spec/check.sh --quick

@@ -155,7 +155,11 @@ func (v *node) standing(b *block) string {
 	case report.Standing != api.Live:
 		return string(report.Standing)
 	case report.Waiting != nil && (report.Waiting.For == api.NeedSource || report.Waiting.For == api.NeedReceipts):
-		return fmt.Sprintf("needs %s %s%d", report.Waiting.For, v.chain(report.Waiting.ChainID).Name, report.Waiting.Number)
+		name := "an added chain's block "
+		if c := v.chain(report.Waiting.ChainID); c != nil {
+			name = c.Name
+		}
+		return fmt.Sprintf("needs %s %s%d", report.Waiting.For, name, report.Waiting.Number)
 	case report.Level == 0:
 		return "not vouched for"
 	default:
