@@ -42,14 +42,42 @@ type Block struct {
 	name    string
 	header  *types.Header
 	receipt *types.Receipt
+	// importedReceipt is kept as it came, since to decode a vast one would hold up its node.
+	importedReceipt []byte
 }
 
 // New returns a chain that has only its genesis.
 func New(name string, id, genesisTime uint64) *Chain {
-	c := &Chain{Name: name, ID: message.ChainIDFromUint64(id), byHash: map[common.Hash]*Block{}, byNumber: map[uint64][]*Block{}}
+	c := Empty(name, id)
 	c.head = c.build(nil, genesisTime, nil)
 	c.final = c.head
 	return c
+}
+
+// Empty returns a chain that gets all its blocks by [Chain.Import]. It has no head: each [View] names one.
+func Empty(name string, id uint64) *Chain {
+	return &Chain{
+		Name: name, ID: message.ChainIDFromUint64(id), byHash: map[common.Hash]*Block{}, byNumber: map[uint64][]*Block{},
+	}
+}
+
+// Import adds a block that another process built, after its parent. Only [GethMethods] serve its one receipt.
+func (c *Chain) Import(header *types.Header, receipt []byte) *Block {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	id := api.Block{Number: header.Number.Uint64(), Hash: header.Hash()}
+	b := &Block{
+		Block: id, Chain: c, Parent: c.byHash[header.ParentHash], Time: header.Time,
+		name: c.nextName(id.Number), header: header, receipt: &types.Receipt{TxHash: id.Hash}, importedReceipt: receipt,
+	}
+	return c.keep(b)
+}
+
+// Find returns the block that has a hash, on any branch, or nil.
+func (c *Chain) Find(hash common.Hash) *Block {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.byHash[hash]
 }
 
 // Add publishes a child of the head.
@@ -136,13 +164,21 @@ func (c *Chain) build(parent *Block, time uint64, logs []Log) *Block {
 	if parent != nil {
 		b.Number, b.header.ParentHash = parent.Number+1, parent.Hash
 	}
-	b.name = fmt.Sprintf("%s%d%s", c.Name, b.Number, strings.Repeat("'", len(c.byNumber[b.Number])))
+	b.name = c.nextName(b.Number)
 	b.header.Number, b.header.Extra = new(big.Int).SetUint64(b.Number), []byte(b.name)
 	b.Hash = b.header.Hash()
 	b.receipt.TxHash, b.receipt.BlockHash = b.Hash, b.Hash
 	for _, log := range b.receipt.Logs {
 		log.BlockHash = b.Hash
 	}
+	return c.keep(b)
+}
+
+func (c *Chain) nextName(number uint64) string {
+	return fmt.Sprintf("%s%d%s", c.Name, number, strings.Repeat("'", len(c.byNumber[number])))
+}
+
+func (c *Chain) keep(b *Block) *Block {
 	c.byHash[b.Hash], c.byNumber[b.Number] = b, append(c.byNumber[b.Number], b)
 	return b
 }

@@ -2,6 +2,7 @@ package chaintest
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -9,8 +10,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/ethereum/go-ethereum/rpc"
 )
 
 // Calls picks the requests whose text holds it. A block's hash in hex will do as well as these.
@@ -29,7 +28,7 @@ type Endpoint struct {
 
 	server  *httptest.Server
 	own     *Chain
-	methods *rpc.Server
+	methods Methods
 	chain   atomic.Pointer[Chain]
 	final   atomic.Pointer[Block]
 	lag     atomic.Pointer[lag]
@@ -54,11 +53,8 @@ type fault struct {
 
 // Serve returns a new endpoint, which lasts as long as the test.
 func (c *Chain) Serve(t testing.TB) *Endpoint {
-	e := &Endpoint{own: c, methods: rpc.NewServer()}
+	e := &Endpoint{own: c, methods: standardMethods()}
 	e.chain.Store(c)
-	if err := e.methods.RegisterName("eth", eth{e}); err != nil {
-		t.Fatal(err)
-	}
 	e.server = httptest.NewServer(http.HandlerFunc(e.serve))
 	e.URL = e.server.URL
 	t.Cleanup(func() { e.Heal(); e.server.Close() })
@@ -68,8 +64,7 @@ func (c *Chain) Serve(t testing.TB) *Endpoint {
 func (e *Endpoint) serve(w http.ResponseWriter, r *http.Request) {
 	request, _ := io.ReadAll(r.Body) // A cut request fails to parse.
 	r.Body = io.NopCloser(bytes.NewReader(request))
-	f, recorder := e.fault.Load(), httptest.NewRecorder()
-	e.methods.ServeHTTP(recorder, r)
+	f, recorder := e.fault.Load(), e.methods.Answer(r, e.view())
 	reply := recorder.Body.String()
 	if f != nil && !time.Now().Before(f.from) && strings.Contains(string(request), string(f.calls)) {
 		e.faulted.Add(1)
@@ -87,6 +82,13 @@ func (e *Endpoint) serve(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(recorder.Code)
 	_, _ = io.WriteString(w, reply) // The caller may have given up.
+}
+
+func (e *Endpoint) view() View {
+	c, stuck := e.chain.Load(), e.stuckAt()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return View{Chain: c, Head: cmp.Or(stuck, c.head), Final: cmp.Or(e.final.Load(), c.final), Stuck: stuck != nil}
 }
 
 // Hold keeps back the replies to some calls until the fault ends. They are then

@@ -33,14 +33,22 @@ func Consume(m message.Message) Log {
 
 // Post returns settlement's log for a batch of consecutive blocks.
 func Post(blocks ...*Block) Log {
+	first, hashes := blocks[0], make([]common.Hash, len(blocks))
+	for i, b := range blocks {
+		hashes[i] = b.Hash
+	}
+	return PostHashes(first.Chain.ID, first.Number, first.Parent.Hash, hashes)
+}
+
+// PostHashes is [Post] for blocks that are known by their hashes. The first has that number and parent.
+func PostHashes(chain message.ChainID, number uint64, parent common.Hash, hashes []common.Hash) Log {
 	word := func(n uint64) []byte { return common.BigToHash(new(big.Int).SetUint64(n)).Bytes() }
-	first := blocks[0]
-	data := slices.Concat(word(first.Number), first.Parent.Hash[:], word(0x60), word(uint64(len(blocks))))
-	for _, b := range blocks {
-		data = append(data, b.Hash[:]...)
+	data := slices.Concat(word(number), parent[:], word(0x60), word(uint64(len(hashes))))
+	for _, hash := range hashes {
+		data = append(data, hash[:]...)
 	}
 	event := crypto.Keccak256Hash([]byte("BatchPosted(uint256,uint64,bytes32,bytes32[])"))
-	return Log{Address: BatchInbox, Topics: []common.Hash{event, common.Hash(first.Chain.ID)}, Data: data}
+	return Log{Address: BatchInbox, Topics: []common.Hash{event, common.Hash(chain)}, Data: data}
 }
 
 func (l Log) at(position message.Position) message.Message {
