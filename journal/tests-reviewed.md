@@ -267,7 +267,16 @@ After a restore, the cascade's clock starts when the nodes have served every hea
 | The audit lets the void of a posted block that no node serves replace nothing. | Without its header, that block has displaced nothing. |
 | `TestAQuestionOutwaitsAFullQueue` waits until its queue stays full. | Only its set-up changed. |
 
+### Late changes, which are sound
+
+| Change | Why it stands |
+|---|---|
+| The simulation lets a block fall beside a sibling or an old branch, if the sequencer's node has stayed on its ancestor for 8 s. | That is the exception for a low head, whatever the truth. |
+| It counts a lateness as C-dead-rival even after the rival was voided. | The seed is not clean, and has 10 s from the void. |
+| After a restore, it also forgets a void of a dead chain's unposted block. | The backup lacks it, and that chain could not obey. |
+| The strict check's nodes answer through `chaintest`. | No scene or bound changed. It now shares its fake node with the stories, and still shares no rule. |
+
 ### What was not read
 
 The tests that are new were read only where they replace one, or were changed after they were added. Nor were the simulation's stand-ins, the simulator's roles, its report of its own lateness, or the wire's transcripts.
-The guards and mutants were compared by name, and not run. The strict check's five new operator's scenes were not read. The review ends at 01c9a150.
+The guards and mutants were compared by name, and not run. The strict check's five new operator's scenes were not read, nor the changes to `chaintest`. The review ends at 252b0497.
