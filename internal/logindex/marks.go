@@ -123,6 +123,31 @@ func (x *Index) link(id blockID) {
 	}
 }
 
+// mayYetLink reports whether an ID asks for a final block that may be on the disk, with a mark that the first walk
+// of its dead chain has yet to reach. To deny it would let a new disk become ready without it.
+func (f *Filler) mayYetLink(id blockID) bool {
+	if !f.index.resolve(id).wantsFinal() || !f.index.isUnserved(id.chain) {
+		return false
+	}
+	if c := f.chain(id.chain); c != nil {
+		if from := c.linkedFrom.Load(); c.markedBelow.Load() > 0 || (from != nil && id.number >= *from) {
+			return false
+		}
+	}
+	s := f.index.disk.existing(id.segment())
+	return s != nil && len(s.slot(id.number).blocks)+len(s.slot(id.number).damaged) > 0
+}
+
+// reach notes the block that a walk is about to copy. If it cannot tell which that is, it must ask its peers, and
+// denies the same to them. So a walk waits only for one that is higher up, and no two wait for each other.
+func (c *chainFiller) reach(id blockID) {
+	from := id.number + 1
+	if id.wantsFinal() {
+		from = id.number
+	}
+	c.linkedFrom.Store(&from)
+}
+
 // resolveByDigest is [Index.resolve] for a segment's highest block, if the disk's blocks give the agreed digest.
 // An object has no parent links, so nothing else leads past the segments above, once they are only in the archive.
 func (x *Index) resolveByDigest(id blockID) blockID {

@@ -1,9 +1,13 @@
 package logindex
 
 import (
+	"net/http"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/test/eventually"
 )
 
@@ -122,4 +126,43 @@ func TestTheAgreedDigestProvesBlocksThatNoParentLinkReaches(t *testing.T) {
 	awaitContent(t, file, sound)
 	eventually.Holds(t, "the walk ends", func() bool { return n.chain(chainA).markedBelow.Load() > 0 })
 	expectFinal(t, n.index, true, first...)
+}
+
+// The peer has just been upgraded, and has yet to link its marks. No parent link leads the new disk past the segment
+// that the peer has dropped, so it can ask for those below by number alone.
+func TestANewDiskWaitsForAPeerThatHasYetToLinkItsMarks(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, 2*segmentHeights+10, 1), t.TempDir()
+	s3, first, head := archived(t, Options{}, blocks), blocks[:segmentHeights], blocks[len(blocks)-1]
+	finalizeUnnamed(t, dir, slices.Concat(first, blocks[2*segmentHeights:])...)
+	o := Options{Unserved: chainAIsDead, Digests: digestsOf(s3.Archive)}
+	peer := startNode(t, dir, o, new(fakeChain))
+	var asked atomic.Int64
+	fresh := startNode(t, t.TempDir(), o, new(fakeChain), peer.watched(t, func(r *http.Request) {
+		if strings.Contains(r.URL.Path, "/255/") {
+			asked.Add(1)
+		}
+	}))
+	fresh.setFinal(head)
+	eventually.Holds(t, "it asks again, or gives up", func() bool { return asked.Load() > 2 || !fresh.Copying(chainA) })
+	peer.setFinal(head)
+	eventually.Holds(t, "the copying ends", func() bool { return !fresh.Copying(chainA) })
+	expectOnDisk(t, fresh.index, true, first...)
+}
+
+func TestPeersDoNotWaitForEachOtherToLinkBlocksThatNeitherCan(t *testing.T) {
+	t.Parallel()
+	blocks := run(chainA, 0, 10, 1)
+	var nodes [2]node
+	var addrs [2]latest.Value[[]string]
+	for i := range nodes {
+		dir := t.TempDir()
+		finalizeUnnamed(t, dir, slices.Concat(blocks[:4], blocks[6:])...)
+		nodes[i] = startNodeWith(t, dir, deadA, new(fakeChain), func(f *Filler) { f.peers = addrs[1-i].Load })
+		addrs[i].Store([]string{nodes[i].addr})
+	}
+	for _, n := range nodes {
+		n.setFinal(blocks[9])
+	}
+	eventually.Holds(t, "the copying ends", func() bool { return !nodes[0].Copying(chainA) && !nodes[1].Copying(chainA) })
 }
