@@ -97,6 +97,7 @@ guard "Archive: another history's object stays" logindex/readback.go 'known && f
 guard "Archive: any page is a listing" bucket/bucket.go 'listingChecker{b.transport}' 'b.transport' internal/bucket TakenForAListing
 guard "Index: any writer's mark counts" logindex/disk.go ' && d.proofs.has(mark)' '' internal/logindex ADrillsMarks
 guard 'Index: marks without a name prove each other' logindex/marks.go ' && mark.Time != 0' '' internal/logindex UnnamedMarks
+guard 'Index: a block is denied before its mark is linked' logindex/exchange.go 'if f.mayYetLink(id)' 'if false' internal/logindex YetToLinkItsMarks
 guard 'Index: no page is mended' logindex/mend.go 'case theirs.record == p.record:' 'case false:' internal/logindex ADifferentPageOnEachDisk
 guard 'Index: a record passes for a copy' logindex/scrub.go 's.verified.Load(r); !done' 's.verified.Load(r); false && !done' internal/logindex WhosePagesWereLost
 guard 'Index: only copies are not scrubbed' logindex/filler.go 'f.keepScrubbing(c)' '' internal/logindex TheScrubMends

@@ -140,8 +140,20 @@ func TestReplacingDisksKeepsARetiredChainsLogsThoughAnObjectIsDamaged(t *testing
 		files, _ := filepath.Glob(filepath.Join(v.config.DataDir, "index", "*", n.A.ID.String(), segment+".*"))
 		return files
 	}
+	recordsBytes := func(v *node, segment string) int64 {
+		for _, file := range filesOf(v, segment) {
+			if info, err := os.Stat(file); err == nil && filepath.Ext(file) == ".records" {
+				return info.Size()
+			}
+		}
+		return 0
+	}
+	// The history counts as filled once it is archived. The disks fill from the top, and may be far behind.
 	for _, v := range voters {
-		waitFor(t, "the disk to reach A's first segment", func() bool { return len(filesOf(v, "000000000000")) > 0 })
+		waitFor(t, "the disk to have all of A's first segment", func() bool {
+			first := recordsBytes(v, "000000000000")
+			return first > 0 && first >= recordsBytes(v, "000000000256")
+		})
 	}
 	for _, v := range voters {
 		v.stop()
@@ -154,7 +166,9 @@ func TestReplacingDisksKeepsARetiredChainsLogsThoughAnObjectIsDamaged(t *testing
 	voters[0].retires(n.A)
 	must(t, os.Truncate(store.Objects()[0], 2000))
 	replaceDisks(voters)
-	voters[0].says(past[200].Message(0), "valid finalized")
+	for _, k := range []int{200, 0, 254} {
+		voters[0].says(past[k].Message(0), "valid finalized")
+	}
 }
 
 // A's node is healthy, but has deleted the block that A dropped.
