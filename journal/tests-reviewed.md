@@ -274,6 +274,7 @@ After a restore, the cascade's clock starts when the nodes have served every hea
 | The simulation lets a block fall beside a sibling or an old branch, if the sequencer's node has stayed on its ancestor for 8 s. | That is the exception for a low head, whatever the truth. |
 | It counts a lateness as C-dead-rival even after the rival was voided. | The seed is not clean, and has 10 s from the void. |
 | After a restore, it also forgets a void of a dead chain's unposted block. | The backup lacks it, and that chain could not obey. |
+| With settlement unreached, it takes a batch for unseen if that was first read after both the notice's moment and its last proposal. | The notice is true of that moment. |
 | The strict check's nodes answer through `chaintest`. | No scene or bound changed. It now shares its fake node with the stories, and still shares no rule. |
 
 ### What was not read
