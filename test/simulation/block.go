@@ -65,8 +65,8 @@ type block struct {
 	endsBatch bool
 	// shownTo has the validators to which the sequencer's node has shown it. witnesses leaves out those that stopped before any had reported it.
 	shownTo, witnesses []*machine
-	// fallProposedAt, unless zero, is when a validator first proposed a record that rolls it back.
-	fallProposedAt time.Duration
+	// These, unless zero, are when a validator first and last proposed a record that rolls it back.
+	fallProposedAt, fallLastProposedAt time.Duration
 	// disownedSince and disownedAt are when its chain first and last gave what counts as proof that it had dropped it, true or not.
 	disownedSince, disownedAt time.Duration
 	// dipEndedAt is when its chain last went on from a low head that had dropped it.
@@ -81,8 +81,10 @@ type block struct {
 	said
 }
 
-// seen reports whether Belay has a settlement block's batches.
-func (b *block) seen() bool { return b.recorded || len(b.readBy) > 0 }
+// seenBy reports whether Belay has recorded a settlement block, or had read its batches by some time.
+func (b *block) seenBy(at time.Duration) bool {
+	return b.recorded || (len(b.readBy) > 0 && b.readBy[0].readAt <= at)
+}
 
 // consumption is one message that a block consumes.
 type consumption struct {

@@ -29,14 +29,15 @@ func (w *world) noteProposal(data []byte) {
 		first = r.First
 	}
 	if b := w.byName[first]; b != nil {
-		b.fallProposedAt = cmp.Or(b.fallProposedAt, now())
+		b.fallProposedAt, b.fallLastProposedAt = cmp.Or(b.fallProposedAt, now()), now()
 	}
 }
 
 // batchReader is a validator that has read a block of settlement, in the life that began at a time.
 type batchReader struct {
 	*machine
-	since time.Duration
+	since  time.Duration
+	readAt time.Duration
 }
 
 // readersLost reports whether each validator that read a block of settlement has stopped since, or lacked a quorum from just before a block's
