@@ -25,7 +25,7 @@ In each of these the node counts as lying, or as unreached.
 
 - A chain's only node freezes on an invalid block, with no block time set, while the chain rebuilds the same log. The log's consumer falls in 1.1 s.
 - With a block time it stands, unless the node then thaws onto one more block of the invalid branch.
-- Every 429 of settlement's only node takes 3 s. The poll has given up by then, so no refusal is seen.
+- Every 429 of settlement's only node takes 3 s. The poll has given up by then, so no refusal is seen. A [later trial](seeds-after-the-doubts.md#three-questions-about-the-gate) held at 3 s, and failed at 4.5 s.
 
 ## What held
 
