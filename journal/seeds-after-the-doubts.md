@@ -1,0 +1,45 @@
+# New seeds, after the doubts
+
+The gate's [new rules](doubts.md) came with five new faults in [the simulation](simulation.md), and with new bans in its judge. The aim was 20,000 new seeds with no wrong answer and no lost data.
+
+## The runs
+
+They began at seed 7100000.
+
+## The violations
+
+Each was traced with `-seed N -v`, and each was the judge's mistake. The seed passes that point now.
+
+| Seed | The judge said | What happened | The judge now |
+|---|---|---|---|
+| 7000311, of an earlier run | A chain is not told of a doomed block | The chain had posted a rival that no node served, so its own blocks were never read. That is C-dead-rival, and the notice is truly late. The judge forgot that cause 56 ms after the rival was voided. | It gives the notice 10 s from the void, and counts the seed under that issue. |
+| 7100243 | A block is cross-safe that is not settled | An operator voided a dead chain's posted block, and then restored a backup from before the void. The judge forgot the void, but kept the block's unposted children invalid. | It forgets those too. |
+| 7100662 | A block falls for a childless sibling | The replicas were on the sibling. The sequencer's node lagged, and so stayed for 8 s on the block's parent. That is a rollback, whatever the truth. | The ban yields to such a low head. |
+| 7103380 | A rollback is true of no moment | A chain left a block whose batch 429s hid. Every validator then lost settlement for 5.7 s. One read the batch in the 5 ms between the fall's proposal and the notice. | A batch that is first read after the proposal, and is not recorded, was unseen. |
+| 7104676 | The same | The same, but the chain went back to the block 0.4 s after settlement was lost. The judge looked only at the time when the chain built its rival, and settlement was then still refusing. | It looks at all the time until the chains' next change. |
+
+In the last two a posted block fell, and in the first of them its consumers too. The promises allow that while settlement is unreached, and [the known issues](../docs/known-issues.md#what-can-still-be-wrong-or-lost) say so.
+Refusals make it likelier than it looks: the proof of a drop waits through them, and any outage of 3 s that follows lets it fall.
+
+To see that the judge was still strict, a validator was made to take a 429 for unreached again. With `-only 'too many'`, 7 of 20 seeds then broke containment.
+
+## Three questions about the gate
+
+The last two were tried once each, with one real validator and mock nodes. No rule was changed.
+
+**A break of a second after a low head was heard leaves only a doubt.** The promise excuses only a break between the two heads, so this notice is late (C-restart). It stays so. During the break the node may have
+caught up and crashed to the same head, and its replies would be the same. A notice would then be false.
+
+**Does settlement look unreached if each 429 is slow?** A chain left a block just after posting it. Its consumer stood for 20 s where each refusal took 2.2 or 3 s: the poll gives up at 2 s, but other calls wait longer and see the refusal.
+At 4.5 s it fell after 4.1 s, before the first refusal had come. Until then the node has answered nothing, like one that is dead.
+
+**Can a load balancer in front of settlement make a sound block invalid?** Yes, if the chain has also left a block that it posted. Settlement's only URL turned to the head of a dropped branch, which lacked the batch, for 15 s.
+
+| The dropped branch | Settlement's block time | The chain keeps its block | The chain has left it |
+|---|---|---|---|
+| Belay had seen it | 12 s | The consumer stands | It stands |
+| Belay had seen it | None | It stands | It falls in 3.2 s |
+| Belay had not | 12 s, or none | It stands | It falls in 2.3 to 2.4 s |
+
+An unseen branch looks just like a reorganization, whose notice may not wait for another block. With no block time, a node that stands still counts as lying. Both also break the premise that each URL is one node.
+The second row could be cured by making a dropped head of settlement only a doubt, as a chain's is. A true return to that head would then have no notice until settlement's next block. That was not built.
