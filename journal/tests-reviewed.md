@@ -281,3 +281,6 @@ After a restore, the cascade's clock starts when the nodes have served every hea
 
 The tests that are new were read only where they replace one, or were changed after they were added. Nor were the simulation's stand-ins, the simulator's roles, its report of its own lateness, or the wire's transcripts.
 The guards and mutants were compared by name, and not run. The strict check's five new operator's scenes were not read, nor the changes to `chaintest`. The review ends at 252b0497.
+
+Two later changes were read by a model that wrote neither, and accepted. The simulation's `settlementLostDuring` asks whether settlement was unreached at any time in one state of the chains, which is the promise's "one moment".
+The story of a damaged object now waits until the disks have the whole segment, and then asks for three of its blocks in place of one.
