@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [invariants, crashpoints, floods, twoworlds, scenes]
+  build-tags: [invariants, crashpoints, floods, timed, twoworlds, scenes]
   allow-parallel-runners: true
 
 linters:

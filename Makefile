@@ -38,7 +38,7 @@ packages:
 	@nice go test $(RACE) -tags $(TAGS) -p $(PACKAGES_AT_ONCE) -timeout 30m $(SLOWEST) \
 		$(filter-out $(shell go list $(CORE) ./test/stories),$(shell go list ./...))
 
-# RUN=Restore selects stories by name.
+# RUN=^TestRestore selects the stories of one subject.
 stories:
 	scripts/stories.sh $(RACE) -tags $(TAGS),twoworlds
 
@@ -64,7 +64,7 @@ needs:
 	@scripts/needs.sh
 
 lint: bin/golangci-lint
-	go vet -tags $(TAGS),floods,twoworlds,scenes ./...
+	go vet -tags $(TAGS),floods,timed,twoworlds,scenes ./...
 	bin/golangci-lint run
 	cd audit && ../bin/golangci-lint run
 
@@ -97,13 +97,14 @@ floods: build
 	go test -tags floods -run Isolation -v -count 1 -timeout 30m ./test/stories
 	scripts/flood-run.sh runs/flood
 
-# Hostile chains and nodes, timed against the promises.
+# Hostile chains and nodes, timed against the promises: every story in a file with the tag "timed".
+TIMED_STORIES = grep -l '^//go:build timed' test/stories/*.go | xargs grep -ho '^func Test[[:alnum:]_]*' | cut -c6- | paste -sd'|' -
 attacks:
-	go test -tags floods -run 'TestAttack|TestSlowValidator|TestASlowStore|TestABlockBeyondAFullQueue' -count 1 -timeout 30m ./test/stories
+	go test -tags timed -run "^($$($(TIMED_STORIES)))$$" -count 1 -timeout 30m ./test/stories
 
 # The story that cannot run with the core's audits, as they are the very cost that it is about.
 backlog:
-	go test -run 'TestAChainWithALongBacklog|VastBatches' -count 1 ./test/stories
+	go test -run 'AChainWithALongBacklog|VastBatches' -count 1 ./test/stories
 
 # The scenes of meridian/strict. Each takes a minute or two. One for each core starves them whenever the machine is slow for a moment.
 scenes:

@@ -41,7 +41,7 @@ than it leaves free. That replaced the separate lanes for entry points and for s
 | Requests a second to a node, from 82 kB/s of an entry point's forged checks | 469 | 26 |
 | A sequencer's check of 40 old messages, beside 3 MB/s of forgeries with another's key | over 5 s, five times of five | 18 to 45 ms |
 
-The tests are in `test/stories/siege_archive_test.go`, which `make floods` runs. In a later run, on a machine with a load of 140, the worst such check took 172 ms, beside a stranger's flood.
+The tests are in `test/stories/isolation_archive_test.go`, which `make floods` runs. In a later run, on a machine with a load of 140, the worst such check took 172 ms, beside a stranger's flood.
 There too, a store that sends 4 MB for each read took a validator to 50 MB. Before replies were cut off at 8 kB, it took 4,131 MB.
 
 **Keys have a ration of their own at each node.** With one ration for all, a stranger who asks about unknown hashes would take it from the sequencers. So a node may be asked twice the setting.

@@ -23,4 +23,4 @@ The core keeps the old rules in `announce_rules1.go`, to replay that release's l
 | A restore lowers the last number | It waits until the chain has been read | A late copy could otherwise fell blocks whose child only the lost log had. |
 
 In a trial that numbered 48 stories of announcements, 15 failed because their sequencer took its word back or sent it late. Those demands are gone.
-`TestAnAnnouncementCountsThoughItIsTakenBack` demands the opposite.
+`TestAnnouncementCountsThoughItIsTakenBack` demands the opposite.

@@ -7,13 +7,13 @@ The [seal](seal.md), the [log's copy](log-copy.md) and the [takeover](takeover.m
 | Case | What happened | Cure | Test |
 |---|---|---|---|
 | A drill that has its own admin secret is restored for real. | The command printed a takeover that the real cluster ignored. That one said valid after the new one's halt. | A drill's log yields no takeover. | `TestARestoreOffersOnlyATakeoverThatAllOldVotersHeed` |
-| A given-up voter's settlement node is frozen, restarts behind, and comes back to the same head. | Each change of head counted as a sign of life, and the voter said valid after the new cluster's halt. | A head that the node had shown before is no such sign. | `TestATakeoverOutwaitsAClusterWhoseSettlementNodeHasFrozen` |
+| A given-up voter's settlement node is frozen, restarts behind, and comes back to the same head. | Each change of head counted as a sign of life, and the voter said valid after the new cluster's halt. | A head that the node had shown before is no such sign. | `TestTakeoverOutwaitsAClusterWhoseSettlementNodeHasFrozen` |
 | A second restore goes on from the first one's log, while settlement's nodes are behind. | It named the lower head. So the first one's takeover stopped it, and its own stopped nobody. | A restore names no lower head than the one that it continues. | `TestARestoreIsLaterThanTheOneWhoseLogItContinues` |
-| The command asks for `--copy NAME`, and the backup has more than that copy. | It lost an acknowledged halt. `recover` chooses in the same way, and writes over the disk. | The name picks the cluster, and the later log of that cluster is taken. | `TestNamingACopyLosesNothingOfALaterBackupOfItsCluster` |
-| The store comes back after `--copy none`, and the operator restores again. | It took the first attempt's stale log for the latest copy. | Such a restore replaces no copy until it is confirmed. | `TestARestoreThatSkippedTheArchiveReplacesItsCopyOnlyOnceConfirmed` |
-| The latest copy's whole log is missing. | An earlier copy was taken, with no warning. | The command fails, and offers the others. | `TestARestoreOffersTheCopyBeforeOneThatCannotBeRead` |
-| A whole log from before a restart is damaged. | Every restore failed, and advised only `--copy none`. | A copy that a sound one follows need not be readable. | `TestDamageToACopyFromBeforeARestartHindersNoRestore` |
-| The store takes 1.6 s over a request. | The cluster could never be confirmed: each call began a listing and a write afresh, with 3 s for both. | An attempt outlasts its call. | `TestARestoredClusterIsConfirmedThoughItsArchiveIsSlow` |
+| The command asks for `--copy NAME`, and the backup has more than that copy. | It lost an acknowledged halt. `recover` chooses in the same way, and writes over the disk. | The name picks the cluster, and the later log of that cluster is taken. | `TestRestore_NamingACopyLosesNothingOfALaterBackupOfItsCluster` |
+| The store comes back after `--copy none`, and the operator restores again. | It took the first attempt's stale log for the latest copy. | Such a restore replaces no copy until it is confirmed. | `TestRestoreThatSkippedTheArchiveReplacesItsCopyOnlyOnceConfirmed` |
+| The latest copy's whole log is missing. | An earlier copy was taken, with no warning. | The command fails, and offers the others. | `TestRestoreOffersTheCopyBeforeOneThatCannotBeRead` |
+| A whole log from before a restart is damaged. | Every restore failed, and advised only `--copy none`. | A copy that a sound one follows need not be readable. | `TestRestore_DamageToACopyFromBeforeARestartHindersNoRestore` |
+| The store takes 1.6 s over a request. | The cluster could never be confirmed: each call began a listing and a write afresh, with 3 s for both. | An attempt outlasts its call. | `TestRestoredClusterIsConfirmedThoughItsArchiveIsSlow` |
 | A listing takes over 10 s in all. | It failed. Nothing is renewed, deleted or restored without one, so it could only grow. | The limit is for each page. | `TestAListingGoesOnForAsLongAsItsPagesCome` |
 | The store takes tails, and refuses the whole log. | There was no usable copy, and `belay_log_copy_failing` was 0. | It covers the whole log too. | `TestAWriterWhoseTailsHaveNoWholeLogIsFailing` |
 

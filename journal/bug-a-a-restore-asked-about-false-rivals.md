@@ -15,7 +15,7 @@ so it never learned the headers below the first. In the third, an uncompared cha
 - They record the part of the nodes' branch that is below the rivals, as a head of its own.
 - Once all of a chain's batches are read, what is below its lowest pair of rivals may be finalized. No void of a rival changes those blocks. `status` now asks about the lowest pair first.
 
-**Tests.** `TestARestoreNeedsNoOperatorForAMisplacedBatch`, `TestAForgedRivalNeedsNoOperatorThoughTheBackupLacksItsParent`, the script `restores/what-is-below-rivals-is-finalized`, and the property of restores.
+**Tests.** `TestRestoreNeedsNoOperatorForAMisplacedBatch`, `TestRestore_AForgedRivalNeedsNoOperatorThoughTheBackupLacksItsParent`, the script `restores/what-is-below-rivals-is-finalized`, and the property of restores.
 
 **Cost.** A validator keeps asking the nodes for one header while the operator is asked. `Misplaced` has a new use, which an earlier build refuses as stale.
 If no node serves a misplaced rival's header, the chain still waits from that height up. `status` says to void neither if both are on the chain.

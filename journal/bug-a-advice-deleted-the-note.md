@@ -7,6 +7,6 @@ It then passed without the second, whose finalized consumer became invalid for e
 
 **Cure.** The advice is to take just that chain out, so the next refusal names the next chain. Every validator writes its note again at the confirmation.
 
-**Tests.** The last step of `TestARestoreThatTookAnOldAnchorIsNotConfirmed`, and a refusal in `cmd/belay/chains_test.go`.
+**Tests.** The last step of `TestRestoreThatTookAnOldAnchorIsNotConfirmed`, and a refusal in `cmd/belay/chains_test.go`.
 
 **Cost.** None.

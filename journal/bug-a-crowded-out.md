@@ -46,7 +46,7 @@ The simulation's index has no files and no writer, so its stand-in for the new w
 
 While dead chains have no more than their even shares, and at most half of the budget, it holds as before: some served chain then has its share, and makes room.
 
-**Tests.** `TestAChainsLogsAreKeptThoughADeadChainsFillTheDisksBudget` has a real validator. `TestADeadChainsSegmentsAreNoPartOfWhatTheOthersShare` and `TestADeadChainsArchivedSegmentMakesRoomThoughTheBucketCannotBeListed` were expected to fail, and pass unchanged.
+**Tests.** `TestArchive_AChainsLogsAreKeptThoughADeadChainsFillTheDisksBudget` has a real validator. `TestADeadChainsSegmentsAreNoPartOfWhatTheOthersShare` and `TestADeadChainsArchivedSegmentMakesRoomThoughTheBucketCannotBeListed` were expected to fail, and pass unchanged.
 Despite their names, it is the budget that gives way in both. Each rule has one more test in `room_test.go`, and a guard in `scripts/guards.sh`.
 
 **A test that changed.** `TestABlockThatTheDiskRefusedDoesNotCountAsCopied` had the budget refuse an only copy, which it no longer does. A full file system of the same size refuses it now, and the assertions are the same.

@@ -8,7 +8,7 @@ One object was cut short, and nobody had read it since. The disks were replaced 
 **Cure.** The archive no longer excuses anything for a chain whose nodes are gone. A new disk copies all that its peers have, and a full disk gives it up only [for what no archive has](bug-a-crowded-out.md). Reading the object back first would not do, as it may be damaged a moment later.
 Disks do drop what is archived while a chain lives, so a hole among archived blocks does not end the copying. After 256 missing blocks, it asks only for each archived segment's highest.
 
-**Tests.** `TestReplacingDisksKeepsARetiredChainsLogsThoughAnObjectIsDamaged`, `TestANewDiskCopiesADeadChainsArchivedBlocksTooThoughTheyLieBelowALongHole` and `TestADeadChainsArchivedSegmentOutlastsThoseOfALiveChain`. The tester's own script passes too.
+**Tests.** `TestArchive_ReplacingDisksKeepsARetiredChainsLogsThoughAnObjectIsDamaged`, `TestANewDiskCopiesADeadChainsArchivedBlocksTooThoughTheyLieBelowALongHole` and `TestADeadChainsArchivedSegmentOutlastsThoseOfALiveChain`. The tester's own script passes too.
 
 **Cost.** A cluster with an archive now pays what A23 costs one without. With 10,000 blocks, a new disk was ready after 3 to 5 s on a busy machine, where the tester had seen 0.55 s.
 

@@ -7,7 +7,7 @@ A then died and was abandoned. When B was heard again, its sound block became in
 
 **Cure.** Every chain's logs expire by the earliest finalized head among the chains that are not retired. That was already the rule for a retired chain, so its special case is gone.
 
-**Tests.** `TestALogOutlastsAChainThatIsBehindAndMayHaveConsumedIt` fails without the cure. `TestExpiryFollowsEachChainsFinalTime` demanded the old rule.
+**Tests.** `TestArchive_ALogOutlastsAChainThatIsBehindAndMayHaveConsumedIt` fails without the cure. `TestExpiryFollowsEachChainsFinalTime` demanded the old rule.
 `TestExpiryFollowsTheEarliestFinalTime` replaces it, with the same edges of the window.
 
 **Cost.** A chain that stands still, or stamps its blocks in the past, stops all expiry until it goes on or is retired. The index's budget still bounds each disk, but the archive grows meanwhile.

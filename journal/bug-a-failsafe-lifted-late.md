@@ -7,6 +7,6 @@
 
 **Cure.** Each `true` begins a halt of its own. A late resume names only the old one.
 
-**Test.** `TestAFailsafeThatWasSetAgainIsNotLiftedByAnEarlierCall`. The transcript `opstack.txt` pinned one halt for two calls, and now has two.
+**Test.** `TestHalt_AFailsafeThatWasSetAgainIsNotLiftedByAnEarlierCall`. The transcript `opstack.txt` pinned one halt for two calls, and now has two.
 
 **Cost.** Each repeated call adds a halt to the list, and `false` lifts them one by one. After 3,600 such calls a tester saw gates of 540 KB, and `false` took 7.5 s. So do not call it in a loop.

@@ -9,6 +9,6 @@ so a later consumer of those was invalid for ever. The message for histories tha
 They cannot refuse: a lost disk is the usual reason for a restore, and the other validators, which are stopped, may have the logs.
 So an operator who discards every index all the same still loses those logs, and gets no warning if the chain died after the backup.
 
-**Test.** `TestARestoreSaysThatTheIndexHasARetiredChainsLogs`. It fails without that warning, and shows that the index which is put back is used.
+**Test.** `TestRestoreSaysThatTheIndexHasARetiredChainsLogs`. It fails without that warning, and shows that the index which is put back is used.
 
 **Cost.** None.

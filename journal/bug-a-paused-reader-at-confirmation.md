@@ -7,6 +7,6 @@ It was paused during `belay chains confirm`, which succeeded. A finalized consum
 
 **Cure.** It waits for every member of the restored cluster: the voters, and the readers that have joined since the restore.
 
-**Test.** `TestAConfirmationWaitsForAReaderThatIsPaused`. `TestAConfirmationNeedsTheWordOfEveryMember` replaces `…EveryVoter`, and now demands the reader's word too.
+**Test.** `TestRestore_AConfirmationWaitsForAReaderThatIsPaused`. `TestAConfirmationNeedsTheWordOfEveryMember` replaces `…EveryVoter`, and now demands the reader's word too.
 
 **Cost.** A reader that joins and then dies holds up `chains confirm` and `chains add` until it is started or revoked. One that has not joined is unknown, so the operator must still start every validator first.

@@ -15,7 +15,7 @@ Of the records after it, it keeps halts, resumes, keys and added chains, and ask
 ## What a second tester found
 
 - The note was written only when the counts beside the configuration changed. So a voter that had caught up from an old disk never brought it up to date, and a recovery dropped a void that it had served. It was not synced either.
-  It now has what the folder's own log has given, and is synced (`TestAVoterThatCaughtUpFromAnOldDiskRecoversItsNotices`).
+  It now has what the folder's own log has given, and is synced (`TestDisk_AVoterThatCaughtUpFromAnOldDiskRecoversItsNotices`).
 - A void that the voter held, and had yet to see agreed, was dropped. Nothing can read a void again, so the first mend kept them all. A third tester then had one fail, and its block finalized.
   `recover` now asks whether to keep or drop each, and `--yes` does not answer (`TestARecoveryAsksAboutAVoidThatItsVoterHadYetToSeeAgreed`).
 

@@ -7,7 +7,7 @@ Belay took what it then called final for all that had been, and showed a lower f
 
 **Cure.** `restore` and `recover` keep that number in the restored state. A node that calls less final is behind, and does not count. A later `recover` keeps the higher number, which a second tester found missing.
 
-**Test.** `TestARestoredClusterShowsNoLowerFinalityThoughSettlementsNodeIsCatchingUp`.
+**Test.** `TestRestoredClusterShowsNoLowerFinalityThoughSettlementsNodeIsCatchingUp`.
 
 **Cost.** A checkpoint has one more field. A restored cluster waits until `agree` nodes call that much final again.
 

@@ -21,7 +21,7 @@ Three siblings went with it:
 - A batch with a real block's hash in the wrong place was offered as a rival, and to void that hash would undo the real block. It is no rival once that block's header has been read. Until then `status` warns if the hash is posted at two heights.
 - An uncompared chain with more batches than the core can hold waited for ever. It now goes on once its nodes have shown 262,144 posted blocks with no rival among them, and stops again if one appears.
 
-**Tests.** `TestNoAbandonChoosesBetweenRivalsThatARestoreMissed`, `TestNodesThatAreBelowWhatIsFinalAreNotCompared`, `TestOnlyTheChoiceBetweenRivalsIsAdvised`, those of `internal/safety/uncompared_test.go`, and the scripts
+**Tests.** `TestRestore_NoAbandonChoosesBetweenRivalsThatARestoreMissed`, `TestNodesThatAreBelowWhatIsFinalAreNotCompared`, `TestOnlyTheChoiceBetweenRivalsIsAdvised`, those of `internal/safety/uncompared_test.go`, and the scripts
 `restores/rivals-that-the-restore-missed`, `restores/rivals-become-final-while-catching-up` and `restores/forged-rival-needs-no-void`. In the property of restores, the command now misses some of what live chains have left.
 
 **Cost.** After a restore nothing is finalized until settlement has been read whole, and a chain is not digested until its batches are read. An operator must also void a stray sibling batch that is posted after the command has run,

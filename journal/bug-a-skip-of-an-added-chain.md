@@ -8,6 +8,6 @@ But `chains add` needs its nodes too, and a cluster that is confirmed without it
 **Cure.** For a skipped chain it asks only settlement, and begins below every batch that has a block above the anchor. As for any skipped chain, the core then asks the operator if two of them are rivals.
 The error of a restore without `--skip` now names that flag.
 
-**Test.** `TestARestoreAddsAChainThatItIsToldToSkip`.
+**Test.** `TestRestoreAddsAChainThatItIsToldToSkip`.
 
 **Cost.** Such a restore reads settlement back to the time of the chain's anchor, as one that is not skipped does. The chain's blocks still need their logs from somewhere.

@@ -20,7 +20,7 @@ both commands went ahead beside a cluster that was serving. Real processes did s
 A third found that `recover` on an old disk passed over that note. `TestARestoreLooksForAVoterWhereItHasMoved` shows both.
 A reader's note still lacks the new addresses, so a restore on its machine, from a backup that is older than the move, does not see those voters.
 
-**A test that was changed.** `TestRecoverSaysWhatToDoAboutAProxyThatHoldsConnectionsOpen` closed one of two proxies, and demanded that `recover` go on. That is the bug, so it closes both.
+**A test that was changed.** `TestRestore_RecoverSaysWhatToDoAboutAProxyThatHoldsConnectionsOpen` closed one of two proxies, and demanded that `recover` go on. That is the bug, so it closes both.
 
 **Cost.** One paused voter, a proxy that holds connections open, or another program at a voter's address stops both commands until it is stopped or refuses them. They say so.
 A machine that is off, and a proxy that hangs up, are no obstacle. Old addresses that are silent take up to 4 s more. A change of members writes one more small file.

@@ -7,7 +7,7 @@ further. The validator woke, and B1 was finalized.
 
 **Cure.** A link is dropped only if the log index has marked that very block final. Otherwise the block is read and matched again (`dropFinalLinks`).
 
-**Tests.** `TestAMatchFromBeforeALongPauseFinalizesNoConsumerOfARolledBackLog`, `TestAMatchWithABlockThatWasRolledBackAndForgottenCompletesNoDigest`, and
+**Tests.** `TestCascade_AMatchFromBeforeALongPauseFinalizesNoConsumerOfARolledBackLog`, `TestAMatchWithABlockThatWasRolledBackAndForgottenCompletesNoDigest`, and
 `TestAMatchWithAForgottenBlockCountsOnlyIfTheIndexCallsThatFinal`, which has the invalid source.
 
 In every fourth seed the simulation now has [small horizons](simulation.md#small-horizons). With the cure taken out, seeds 23 and 175 broke *support*: `scripts/simulated-defects.sh 'forgotten block'`.

@@ -10,17 +10,17 @@
 - `recover` and `restore` refuse if a voter takes a connection and does not answer. That is how a paused process looks. [At first it took most voters](bug-a-unheard-voters.md).
 - A voter that was given up now stops when it hears the later history running, as one that was started twice did already.
 
-**Tests.** The stories `TestMostVotersThatWereStartedAgainElsewhereConfirmNothingWhenTheyWake` and `TestRecoverGivesUpNoMajorityThatIsOnlyPaused`, and `TestAVoterThatWasGivenUpStopsWhenItHearsOfTheLaterHistory`.
+**Tests.** The stories `TestMember_MostVotersThatWereStartedAgainElsewhereConfirmNothingWhenTheyWake` and `TestRestore_RecoverGivesUpNoMajorityThatIsOnlyPaused`, and `TestAVoterThatWasGivenUpStopsWhenItHearsOfTheLaterHistory`.
 
 **Cost.** To move most voters at once, away from machines that are off, takes a `recover`. `recover` and `restore` take up to 2 s longer beside silent machines.
 
 **What stays open.** Two machines are silent. In one world they are lost, and `recover` must go on. In the other they are cut off, and it must not. It sees the same in both, and has only the operator's word.
 The two also see the same in two worlds: the third voter is down, and they must answer; or it has recovered and halted, and they must not. So it is if other machines take over their addresses.
-`TestMostVotersThatRecoverGaveUpConfirmNothingWhenTheyWake` is marked.
+`TestRestore_MostVotersThatRecoverGaveUpConfirmNothingWhenTheyWake` is marked.
 No lease would help, as the two would have to renew it with the third, and could then not outlast its loss. Only a witness that both sides must reach could, and Belay asks for none.
 
 **A proxy** that holds connections open for lost voters looks like a paused process, and `recover` and `restore` then refuse for as long as it does. They say to stop it, or to have it refuse them.
-`TestRecoverSaysWhatToDoAboutAProxyThatHoldsConnectionsOpen` shows that, and that it works.
+`TestRestore_RecoverSaysWhatToDoAboutAProxyThatHoldsConnectionsOpen` shows that, and that it works.
 
 ## What an independent review found
 
@@ -29,11 +29,11 @@ They are now counted in the agreed list too. `TestARemovalThatWasNeverAgreedHide
 
 ## Tests that were replaced
 
-`TestMostVotersThatWereStartedAgainElsewhereConfirmNothingWhenTheyWake` began by waiting for the second processes to serve, which they now refuse. It demands that refusal, and that no halt is acknowledged.
+`TestMember_MostVotersThatWereStartedAgainElsewhereConfirmNothingWhenTheyWake` began by waiting for the second processes to serve, which they now refuse. It demands that refusal, and that no halt is acknowledged.
 It then ends one first process, and demands a halt, and as before no valid answer from the other. Its old ending, in which both wake, is that of the marked test.
 
 **A drill.** The refusal at first took a voter that runs for one that is paused, so no copy could be restored beside a running cluster. It now asks for a reply.
-`TestObjectsFromARestoredCopyOfTheClusterProveNothing` showed that.
+`TestArchive_ObjectsFromARestoredCopyOfTheClusterProveNothing` showed that.
 
 ## The cure of what stayed open
 

@@ -8,7 +8,7 @@
 So a voter's mark is also never below the latest roster that it has applied. The new process counts only once it is promoted, and a quorum acknowledges that only after it has applied the admission.
 Any majority has one of them, whose mark makes the asker catch up, and so drop the first process's reply.
 
-**Tests.** The story `TestAVoterThatWasStartedAgainElsewhereConfirmsNothingWhenItWakes`. `TestAProcessThatWasReplacedMakesNoMajorityWithAVoterThatLags`, in `internal/cluster`, is the window, and fails without either part.
+**Tests.** The story `TestMember_AVoterThatWasStartedAgainElsewhereConfirmsNothingWhenItWakes`. `TestAProcessThatWasReplacedMakesNoMajorityWithAVoterThatLags`, in `internal/cluster`, is the window, and fails without either part.
 `TestAVoterServesOnlyOnceEveryMajorityKnowsItsProcess` holds the real engine to what the second part rests on.
 
 **Cost.** A reply uses a field that was empty. When a member joins, questions wait until their validator has applied that entry, as they do for any record.

@@ -12,7 +12,7 @@
 - With `--skip`, the cluster took the first of two posted rivals unless the operator remembered to void it. Now such a chain is *uncompared* (`internal/safety/uncompared.go`): it finalizes nothing until its
   final batches are all read and hold no rivals. `belay status` names both blocks. A retired chain is treated alike.
 
-**Tests.** `TestARestoreVoidsNothingOnTheWordOfAFrozenNode`, `TestARestoreStopsAtAFrozenSettlement`, `TestYesVoidsNoBlockThatMayHaveBeenFinalized`, `TestARestoreThatSkipsAChainAsksWhichOfTwoPostedBlocksItKept`,
+**Tests.** `TestRestoreVoidsNothingOnTheWordOfAFrozenNode`, `TestRestoreStopsAtAFrozenSettlement`, `TestYesVoidsNoBlockThatMayHaveBeenFinalized`, `TestRestoreThatSkipsAChainAsksWhichOfTwoPostedBlocksItKept`,
 the script `restores/rivals-of-a-skipped-chain`, and the property of restores.
 
 **Cost.** Most restores that list a block now need a person, and take one block of that chain longer. A person can still answer wrongly. A checkpoint's chain has one more optional field.
@@ -21,7 +21,7 @@ the script `restores/rivals-of-a-skipped-chain`, and the property of restores.
 ## What an independent review found
 
 - **A second restore finalized the wrong rival.** A cluster that waited to be told which of two rivals fell had read both batches as final. Restoring its backup, or recovering it, ended that wait
-  and finalized the first, before the chain was compared. Now nothing is finalized before the confirmation, and the model says so too. Tests: the script `restores/rivals-outlast-a-second-restore` and `TestASecondRestoreFinalizesNeitherRivalBeforeItHasComparedThem`, which was seen to fail with the cure undone.
+  and finalized the first, before the chain was compared. Now nothing is finalized before the confirmation, and the model says so too. Tests: the script `restores/rivals-outlast-a-second-restore` and `TestRestore_ASecondRestoreFinalizesNeitherRivalBeforeItHasComparedThem`, which was seen to fail with the cure undone.
 - **Nodes that had all frozen together were believed,** since no chain was newer than settlement. Now the newest chain must be seen to move, or else settlement. A restore takes one block of that chain longer.
   Test: `TestASettlementThatFrozeTogetherWithTheChainsIsNotBelieved`.
 - **The waits for chains to rise came one after another,** and with that one more, a simulated restore of three slow chains outlasted Recovery's 20 s (seed 264, with `-harder`). They now overlap.

@@ -8,7 +8,7 @@ This is the clients' part of A12.
 
 **Cure.** A notice is only a reason to ask the gate, in all three, and the guide says so. That holds for an invalid block too: it stays invalid, but the place to rebuild on may have moved.
 
-**Tests.** `TestASequencerThatWasCutOffIsNotToldToLeaveFinalizedBlocks`, `TestOnlyTheGateSaysWhatToRebuild`, Meridian's `TestANoticeOfARebuildThatIsNoLongerOwedIsNotObeyed`,
+**Tests.** `TestNotice_ASequencerThatWasCutOffIsNotToldToLeaveFinalizedBlocks`, `TestOnlyTheGateSaysWhatToRebuild`, Meridian's `TestANoticeOfARebuildThatIsNoLongerOwedIsNotObeyed`,
 and TypeScript's "a chain is not told to leave blocks that it rolled back and has returned to".
 
 **Cost.** An order comes one round trip to the gate after its notice. A chain in Meridian that flaps no longer rebuilds at the notice of its own flap, but goes on from the block that it returned to.

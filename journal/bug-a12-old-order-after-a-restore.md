@@ -9,6 +9,6 @@
 The property of restores, once it looked at notices, found a second way. A chain was *sent back* from its finalized blocks, to a posted one whose batch had been dropped since the backup, or was misplaced. A chain that has
 yet to catch up is now sent back only once settlement is read, and its final batches hold no rivals.
 
-**Tests.** `TestARestoredClusterTellsNoChainToRebuildBelowWhatItHadFinalized`, the scripts `restores/old-order-is-withheld` and `restores/not-sent-back-from-what-was-final`, and the property of restores.
+**Tests.** `TestRestoredClusterTellsNoChainToRebuildBelowWhatItHadFinalized`, the scripts `restores/old-order-is-withheld` and `restores/not-sent-back-from-what-was-final`, and the property of restores.
 
 **Cost.** An order that is still owed is missing from `belay_gate` until then. A chain that leaves a posted block after the restore has compared it, and whose rival's batch is final before the cluster has caught up, waits for an operator.

@@ -6,6 +6,6 @@
 
 **Cure.** No order is served whose block to rebuild on is below the chain's cross-safe head (`State.Order`). The core keeps it, so it is served again if that head falls.
 
-**Tests.** `TestNoChainIsToldToRebuildBelowItsFinalizedHead` and `TestNoChainIsToldToRebuildBelowItsCrossSafeHead`.
+**Tests.** `TestRollback_NoChainIsToldToRebuildBelowItsFinalizedHead` and `TestRollback_NoChainIsToldToRebuildBelowItsCrossSafeHead`.
 
 **Cost.** If a chain is astray while its settled head rises, `belay_gate` has no order for it until it has been sent back to the new head. That was [a bug of its own](bug-c-order-vanished.md). The notices are as before. No format changes.

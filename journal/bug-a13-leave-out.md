@@ -8,6 +8,6 @@ Go's also said `Seal` to the reply `null`.
 **Cure.** In both clients `Recheck` comes first, unless every source is halted. The guide says that only `Seal` lets a message be sealed, as only that decision is timed.
 Go's `Gate` refuses a reply without the list of halts. Meridian's sequencer always asked again.
 
-**Tests.** `TestLeavingOutAHaltedSourceKeepsNoMessageThatANoticeWithdrew`, `TestAReplyThatIsNoGateLetsNothingBeSealed`, a row of `TestBeforeSeal`, and the first of TypeScript's `guide.test.ts`.
+**Tests.** `TestHalt_LeavingOutAHaltedSourceKeepsNoMessageThatANoticeWithdrew`, `TestAReplyThatIsNoGateLetsNothingBeSealed`, a row of `TestBeforeSeal`, and the first of TypeScript's `guide.test.ts`.
 
 **Cost.** None.

@@ -7,7 +7,7 @@
 **Cure.** A voter saves no checkpoint while a halt is due. Each kept notice has a *stamp*, with the chains' time and the halts as they then were, so a checkpoint's rollbacks are counted again with no wall clock.
 They begin no halt by themselves, or new limits would halt the cluster for an incident of last month.
 
-**Tests.** `TestACheckpointLosesNoAutomaticHalt`, `TestRollbacksBeforeACheckpointCountTowardsAnAutomaticHalt`, and `internal/validator/autohalt/checkpoint_test.go`.
+**Tests.** `TestACheckpointLosesNoAutomaticHalt`, `TestHalt_RollbacksBeforeACheckpointCountTowardsAnAutomaticHalt`, and `internal/validator/autohalt/checkpoint_test.go`.
 
 **Cost.** A checkpoint has an optional list of stamps, of about 8 bytes a notice. Rollbacks in a checkpoint of an earlier version, or from before a restore, are not counted.
 

@@ -15,8 +15,8 @@ A revocation likewise ended the next key of that name. And after a restore, a sa
 | abandon, readmit, void, confirm, issue a key, add a chain, the failsafe | are sent once, on a connection of their own: the pool sent a request again if an old connection broke, even after the change was made. The client hangs up when it gives up. A validator looks at the socket just before it proposes, since net/http notices a hang-up only in another goroutine. |
 | changes of members | are sent in the same way, and the validator looks before it begins. |
 
-**Tests.** `TestAHaltThatWaitedAtAPausedValidatorDoesNotUndoItsResume`, `TestAHaltThatWasHedgedDoesNotComeBackAfterItsResume`, `TestARevocationThatWasHedgedDoesNotEndTheNextKeyOfThatName`,
-those of `test/stories/late_copy_test.go`, `TestACallThatIsMadeOnceIsNotSentAgainWhenItsReplyIsLost` and `TestACallThatIsGivenUpHangsUp`.
+**Tests.** `TestHaltThatWaitedAtAPausedValidatorDoesNotUndoItsResume`, `TestHaltThatWasHedgedDoesNotComeBackAfterItsResume`, `TestAccess_ARevocationThatWasHedgedDoesNotEndTheNextKeyOfThatName`,
+those of `test/stories/halt_late_calls_test.go`, `TestACallThatIsMadeOnceIsNotSentAgainWhenItsReplyIsLost` and `TestACallThatIsGivenUpHangsUp`.
 
 **Cost.** A revocation, and a halt with the caller's own key, take one more round trip. `after` and `hash` are new and optional, as is `HaltNumber` in the record of a restore. Halts have long numbers after a restore.
 

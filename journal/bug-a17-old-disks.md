@@ -10,7 +10,7 @@ But every machine can go back to before the cluster first served, and its files 
 
 The same mistake had a sibling. `auto_halt` compared a halt's number with a count of halts. So once the numbers had leapt, as they did at a restore, it forgot a checkpoint's rollbacks.
 
-**Tests.** The stories `TestAResumeOfALostHaltLiftsNoOtherAfterEveryDiskWentBack`, `TestAResumeOfALostHaltLiftsNoOtherThoughNothingShowsThatTheClusterHasRun` and `TestALoneValidatorWithAnEmptyDiskUsesNoNumberAgain`.
+**Tests.** The stories `TestHalt_AResumeOfALostHaltLiftsNoOtherAfterEveryDiskWentBack`, `TestHalt_AResumeOfALostHaltLiftsNoOtherThoughNothingShowsThatTheClusterHasRun` and `TestNotice_ALoneValidatorWithAnEmptyDiskUsesNoNumberAgain`.
 `TestOnlyTheFirstHaltAfterARestartLeaps`, and `TestACheckpointsRollbacksAreCountedAfterAHaltWhoseNumberLeapt`.
 
 **Cost.** Halts have about ten digits. There is a new kind of record, and an optional field in the checkpoint. The peers' protocol has version 3, so all validators must change version together.
@@ -18,7 +18,7 @@ The same mistake had a sibling. `auto_halt` compared a halt's number with a coun
 ## What an independent review found
 
 `belay found` deleted both files. So a cluster that had lost every data folder, and was founded again, used its halts' and notices' numbers again. It now leaves the counts.
-`TestAClusterThatIsFoundedAgainUsesNoNumberAgain` shows it. `TestRestartsThatLoseNothingLeaveNoGap` shows that numbers leap no oftener than they must.
+`TestNotice_AClusterThatIsFoundedAgainUsesNoNumberAgain` shows it. `TestNotice_RestartsThatLoseNothingLeaveNoGap` shows that numbers leap no oftener than they must.
 
 The audit allowed a leap of any length. It now demands less than 2³², and `TestHaltsLeapOnlyAfterARestartAndOnlySoFar` tests that rule.
 
@@ -27,5 +27,5 @@ The audit allowed a leap of any length. It now demands less than 2³², and `Tes
 The audit's model of halts demanded numbers without gaps, across restarts too. That is the bug. It still demands them, but allows a step of 2²⁰ or more, at most as often as a validator has been started.
 
 These named the first halts of a new cluster as 1 and 2. Each now takes the first number from the command, or from the status, and demands that the next is one more. All else that they demand is the same.
-In `cmd/belay` they are `TestDrills` and those that call `begin` or `begunBy`, and `TestAnAutomaticHaltIsMadeOnceThoughAValidatorDies`. The story `TestAHaltThatWasHedgedDoesNotComeBackAfterItsResume` resumes the number that it was given.
+In `cmd/belay` they are `TestDrills` and those that call `begin` or `begunBy`, and `TestAnAutomaticHaltIsMadeOnceThoughAValidatorDies`. The story `TestHaltThatWasHedgedDoesNotComeBackAfterItsResume` resumes the number that it was given.
 "Halt 1" also showed that no halt had come before. Where that is the point, the next number still shows it.

@@ -6,7 +6,7 @@
 
 **Cure.** Until then an unknown chain gets retry, from checks and from every other method. Such a validator starts, and refuses to confirm the chains until that one is added again.
 
-**Tests.** `TestARestoredClusterCallsNoLogOfAChainAddedSinceTheBackupInvalid` and `TestAValidatorWhoseFileNamesAChainThatTheBackupLacksStarts`.
+**Tests.** `TestRestoredClusterCallsNoLogOfAChainAddedSinceTheBackupInvalid` and `TestRestore_AValidatorWhoseFileNamesAChainThatTheBackupLacksStarts`.
 
 **Cost.** None. A validator whose file does not name the chain still takes the operator's word.
 

@@ -6,8 +6,8 @@
 
 **The cure.** A heartbeat gives its generation, and fingerprints and work are compared only within one. A validator that is given a checkpoint of another generation starts afresh, within its process: its connections, caches and watchers all go.
 
-**Tests.** The stories `TestAVoterOnAnOldDiskIsNotOutvotedByReadersOfTheLogThatWasLost`, `TestReadersThatAreAheadDoNotOutvoteAVoterThatReturnsOnAnOldDisk`, `TestAReaderThatOutlivesTheLogPushesTheNoticesOfTheNewOne`,
-`TestAReaderOutlivesARestoreToFewerChains` and `TestAReaderDoesNotPanicWhenARecoveryLosesAChain`.
+**Tests.** The stories `TestDisk_AVoterOnAnOldDiskIsNotOutvotedByReadersOfTheLogThatWasLost`, `TestMember_ReadersThatAreAheadDoNotOutvoteAVoterThatReturnsOnAnOldDisk`, `TestMember_AReaderThatOutlivesTheLogPushesTheNoticesOfTheNewOne`,
+`TestMember_AReaderOutlivesARestoreToFewerChains` and `TestRestore_AReaderDoesNotPanicWhenARecoveryLosesAChain`.
 
 **Cost.** A validator that merely fell behind a checkpoint, while every voter restarted, cannot tell that nothing was lost. It starts afresh too, which costs what a restart does.
 

@@ -7,6 +7,6 @@
 **Cure.** `provision.RestsOnFinal` reads those blocks. Each message must name a block at or below an anchor, or for an added chain one that is earlier than every finalized head. Otherwise the command stops,
 and says when to try again. The validator makes the same check in `admin_addChain`, whoever chose the anchor. A retired chain now counts among the finalized heads until its cross-safe blocks are final.
 
-**Tests.** `TestInitFinalizesNoConsumerOfAnUnpostedLogOnAChainThatHasYetToPost`, `TestAnAddedChainIsAnchoredNoLaterThanEveryFinalizedHead`, `TestAChainIsAddedOnlyOnceItsAnchorRestsOnWhatIsFinalized`.
+**Tests.** `TestAnchor_InitFinalizesNoConsumerOfAnUnpostedLogOnAChainThatHasYetToPost`, `TestAnchor_AnAddedChainIsAnchoredNoLaterThanEveryFinalizedHead`, `TestAnchor_AChainIsAddedOnlyOnceItsAnchorRestsOnWhatIsFinalized`.
 
 **Cost.** Such a chain must wait for finality before it can join. A restored cluster finalizes nothing until it is confirmed, so there the way out is to restore with the chain's old entry in the file.

@@ -6,7 +6,7 @@
 
 **The cure.** The snapshot is confirmed, so such a cursor is always from a lost history, and gets -32010. No subscription lasts from one history into another, since [its validator starts afresh](bug-a19-readers-ahead.md).
 
-**Tests.** The stories `TestASequencerIsToldOfARebuildAfterEveryDiskWentBack`, `TestAChainIsToldToRebuildAfterEveryVoterCameBackOnAnOldDisk` and `TestACursorThatIsAheadAfterEveryDiskWentBackGetsAnError`.
+**Tests.** The stories `TestNotice_ASequencerIsToldOfARebuildAfterEveryDiskWentBack`, `TestNotice_AChainIsToldToRebuildAfterEveryVoterCameBackOnAnOldDisk` and `TestNotice_ACursorThatIsAheadAfterEveryDiskWentBackGetsAnError`.
 
 **Cost.** None.
 

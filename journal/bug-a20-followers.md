@@ -11,8 +11,8 @@ And after every disk went back, notices' numbers were used again, below a follow
 `FollowNotices` subscribes from one notice before its cursor, and compares that notice's time, cause and fault with those that it holds. If they differ, it ends with the error of a cursor that is too old.
 At its start it reads the notice at the cursor that it was given. Meridian's sequencer moves its cursor back, where it would have asked for ever with the old one.
 
-**Tests.** `TestARebuildThatCameWhileTheNodeWasBehindComesAgain`, `TestAChainIsToldToRebuildAfterEveryVoterCameBackOnAnOldDisk`, `TestASequencerIsToldOfARebuildAfterEveryDiskWentBack`,
-`TestAFollowerGetsAnErrorAndNoGapAfterEveryDiskWentBack`, `TestFollowingRebuildsOutlastsAClusterThatHasLostTheChain`, Meridian's `TestARebuildThatIsOwedIsDoneThoughNoNoticeComes`, and three in TypeScript.
+**Tests.** `TestNotice_ARebuildThatCameWhileTheNodeWasBehindComesAgain`, `TestNotice_AChainIsToldToRebuildAfterEveryVoterCameBackOnAnOldDisk`, `TestNotice_ASequencerIsToldOfARebuildAfterEveryDiskWentBack`,
+`TestNotice_AFollowerGetsAnErrorAndNoGapAfterEveryDiskWentBack`, `TestFollowingRebuildsOutlastsAClusterThatHasLostTheChain`, Meridian's `TestARebuildThatIsOwedIsDoneThoughNoNoticeComes`, and three in TypeScript.
 
 **Cost.** One call of the gate a second for each follower, and one notice more for each subscription. A cursor is too old one notice sooner.
 

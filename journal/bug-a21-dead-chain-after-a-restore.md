@@ -7,7 +7,7 @@
 **Cure.** A backup's digest is kept for as long as its block stays cross-safe. Only a void, or a reorganization of settlement, can end that. While the cluster catches up, each first forgets the digests of the blocks that it reaches, and of
 those that are not cross-safe. So no link of a backup fells anything.
 
-**Tests.** `TestARestoreFinalizesAgainTheConsumerOfAChainThatHasDied`, the scripts `restores/dead-chain-was-cross-safe` and `restores/void-forgets-only-what-it-reaches`, and the property of restores.
+**Tests.** `TestRestoreFinalizesAgainTheConsumerOfAChainThatHasDied`, the scripts `restores/dead-chain-was-cross-safe` and `restores/void-forgets-only-what-it-reaches`, and the property of restores.
 The simulation now restores with dead chains, and compares their heads.
 
 **Cost.** None. A restore reads less.
@@ -17,7 +17,7 @@ The simulation now restores with dead chains, and compares their heads.
 They stalled in the same way, though the backup had both digests. Those are now set aside, and are taken back once a block and its whole support are on their branches and in final batches (`safety/redigest.go`).
 No rival of theirs can then have been finalized. It needs no node, unless a dead chain's batch conflicts with the backup's blocks.
 
-Tests: `TestARestoreFromBeforeADeadChainsLastBatchFinalizesItsConsumer`, the scripts `restores/dead-chain-was-cross-unsafe` and `restores/digest-of-a-replaced-source-is-not-taken-back`, and the property of restores, which now demands it.
+Tests: `TestRestoreFromBeforeADeadChainsLastBatchFinalizesItsConsumer`, the scripts `restores/dead-chain-was-cross-unsafe` and `restores/digest-of-a-replaced-source-is-not-taken-back`, and the property of restores, which now demands it.
 A checkpoint's chains and blocks each have one more optional field.
 
 ## If the backup had compared them, and they waited for a third chain
@@ -39,7 +39,7 @@ The backup is older than A1 and its consumer B1. Both are in final batches, and 
 2. A1 had other logs, and B1 is forged. It was posted while no cluster ran. Support forbids it even to be cross-unsafe.
 
 The backup and B's nodes are the same in both, and settlement differs only in a hash that nobody can open. So Belay waits, and shows no head of B, as any might be lower than before.
-`TestARestoreFromBeforeADeadChainsLastBlocksFinalizesTheirConsumer` is the first world, and is expected to fail. The simulation counts a run with such a chain as this bug, and still judges its answers.
+`TestRestoreFromBeforeADeadChainsLastBlocksFinalizesTheirConsumer` is the first world, and is expected to fail. The simulation counts a run with such a chain as this bug, and still judges its answers.
 
 Fingerprints of A1 on a surviving disk do not end the wait: they do not say what A1 itself consumed. If that disk also has its log, use `belay recover`, which keeps the digests.
 

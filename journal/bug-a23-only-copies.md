@@ -12,7 +12,7 @@ Or every disk was replaced in turn, each once the one before was ready. A sound 
 - A validator that has just started is not ready until it has done so. It answers meanwhile. Once it has been ready, no chain's death makes it unready.
 - `belay members replace` refuses a new voter that is still copying.
 
-**Tests.** `TestADeadChainsLastFinalLogsOutlastTheDisksBudget`, `TestReplacingDisksOneAtATimeKeepsARetiredChainsFinalLogs`, `TestNewDisksAndNewVotersCopyTheLogsOfAChainThatIsDeadAndNotAbandoned`,
+**Tests.** `TestArchive_ADeadChainsLastFinalLogsOutlastTheDisksBudget`, `TestArchive_ReplacingDisksOneAtATimeKeepsARetiredChainsFinalLogs`, `TestArchive_NewDisksAndNewVotersCopyTheLogsOfAChainThatIsDeadAndNotAbandoned`,
 `TestTheOnlyCopyOfADeadChainMakesRoomForNothing` and `TestANewDiskCopiesAllThatThePeersHaveOfADeadChain`.
 
 **Cost.** A dead chain keeps its part of the budget until it returns, or is retired and expires. While a validator hears no chain's nodes and its budget is full, it writes no new block to disk.
@@ -27,14 +27,14 @@ The logs could still be lost in four ways. The first three were seen with real p
 
 | How | Cure | Test |
 |---|---|---|
-| The chain's node had lost its disk. It answered, so the chain counted as served. | A chain is unserved unless a node that answers has its finalized head. | `TestAChainsLastFinalLogsOutlastTheDisksBudgetThoughItsNodeAnswers` |
-| The chain died with blocks that were posted and not yet final. A new disk was ready without them. | It copies every block that has a digest. | `TestANewDiskCopiesADeadChainsLogsThatAreNotYetFinal` |
+| The chain's node had lost its disk. It answered, so the chain counted as served. | A chain is unserved unless a node that answers has its finalized head. | `TestArchive_AChainsLastFinalLogsOutlastTheDisksBudgetThoughItsNodeAnswers` |
+| The chain died with blocks that were posted and not yet final. A new disk was ready without them. | It copies every block that has a digest. | `TestArchive_ANewDiskCopiesADeadChainsLogsThatAreNotYetFinal` |
 | The chain stopped, and its node answered until its last segment was the oldest. That made room, though the archive lacked it. | With an archive, what that lacks makes room last, and then from the chain that takes most. | `TestAStoppedChainsLastBlocksOutlastABusyChainsWhereThereIsAnArchive` |
 | The only peer with the logs was down during the copying, and was never asked. | The copying is done again when a peer appears that was not asked for a missing block. | `TestAPeerThatWasDownIsAskedForADeadChainsLogsOnceItIsBack` |
 
 And a reader that had been ready before the chain died could replace a voter while it was still copying. It is now refused, by `members add` too (`TestAnIndexLacksTheLogsOfAChainThatDiesBeforeTheyAreCopied`).
 
-`TestAValidatorThatIsStillCopyingIsNotMadeAVoter` shows the refusal with real processes. A further review found two ways past it, both mended. A validator that had missed its peers' heartbeats said that it lacked nothing
+`TestArchive_AValidatorThatIsStillCopyingIsNotMadeAVoter` shows the refusal with real processes. A further review found two ways past it, both mended. A validator that had missed its peers' heartbeats said that it lacked nothing
 (`TestAnIndexThatHearsNoPeerStillLacksWhatItHasNotCopied`). And one that learned of more blocks while finality stood still never copied them (`TestBlocksThatAreLearnedOfAfterTheCopyingAreCopiedToo`).
 
 **Cost.** A chain whose nodes are all behind its finalized head delays `/readyz` after a start, as a dead one does. With an archive, a chain that posts nothing can push the others' archived segments off the disk.
@@ -43,7 +43,7 @@ And a reader that had been ready before the chain died could replace a voter whi
 
 ## A new disk was ready before it had heard a peer
 
-`TestANewDiskCopiesADeadChainsLogsThatAreNotYetFinal` failed when its steps were spaced out. A validator that hears no peer has nobody to copy from, and so called itself ready.
+`TestArchive_ANewDiskCopiesADeadChainsLogsThatAreNotYetFinal` failed when its steps were spaced out. A validator that hears no peer has nobody to copy from, and so called itself ready.
 But it has a quorum before its first heartbeat is answered, and a peer is also unheard once a beat is 400 ms late. The operator then replaced the only disk that had the logs.
 
 Unless it is the only voter, a validator with a quorum has a running peer, so it now waits. The only voter gives its readers a second to be heard.
@@ -51,5 +51,5 @@ That second is the cost, and only while a chain is unserved. The test is `TestAN
 
 ## Tests that were replaced
 
-`TestReplacingDisksOneAtATimeKeepsARetiredChainsFinalLogs` made its 10,000 blocks at once. Under the race detector on 2 cores they were not finalized in a minute, so the story never began.
+`TestArchive_ReplacingDisksOneAtATimeKeepsARetiredChainsFinalLogs` made its 10,000 blocks at once. Under the race detector on 2 cores they were not finalized in a minute, so the story never began.
 It now finalizes them a hundred at a time. The blocks, the faults and the assertions are the same.

@@ -7,7 +7,7 @@
 **Cure.** A gone block is not forgotten while another, which is above its own chain's finalized head, links to it. Finding those looks at every chain's gone blocks,
 so forgetting now happens once in 257 finalized blocks, and not at each step of finality.
 
-**Tests.** `TestAConsumerOfARolledBackBlockIsInvalidHoweverLateItReturns` and `TestAGoneBlockIsRememberedForAsLongAsItsConsumerMayReturn`.
+**Tests.** `TestCascade_AConsumerOfARolledBackBlockIsInvalidHoweverLateItReturns` and `TestAGoneBlockIsRememberedForAsLongAsItsConsumerMayReturn`.
 
 **Cost.** That search, whose time was not measured. Gone blocks are kept for up to 257 blocks longer, and those that a retired chain's gone blocks link to are kept for good. No format changes.
 

@@ -12,7 +12,7 @@ counted that batch, and then ignored every real one. `chains add` and `restore` 
 - If a later batch begins lower than the oldest, the one that settles more is believed. If the chain has since posted on the other, or its nodes show no batch's parent, the command stops.
 - The cut is lowered until no ignored batch could extend an anchor. After 32 tries, the command stops.
 
-**Tests.** `TestInitCallsNoBlockFinalThatABatchHasSkipped` and `TestInitIsNotMisledByABatchThatSettledNothing`. `TestACoreThatBeginsAtTheAnchorsSettlesWhatOneFromGenesisWould` draws histories, and asks the real core.
+**Tests.** `TestAnchor_InitCallsNoBlockFinalThatABatchHasSkipped` and `TestAnchor_InitIsNotMisledByABatchThatSettledNothing`. `TestACoreThatBeginsAtTheAnchorsSettlesWhatOneFromGenesisWould` draws histories, and asks the real core.
 The other tests of `provision/anchors_test.go` have the edge of what is read, and the refusals.
 
 **Cost.** `init` and `chains add` always read the receipts of 2,000 settlement blocks or more, and each chain's headers for that time. So does a `restore` that adds a chain.

@@ -10,15 +10,15 @@
 - A block that may have been final does not fall for want of its source's *final* logs, which go with the disks. The first cure missed this.
 - The chain's own blocks are not rolled back while settlement, or one of its batches, is unread.
 
-**Tests.** `TestAnAbandonAfterARestoreMakesNoFinalizedBlockInvalid`, `TestAnAutomaticAbandonAfterARestoreUndoesNothingThatWasFinalized`, `TestAnOutageOfASourceAfterARestoreMakesNoFinalizedBlockInvalid`,
-`TestAnAbandonAfterARestoreSparesTheConsumerOfLogsThatWereLost`, and the scripts `restores/abandon-*`. The property of restores now kills and abandons chains while it catches up, and so does the simulation.
+**Tests.** `TestRestore_AnAbandonAfterARestoreMakesNoFinalizedBlockInvalid`, `TestRestore_AnAutomaticAbandonAfterARestoreUndoesNothingThatWasFinalized`, `TestRestore_AnOutageOfASourceAfterARestoreMakesNoFinalizedBlockInvalid`,
+`TestRestore_AnAbandonAfterARestoreSparesTheConsumerOfLogsThatWereLost`, and the scripts `restores/abandon-*`. The property of restores now kills and abandons chains while it catches up, and so does the simulation.
 
 **Cost.** While a dead chain has posted blocks that nobody can read, only a void ends a wait for it. `belay void` warns that the block may have been final.
 
 ## What an independent review found
 
 A finalized block could still become invalid, with no abandon. After the restore, its source's node restarted on the backup's branch, which had fallen since. The block was linked to the same log there, and fell when settlement's batch displaced that branch.
-The gate now records nothing that a restored chain's nodes show until settlement, and that chain's batches, have been read. So digesting begins up to one block of settlement later. Test: `TestANodeThatIsBackOnTheBackupsBranchFellsNoFinalizedBlock`.
+The gate now records nothing that a restored chain's nodes show until settlement, and that chain's batches, have been read. So digesting begins up to one block of settlement later. Test: `TestRestore_ANodeThatIsBackOnTheBackupsBranchFellsNoFinalizedBlock`.
 
 ## Tests that were replaced
 

@@ -9,7 +9,7 @@ If it does not list another voter's history, the voters stop and say which folde
 
 Indexes and notices count on from the clock if that is above the backup's. Otherwise they count on from far beyond the backup's, by a random amount. They need only be unused: a cursor from above or below gets an error.
 
-**Tests.** `TestASecondRestoreOfAFreshBackupTakesEffect`, `TestAHaltAfterAThirdRestoreOutlivesAnOldDisk`, `TestACursorGetsAnErrorAfterASecondRestoreOfAFreshBackup` and `TestABackupOfARestoredClusterThatIsRestoredTwiceUsesNoNoticeNumberAgain` are stories.
+**Tests.** `TestRestore_ASecondRestoreOfAFreshBackupTakesEffect`, `TestRestore_AHaltAfterAThirdRestoreOutlivesAnOldDisk`, `TestRestore_ACursorGetsAnErrorAfterASecondRestoreOfAFreshBackup` and `TestRestore_ABackupOfARestoredClusterThatIsRestoredTwiceUsesNoNoticeNumberAgain` are stories.
 `TestARestoreTakesEffectAfterARestoreOfARestoredCluster`, `TestARestoreOnAClockThatIsBehindTakesEffect` and `TestARestoredVoterDoesNotJoinAClusterThatLacksItsRestore` are under `internal/raftlog`.
 
 **Cost.** A backup has one more field, which is optional. Take a restore on a machine with no memory file, from a backup older than the last bootstrap. The other voters' folders must then be moved away too

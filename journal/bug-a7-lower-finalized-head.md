@@ -14,8 +14,8 @@ The same mistake had siblings:
 - A chain that was added after the confirmation, but before settlement was read, showed its anchor as finalized.
 - A record that was judged in the lost log could count in the restored one. Revisions now go on from the notices' base.
 
-**Tests.** `TestARecoveryBesideARunningReaderShowsNoLowerFinalizedHead`, `TestARestoreShowsNoLowerFinalizedHeadWhateverSettlementsNodeSaidFirst`, `TestARestoreWaitsForAsLongAsSettlementsNodeWillNotSayWhatIsFinal`,
-`TestSettlementIsWholeOnlyByANodeThatMovesAfterTheConfirmation`, `TestARestoredClusterReportsNothingOfWhatItHasYetToRead`, `TestNoConclusionOfALostLogCountsAfterARestore`, and the property of restores.
+**Tests.** `TestRestore_ARecoveryBesideARunningReaderShowsNoLowerFinalizedHead`, `TestRestoreShowsNoLowerFinalizedHeadWhateverSettlementsNodeSaidFirst`, `TestRestoreWaitsForAsLongAsSettlementsNodeWillNotSayWhatIsFinal`,
+`TestSettlementIsWholeOnlyByANodeThatMovesAfterTheConfirmation`, `TestRestoredClusterReportsNothingOfWhatItHasYetToRead`, `TestNoConclusionOfALostLogCountsAfterARestore`, and the property of restores.
 
 **Cost.** Catching up takes up to one block of settlement longer. If settlement has nothing final, and its nodes say so in words that Belay does not know, it waits until something is.
 

@@ -9,7 +9,7 @@
 
 The model in `spec/changing_voters.pml` waits likewise, and now lets a removed name vote again, as a restore does. With the old rule it loses a write.
 
-**Tests.** The stories `TestADiskFromBeforeARestoreWaitsForTheVotersThatItTakesForRemoved`, `TestARestoreTakesEffectThoughItsVotersWereRemovedWhileTheyWereDown` and `TestAStaleListOfVotersIsNamedAndAnEditNeedsNoRestart`.
+**Tests.** The stories `TestRestore_ADiskFromBeforeARestoreWaitsForTheVotersThatItTakesForRemoved`, `TestRestoreTakesEffectThoughItsVotersWereRemovedWhileTheyWereDown` and `TestMember_AStaleListOfVotersIsNamedAndAnEditNeedsNoRestart`.
 
 **Cost: the open bug A8-stale-list.** If a file still lists a removed voter that is gone, a restart of every voter waits until the file is edited. Take two worlds. In one the file is stale. In the other a restore has brought that
 voter back, it holds a halt, and it is paused. This machine has never met the restored cluster, so its disk, its file and all that it hears are the same in both. No rule starts in the first and waits in the second.
@@ -19,6 +19,6 @@ voter back, it holds a halt, and it is paused. This machine has never met the re
 - `TestAConfigurationThatStillListsADeadFormerVoterDelaysABootstrapButLittle` and `TestGrowFromOneVoterAndShrinkUnderLoad` demand that start, and are marked as expected to fail. The second now gives up after 6 s, and not 60.
   Each has a twin that passes, which edits the list and then demands the same: `TestABootstrapGoesOnOnceADeadFormerVoterIsTakenOutOfTheConfigurations` and `TestGrowFromOneVoterAndShrinkUnderLoadAndEditTheConfiguration`.
 - `TestAVoterWhoseRemovalWasLostIsWaitedFor` demanded a wait of 4 s, and now demands 15.
-- `TestADeadVoterIsShutOutThoughItsReplacementFailsHalfway` kills a voter in the middle of a replacement, which sometimes stops them all. Its operator now takes the dead voter out of the files, as the guide says. Its assertions are the same.
+- `TestMember_ADeadVoterIsShutOutThoughItsReplacementFailsHalfway` kills a voter in the middle of a replacement, which sometimes stops them all. Its operator now takes the dead voter out of the files, as the guide says. Its assertions are the same.
 - The whole simulation's validators now reread their list of voters, as real ones do. Its operator always kept the files up to date.
 - Spin's check "no refusal" showed that a removed name must not vote again. That guard no longer keeps any write, so "not the removed" takes away the one that does.

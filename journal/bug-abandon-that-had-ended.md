@@ -10,7 +10,7 @@ A retirement cannot end, and needs no word. The core is unchanged.
 
 The restore could have dropped the abandons instead. But that would silently lose a decree which the backup holds, and which is promised to last until a readmit.
 
-**Tests.** `TestARestoreDoesNotUpholdAnAbandonThatHasEnded`, and `TestARestoreDoesNotUpholdTheAbandonOfAChainThatCameBack` for an ordinary abandon.
+**Tests.** `TestARestoreDoesNotUpholdAnAbandonThatHasEnded`, and `TestRestoreDoesNotUpholdTheAbandonOfAChainThatCameBack` for an ordinary abandon.
 The operators of the stories, the simulation and the strict check now name every abandoned chain when they confirm, so they meet the same states as before. No judge has changed.
 
 **Cost.** `admin_confirmChains` with no parameter is refused if the backup has an abandoned chain. That is one more step for the operator.

@@ -8,7 +8,7 @@
 
 A reading that takes several calls was also kept in one place for all chains, so two commands at once could make each other begin again. Each anchor now has its own.
 
-**Tests.** `TestAChainIsNotAddedOnABlockThatFellWithARetiredChain` and `TestTwoChainsThatAreAddedAtOnceAfterARetirementBothGetOn`.
+**Tests.** `TestAChainIsNotAddedOnABlockThatFellWithARetiredChain` and `TestAnchor_TwoChainsThatAreAddedAtOnceAfterARetirementBothGetOn`.
 
 **Cost.** For logs that the index lacks, the sources' nodes must still have the receipts. A wrong message in that span is refused even if the retired chain had no part in it.
 A message from a chain that the cluster does not follow cannot be traced, and is trusted with the rest of the history.

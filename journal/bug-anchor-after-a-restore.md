@@ -12,7 +12,7 @@ D's finalized blocks became invalid for ever, and so did a finalized consumer on
 - A validator that knows no anchor refuses, and says where one may be found.
 - The confirmation is refused while the note has a chain that the cluster lacks. Only the configuration counted before.
 
-**Tests.** `TestAChainThatIsAddedAgainAfterARestoreKeepsItsAnchor`. `TestAValidatorWhoseFileNamesAChainThatTheBackupLacksStarts` now also tries another anchor.
+**Tests.** `TestAChainThatIsAddedAgainAfterARestoreKeepsItsAnchor`. `TestRestore_AValidatorWhoseFileNamesAChainThatTheBackupLacksStarts` now also tries another anchor.
 `TestYesVoidsNoBlockThatMayHaveBeenFinalized` adds a chain that the cluster never had, so it now gives `--new-anchor`. It demands the same.
 
 **Cost.** One more file, one admin method, and a refusal. If every note and configuration is lost, nothing says which anchor the chain had. The operator can then give `--new-anchor`, at the risk above.

@@ -1,7 +1,7 @@
 # What a fifth attack on the gate found
 
-An independent review put delays and cuts between real validators. [`links_test.go`](../test/stories/links_test.go) lets any story do that.
-The tests are in `test/stories/gate_fifth_attack_test.go` and `gate_fifth_attack_timed_test.go`. Delays are each way.
+An independent review put delays and cuts between real validators. [`harness_links_test.go`](../test/stories/harness_links_test.go) lets any story do that.
+The tests are in `test/stories/batch_seen_test.go` and `lowhead_rising_timed_test.go`. Delays are each way.
 
 Most findings have one cause: any validator may fell a block, so the one that knows least decides.
 
@@ -36,7 +36,7 @@ Each of these fails with its cure taken out, which `scripts/guards.sh` does.
 
 | The cure | The test |
 |---|---|
-| An abandon is refused if a voter two hops away hears the chain. | `TestAChainIsNotSilentWhileAVoterTwoHopsAwayHearsIt` |
-| A validator passes on which batches its peers have read. | `TestAVoterPassesOnWhichBatchesItsPeersHaveRead` |
+| An abandon is refused if a voter two hops away hears the chain. | `TestAbandon_AChainIsNotSilentWhileAVoterTwoHopsAwayHearsIt` |
+| A validator passes on which batches its peers have read. | `TestBatch_AVoterPassesOnWhichBatchesItsPeersHaveRead` |
 | A conflict's fall is true of one moment. | `TestAConflictFellsAConsumerOnlyOnceItIsKnownToHaveOutlastedIt` |
 | A block that was announced is not new when a replica gets it. | `TestABlockThatWasAnnouncedIsNotNewWhenAReplicaGetsIt` |

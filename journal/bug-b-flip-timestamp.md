@@ -8,13 +8,13 @@ A sound consumer of that block became invalid for ever, whichever of three voter
 **Cure.** Both validators that read the consumer again also give the timestamp that they have seen in that header, if it is among the chain's last 1,024 that they read.
 If either would allow the message, there is an alarm, and no refutation. No node is asked, so no refutation waits longer, and nothing changes unless two readings of one header differ.
 
-**Tests.** `TestAMisreadTimestampFellsNoSoundBlock` fails without the cure. In it a forgery that neither reading allows still falls. `BELAY_FLIP_AT=timestamp` spoils each chain's block 1.
+**Tests.** `TestDigest_AMisreadTimestampFellsNoSoundBlock` fails without the cure. In it a forgery that neither reading allows still falls. `BELAY_FLIP_AT=timestamp` spoils each chain's block 1.
 
 **Cost.** A request for a second reading, and its reply, have one more field, which an earlier version refuses. The consumer now waits, even if a later message of it is forged, and its chain is not told to rebuild.
 
 ## What that first cure left open
 
-`TestABlockRisesThoughItsSourcesTimestampWasMisread` shows the first of these.
+`TestDigest_ABlockRisesThoughItsSourcesTimestampWasMisread` shows the first of these.
 
 - A sound consumer still falls if neither reader has the right header: with a sole voter, or once the others have restarted. If the message also matches a fallen block, no second validator is asked.
   The same goes for the timestamp of the oldest indexed block, which refutes messages of still older ones.
@@ -44,11 +44,11 @@ And the timestamp of the oldest indexed block, which is not agreed, is read agai
 
 The core demands headers only of dated records, which are all that a validator proposes. About a hundred places in the tests make up hashes, and go on applying records with no date.
 
-**Tests.** `TestABlockRisesThoughItsSourcesTimestampWasMisread`, and those named `TestTimestamp…`. One flips every bit of a head's record in turn. `scripts/guards.sh Timestamps` disables each of seven parts of the cure, and a test notices each.
+**Tests.** `TestDigest_ABlockRisesThoughItsSourcesTimestampWasMisread`, and those named `TestTimestamp…`. One flips every bit of a head's record in turn. `scripts/guards.sh Timestamps` disables each of seven parts of the cure, and a test notices each.
 
 **Cost.** A header of 626 bytes takes 2.8 µs to read and hash, in each of three runs on a busy machine. At the target's 60 blocks a second the agreed log grows by 38 kB more a second.
 A record holds 512 kB of headers, so a chain catches up by about 850 blocks at a time, where it did by 2,048.
-`TestAChainWithALongBacklogStallsNobodyByItsAnnouncements` has three voters agree on 250,000 blocks. On three cores it took 118 s, against 98 s at de916af3.
+`TestAnnouncement_AChainWithALongBacklogStallsNobodyByItsAnnouncements` has three voters agree on 250,000 blocks. On three cores it took 118 s, against 98 s at de916af3.
 That is one run of each on a busy machine, and the first has this release's other changes too. No workload was compared.
 A forgery that only an unread anchor or the oldest indexed block rules out now waits until a node of its source serves that header.
 

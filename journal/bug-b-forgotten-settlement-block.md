@@ -6,6 +6,6 @@
 
 **Cure.** A rival at the finalized height needs that sign too, unless the node calls it final.
 
-**Test.** `TestASettlementNodeThatComesBackOnADroppedBlockHaltsNothing`.
+**Test.** `TestSettlementNodeThatComesBackOnADroppedBlockHaltsNothing`.
 
 **Cost.** If settlement's nodes leave their finalized block and call no rival final, the halt comes with their next block, or after a second if there is no block time. Nothing unfinalized is cross-safe meanwhile.

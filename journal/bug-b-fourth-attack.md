@@ -1,7 +1,7 @@
 # What a fourth attack on the gate found
 
 An independent review attacked the cures of [the second attack](bug-b-second-attack.md), [a rollback's moment](bug-b-consumer-after-batch.md) and [the note of moves](bug-c-restart.md).
-The tests are in `internal/verdict/fourth_attack_test.go`, `internal/ingest/digest/announced_test.go` and `test/stories/gate_fourth_attack_test.go`. All but the first two bugs were seen with real validators. 
+The tests are in `internal/verdict/fourth_attack_test.go`, `internal/ingest/digest/announced_test.go` and `test/stories/announcement_deadlines_timed_test.go`. All but the first two bugs were seen with real validators. 
 
 **One is open:** C-distant-low-head. The others were cured as the last column says, and their tests pass.
 
@@ -37,5 +37,5 @@ The cures cost nothing that was not already waited for, but that a distant valid
 
 ## Tests that were replaced
 
-`TestAttackAnAnnouncementCountsOnceItsBatchIsDropped` demanded more than is promised. `TestAttackABlockThatWasAnnouncedWhilePostedFallsAtItsFirstRival` has the same story, and demands the notice within 10 s of the first rival. It passes.
-`TestAttackAnAnnouncementCountsThoughItsBatchWasDroppedUnseen` has the other order, and the old demand. It failed before the cure.
+`TestAttackAnAnnouncementCountsOnceItsBatchIsDropped` demanded more than is promised. `TestAnnouncement_ABlockThatWasAnnouncedWhilePostedFallsAtItsFirstRival` has the same story, and demands the notice within 10 s of the first rival. It passes.
+`TestAnnouncementCountsThoughItsBatchWasDroppedUnseen` has the other order, and the old demand. It failed before the cure.

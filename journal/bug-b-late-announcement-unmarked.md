@@ -27,7 +27,7 @@ A node that has not answered since the validator started counts as one of the `a
 And a true one never counted if the replicas were stuck. Two things now show that it is true: the sequencer's node goes on building a rival of the first block while the replicas are dead or frozen, or some node was seen to rise from that child to the last block.
 At first that node's moves alone were enough, and so was the order of a node's heads. Two more testers felled the branch with each, by one faulty node of three (`TestALateAnnouncementFellsNoNewBranchOnTheWordOfOneNode`).
 A sequencer's node that replays an old rival's branch while its replicas are lost too still fells the new one. But a node that moves along a dropped branch lies, and it is then the only witness.
-`TestATrueAnnouncementOfAnUnseenBlockCountsThoughTheReplicasAreStuck` has both. That tester checked the argument below, and found that it holds for what is left.
+`TestAnnouncement_ATrueAnnouncementOfAnUnseenBlockCountsThoughTheReplicasAreStuck` has both. That tester checked the argument below, and found that it holds for what is left.
 
 **Tests.** `TestALateAnnouncementFellsNoNewBranchWhateverBecomesOfTheNodes` has five ways on real processes, and each fails without the cure. `TestALowHeadBearsOutAnAnnouncementOfAnUnseenBlock` shows that a true one is still in time.
 

@@ -7,7 +7,7 @@ One voter or reader had no `archive` in its file, as happens while that section 
 
 **Cure.** The agreed log says what has been archived. Each peer now asks its own bucket before it denies such a block. The logs are lost only if every validator that has an archive gets the store's denial, and at least one does.
 
-**Tests.** `TestNoFalseNoticeFromAVoterThatHasNoArchive`, and `TestALogIsNotLostWhileAnyValidatorsArchiveMayHaveIt`, which also shows that the wait ends if the object is truly gone. The tester's own script passes too.
+**Tests.** `TestArchive_NoFalseNoticeFromAVoterThatHasNoArchive`, and `TestALogIsNotLostWhileAnyValidatorsArchiveMayHaveIt`, which also shows that the wait ends if the object is truly gone. The tester's own script passes too.
 
 **Cost.** Each validator reads from the store before such logs count as lost. The request between validators has a new header, `Belay-Page`, and its reply `Belay-Store-Lacks`. An earlier version ignores both.
 C-lost-logs is wider: the consumer also waits if one validator cannot reach the store, or if the archive has been taken out of every file. No block waits that does not need those logs.

@@ -1,6 +1,6 @@
 # One validator's reading made a sound block invalid
 
-**How it showed.** An independent review of flaky tests found it. `TestAValidatorThatFlipsBitsFellsNoSoundBlock` [failed once](bug-e-tests-that-failed-now-and-then.md), when every process stopped for 2.3 s.
+**How it showed.** An independent review of flaky tests found it. `TestDigest_AValidatorThatFlipsBitsFellsNoSoundBlock` [failed once](bug-e-tests-that-failed-now-and-then.md), when every process stopped for 2.3 s.
 In that story one validator misreads every block in the same way. A sound block became invalid for ever.
 
 **Cause.** A refutation had its grounds read again, by the refuter and by a peer. But either reading was enough if the other did not come, so the faulty validator was the only witness when:
@@ -20,10 +20,10 @@ A block falls for its abandoned source only once its own message has been read a
 
 **Tests.** Each fails without the cure:
 
-- `TestNoSoundBlockFallsThoughTheFaultyValidatorsPeersArePaused`
-- `TestNoSoundBlockFallsOnAFaultyPeersReadingAlone`
-- `TestAFaultyValidatorThatAloneHearsTheChainsFellsOnlyAForgery`, in which the third voter is dead, and a forgery still falls
-- `TestAMisreadMessageFellsNoBlockThoughItsSourceIsAbandoned`
+- `TestDigest_NoSoundBlockFallsThoughTheFaultyValidatorsPeersArePaused`
+- `TestDigest_NoSoundBlockFallsOnAFaultyPeersReadingAlone`
+- `TestDigest_AFaultyValidatorThatAloneHearsTheChainsFellsOnlyAForgery`, in which the third voter is dead, and a forgery still falls
+- `TestDigest_AMisreadMessageFellsNoBlockThoughItsSourceIsAbandoned`
 
 `TestACopyGivesItsBlocksLogsOrAnError` flips bits in a copy, and cuts it short. The simulation has a stand-in for a copy's bytes, as it has for a node's replies. No test was replaced.
 

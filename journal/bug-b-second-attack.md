@@ -1,7 +1,7 @@
 # What a second attack on the gate found
 
 An independent review attacked the latest cures of [the gate's rules](read-or-unreached.md), with real validators. Each bug below is mended, and has a test that failed before.
-They are in `test/stories/gate_second_attack_test.go`, `gate_second_attack_timed_test.go` and `internal/verdict/returned_test.go`.
+They are in `test/stories/announcement_binding_test.go`, `settlement_outages_timed_test.go` and `internal/verdict/returned_test.go`.
 
 | Bug | What showed | The cause | The cure |
 |---|---|---|---|
@@ -21,7 +21,7 @@ They are in `test/stories/gate_second_attack_test.go`, `gate_second_attack_timed
 It also read that an abandon went through though a voter heard the chain, if that voter was cut off from the one that was called. The voters between them now say so.
 
 The review then attacked these cures. A low head that was recorded as an announcement felled sound blocks above a late batch (B-shared-dip-narrowed), a restart forgot that a chain had gone back, and a lone voter still missed a rise.
-The table has the cures as they then became. The tests are in `gate_third_attack_test.go`.
+The table has the cures as they then became. The tests are in `lowhead_settlement_timed_test.go`.
 
 **One bug is left, C-announcement-stays.** A doubt lasts until its chain builds or posts, so an idle chain's blocks get retry though every node has them again.
 In the other world the announcement is true, the replicas keep the old branch, and the sequencer's node lies. To end the doubt would then be a wrong answer.
@@ -41,7 +41,7 @@ In the other world the announcement is true, the replicas keep the old branch, a
 
 ## What an attack on the cures found
 
-The tests are in `test/stories/gate_third_attack_test.go`.
+The tests are in `test/stories/lowhead_settlement_timed_test.go`.
 
 | Bug | The cause |
 |---|---|

@@ -1,6 +1,6 @@
 # What got past the cures of the fifth attack
 
-The same review attacked the cures of [the fifth attack](bug-b-fifth-attack.md), with real validators. The tests are in `test/stories/gate_sixth_attack_test.go`. In each a sound block became invalid for ever.
+The same review attacked the cures of [the fifth attack](bug-b-fifth-attack.md), with real validators. The tests are in `test/stories/batch_seen_test.go`. In each a sound block became invalid for ever.
 
 | Bug | The cause | The cure |
 |---|---|---|

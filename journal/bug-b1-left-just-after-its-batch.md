@@ -6,6 +6,6 @@
 
 **Cure.** Rule 1 of [the gate's rules](read-or-unreached.md): only replies to requests sent a second after the drop count.
 
-**Tests.** `TestNoFalseNoticeIfABlockIsLeftJustAfterItsBatch`, `TestSettlementIsAskedASecondAfterTheBlocksWereDropped`.
+**Tests.** `TestRollback_NoFalseNoticeIfABlockIsLeftJustAfterItsBatch`, `TestSettlementIsAskedASecondAfterTheBlocksWereDropped`.
 
 **Cost.** About a second on every cascade, in which the blocks and their dependents get retry. [The figures](read-or-unreached.md#what-it-costs).

@@ -6,7 +6,7 @@
 
 **Cure.** Rule 4 of [the gate's rules](read-or-unreached.md). The announcement is recorded at once, and its blocks get retry on every validator. Any validator's gate then fells them, with a basis.
 
-**Tests.** `TestAnAnnouncementOutlivesItsCallAndItsValidator`, `TestAnAnnouncementOfABlockThatProvesPostedIsDroppedForGood`, `TestAnAnnouncementThatIsHeldUpAcrossAReorganizationIsRefused`, and the scripts `nodes/announcement-waits` and `nodes/announcement-is-dropped-for-good`.
+**Tests.** `TestAnnouncementOutlivesItsCallAndItsValidator`, `TestAnnouncementOfABlockThatProvesPostedIsDroppedForGood`, `TestAnAnnouncementThatIsHeldUpAcrossAReorganizationIsRefused`, and the scripts `nodes/announcement-waits` and `nodes/announcement-is-dropped-for-good`.
 
 **Cost.** The call takes about a second. There is a new record, `Announce`, and checkpoints have a new field. At most 64 announcements of one chain wait at once.
 

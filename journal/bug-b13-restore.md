@@ -8,8 +8,8 @@ The log that it names is canonical, so Support held.
 **Cure.** The links of cross-unsafe blocks are now set aside (`safety/relink.go`). Once settlement and a chain's batches have been read, they count again for each block that cannot have been final.
 That is one which is in no final batch, or which consumed from a height that is in none. If its source fell meanwhile, it falls then. A block keeps only the links that its parent lacks, so the child of a spared block does not fall for that block's sources.
 
-**Tests.** `TestAConsumerInTheBackupFallsThoughItsLogHasReappeared`, and the scripts `restores/unposted-consumer-falls`, `source-falls-before-settlement-is-read`, `final-batch-with-unposted-source` and `spared-consumer-keeps-its-child`.
-The property of restores checks that nothing final falls. `TestASecondRestoreUndoesNothingThatTheFirstFinalized` fails if such blocks are not spared.
+**Tests.** `TestRestore_AConsumerInTheBackupFallsThoughItsLogHasReappeared`, and the scripts `restores/unposted-consumer-falls`, `source-falls-before-settlement-is-read`, `final-batch-with-unposted-source` and `spared-consumer-keeps-its-child`.
+The property of restores checks that nothing final falls. `TestRestore_ASecondRestoreUndoesNothingThatTheFirstFinalized` fails if such blocks are not spared.
 
 **Cost.** A checkpoint's chains and blocks each have one more optional field. If the source falls before settlement has been read, each consuming chain gets a notice of its own.
 
@@ -20,8 +20,8 @@ B1 and a rival A1' with the same log are both in final batches by the time of th
 1. No cluster has run since K. B1 was reported cross-unsafe, so Containment says that it falls.
 2. An older backup was restored meanwhile. That cluster never knew A1, so it finalized B1, and its log is lost too. Durability says that B1 is finalized again.
 
-K, settlement and the chains are the same in both, and no chain got a notice. So B1 stands. `TestAConsumerInTheBackupFallsThoughItIsFinalWithItsSourcesRival` is the first world, and is expected to fail.
-`TestASecondRestoreUndoesNothingThatTheFirstFinalized` is the second.
+K, settlement and the chains are the same in both, and no chain got a notice. So B1 stands. `TestRestore_AConsumerInTheBackupFallsThoughItIsFinalWithItsSourcesRival` is the first world, and is expected to fail.
+`TestRestore_ASecondRestoreUndoesNothingThatTheFirstFinalized` is the second.
 
 A child that drew on no higher source block than a spared ancestor did is spared with it. That happens only beside the case above. In the first world the child falls with that ancestor, and a notice for the child alone would tell its chain to rebuild on an invalid block.
 

@@ -6,6 +6,6 @@
 
 **Cure.** The log knows every node by its URL. That also holds after a restart.
 
-**Tests.** `TestANodeThatTakesTheSequencersPlaceBehindShowsNoRollback`.
+**Tests.** `TestNodeThatTakesTheSequencersPlaceBehindShowsNoRollback`.
 
 **Cost.** Validators that know the sequencer's node by different URLs each record that it has shown a block. That is one more small record for each of them and each block.

@@ -6,6 +6,6 @@
 
 **Cure.** A node whose very head has fallen must move before it counts.
 
-**Tests.** `TestNoFalseNoticeIfANodeComesBackOnAnOlderHeadThatWasRolledBack`, `TestANodeOnAHeadThatHasFallenUndoesNothingUntilItMoves`.
+**Tests.** `TestLowHead_NoFalseNoticeIfANodeComesBackOnAnOlderHeadThatWasRolledBack`, `TestANodeOnAHeadThatHasFallenUndoesNothingUntilItMoves`.
 
 **Cost.** A chain that really goes back to a branch that it had left is reported only at its next block. With blocks of over 7 s that is late, which is the open bug C-slow-chain. A chain with no `block_time` promises no next block, so it is not waited for.

@@ -6,6 +6,6 @@
 
 **Cure.** Rule 1 of [the gate's rules](read-or-unreached.md). No bound is left. Validators tell each other whether they reach settlement, and of batches that they have read and not recorded. `belay status` names the wait after 5 s.
 
-**Tests.** `TestNoFalseNoticeWhileTheBlockThatPostsIsUnread`, `TestNoFalseNoticeOfALowHeadWhileItsBatchIsUnread`, `TestNoFalseNoticeWhileOtherVotersReadSettlement`, `TestNoFalseNoticeOfABlockWhoseBatchAnotherVoterHasRead`, `TestNoFalseNoticeBeforeAFarNodeHasFirstAnswered`. `TestAttackTheWaitForSettlementEnds` shows that the wait ends.
+**Tests.** `TestRollback_NoFalseNoticeWhileTheBlockThatPostsIsUnread`, `TestLowHead_NoFalseNoticeOfALowHeadWhileItsBatchIsUnread`, `TestRollback_NoFalseNoticeWhileOtherVotersReadSettlement`, `TestRollback_NoFalseNoticeOfABlockWhoseBatchAnotherVoterHasRead`, `TestRollback_NoFalseNoticeBeforeAFarNodeHasFirstAnswered`. `TestSettlement_TheWaitForSettlementEnds` shows that the wait ends.
 
 **Cost.** While settlement is down a rollback takes up to 4 s, where it took 1. A block of settlement that is shown and never served holds up every rollback, which is the open bug C-slow-receipts. Peers have two new requests, `/word` and `/loan`.

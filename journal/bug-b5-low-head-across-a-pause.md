@@ -6,6 +6,6 @@
 
 **Cure.** A low head is timed afresh after any break of over 1.25 s, by either clock. A peer that watched meanwhile makes up for the break.
 
-**Tests.** `TestNoFalseNoticeIfALowHeadRoseWhileOneVoterWasPaused`, `TestALowHeadCountsOnlyWhileItIsWatchedAndDoesNotRise`.
+**Tests.** `TestLowHead_NoFalseNoticeIfALowHeadRoseWhileOneVoterWasPaused`, `TestALowHeadCountsOnlyWhileItIsWatchedAndDoesNotRise`.
 
 **Cost.** If no validator watched, the notice is late, as it is after a restart of all: the open bug C-restart.

@@ -13,8 +13,8 @@ Or the chain had returned, and its next block, which proves that, took over 5 s,
 
 With no sign of a return, a block still falls after 3 to 5 s. The promises demand that: "whatever comes to wait for it falls within 10 s".
 
-**Tests.** `TestNoFalseNoticeWhileTheArchiveIsDown`, `TestNoFalseNoticeWhileTheOnlyVoterWithTheLogsIsPaused`, `TestNoFalseNoticeForAConsumerOfAChainThatHasReturned` and
-`TestABlockThatAwaitsAChainsReturnFallsWithItsOtherSource`. `TestNoBlockWaitsForOldLogsThatEveryVoterLacks` shows that the wait ends.
+**Tests.** `TestArchive_NoFalseNoticeWhileTheArchiveIsDown`, `TestArchive_NoFalseNoticeWhileTheOnlyVoterWithTheLogsIsPaused`, `TestAbandon_NoFalseNoticeForAConsumerOfAChainThatHasReturned` and
+`TestAbandon_ABlockThatAwaitsAChainsReturnFallsWithItsOtherSource`. `TestNoBlockWaitsForOldLogsThatEveryVoterLacks` shows that the wait ends.
 
 **Cost.** A heartbeat's work has one more list, which is optional. Nodes that come back frozen on the new block that is awaited put the fall off by four block times, until they count as frozen.
 That is C-frozen-return, below.
@@ -32,11 +32,11 @@ The same holds for an archive that is down. `TestNoBlockWaitsForLostLogsWhileAVo
 ## What stays open: C-frozen-return
 
 An abandoned chain's nodes answer again, with a new block that another chain consumes. In one world the chain has returned, and the consumer is sound. In the other they are frozen, and it must fall within 10 s.
-Only their next block tells, so Belay is late if blocks take over 2 s. `TestNoBlockWaitsForWhatAnAbandonedChainsFrozenNodeShows` is expected to fail.
+Only their next block tells, so Belay is late if blocks take over 2 s. `TestAbandon_NoBlockWaitsForWhatAnAbandonedChainsFrozenNodeShows` is expected to fail.
 
 An independent review checked that. It holds where nobody saw the head come, and it may be over four block times old. No request tells its age, as no promise rests on a wall clock.
 
 ### Tests that were replaced
 
 That test's block was only seconds old, with a block time of 12 s. By the promises its node was not frozen, so the chain had returned, and the test demanded a false notice.
-The block is now four block times old, and the assertion is the same. The old scene, with blocks of 4 s, is `TestAConsumerStandsIfAnAbandonedChainsNodeIsNotFrozenThoughItIsSlowToMove`, in which the consumer must stand.
+The block is now four block times old, and the assertion is the same. The old scene, with blocks of 4 s, is `TestAbandon_AConsumerStandsIfAnAbandonedChainsNodeIsNotFrozenThoughItIsSlowToMove`, in which the consumer must stand.

@@ -6,6 +6,6 @@
 
 **Cure.** Rule 4 of [the gate's rules](read-or-unreached.md). The block is only in doubt, until a validator has read settlement and proposes its fall. The waits of a reorganization are deleted.
 
-**Tests.** `TestNoFalseNoticeIfAnAbandonedChainsBatchIsPostedAgain`, and the script `nodes/abandoned-chain-loses-its-batch`.
+**Tests.** `TestAbandon_NoFalseNoticeIfAnAbandonedChainsBatchIsPostedAgain`, and the script `nodes/abandoned-chain-loses-its-batch`.
 
 **Cost.** The fall comes a second later. A reorganization may now be recorded in pieces, so cross-safe can fall and rise again where it used to stay. `Fall` has a new field.

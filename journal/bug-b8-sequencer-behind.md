@@ -6,6 +6,6 @@
 
 **Cure.** While `agree` nodes show blocks that were rolled back, a check of their logs gets retry. A late consumer still falls.
 
-**Tests.** `TestASequencersNodeThatRestartsBehindShowsNoLogAbsent`, which had been deleted.
+**Tests.** `TestNode_ASequencersNodeThatRestartsBehindShowsNoLogAbsent`, which had been deleted.
 
 **Cost.** After a rewind, a check of a dropped log gets retry, not invalid, until the replicas have the rival.

@@ -12,7 +12,7 @@ So its late consumer falls once its nodes have moved, or have stayed low for tha
 **Tests.** The tests named `TestTwoWorlds…`, and `TestNodesThatHaveJustRewoundRefuteNothingUntilTheyHaveStayedLow`.
 
 **What is left of B9.** If the nodes stay frozen for those 8 s, the consumer of a log that was built again unseen still falls, though containment says that it stands. The exception for a low head allows that,
-and the Rules demand the notice of a late consumer "even if the source never rebuilds". No reply tells the two apart. `TestTwoWorldsASourceFrozeForLongAsItRewoundAndHasBuiltTheSameLog` is expected to fail.
+and the Rules demand the notice of a late consumer "even if the source never rebuilds". No reply tells the two apart. `TestCascade_TwoWorldsASourceFrozeForLongAsItRewoundAndHasBuiltTheSameLog` is expected to fail.
 
 **Cost.** The open bugs C-slow-settlement and C-slow-chain. With 12 s settlement, a conflict that its chain ignores takes about 12 s.
 The late consumer of a source that builds nothing falls 8 s after the rewind, and not at once.

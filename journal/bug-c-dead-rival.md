@@ -6,9 +6,9 @@
 And a plain abandon fells no block that a waiting batch may hold. With the nodes dead, neither wait ends.
 In that seed the horizons were small, so later batches were left unread, and might have held anything. With the real horizons it takes a vast backlog, or a later batch that has the published block.
 
-**What was cured.** The refusal says what it waits for, and that force ends the wait. `TestAnAbandonThatABatchHoldsUpSaysToUseForce` shows both.
+**What was cured.** The refusal says what it waits for, and that force ends the wait. `TestAbandonThatABatchHoldsUpSaysToUseForce` shows both.
 
 **Still open.** `belay status` advises the plain abandon first, and `abandon_after` does nothing. If the first batch is misnumbered, the second posts the block, and it must not fall. So Belay waits for an operator.
-`TestADeadChainIsAbandonedThoughItHasPostedARivalThatNobodySaw` is expected to fail. The simulation's judge does not name this bug, so such a seed fails.
+`TestAbandon_ADeadChainIsAbandonedThoughItHasPostedARivalThatNobodySaw` is expected to fail. The simulation's judge does not name this bug, so such a seed fails.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ Another chain then consumed that block's log. Checks said retry, but the consume
 - A validator that starts is not ready until it has asked for them all. None is made a voter until it has asked for all that have fallen by then.
 - A segment that has one does not make room, and one that reaches the finalized head [goes last](bug-a-crowded-out.md), unless its chain takes an even share of the disk or more.
 
-**Tests.** `TestALateConsumerOfAFallenBlockFallsThoughEveryDiskHasBeenReplaced`, `TestANewDiskCopiesTheFallenBlocksThatAnyPeerHas` and `TestAFallenBlockMakesRoomOnlyIfItsChainTakesMoreThanItsShare`. The tester's own script passes too.
+**Tests.** `TestArchive_ALateConsumerOfAFallenBlockFallsThoughEveryDiskHasBeenReplaced`, `TestANewDiskCopiesTheFallenBlocksThatAnyPeerHas` and `TestAFallenBlockMakesRoomOnlyIfItsChainTakesMoreThanItsShare`. The tester's own script passes too.
 
 **Cost.** `/readyz` comes later by a request to the peers for each such block that the disk lacks. A chain chooses how many there are and how large, so that wait ends after two minutes, and the copying goes on
 (`TestAFallenBlockThatAPeerFailsToSendKeepsNoValidatorUnreadyForEver`).

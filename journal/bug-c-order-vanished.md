@@ -7,15 +7,15 @@ For 12 s `belay_gate` then owed nothing, so the sequencer could go on building o
 
 **Cure.** A validator whose nodes still show the block that was to be replaced, and are not frozen, serves the order with the settled head to rebuild on. It keeps its notice's number. The new notice comes as before.
 
-**Test.** `TestARebuildStaysOwedThoughAFurtherBatchLands`.
+**Test.** `TestNotice_ARebuildStaysOwedThoughAFurtherBatchLands`.
 
 **Cost.** None. If the posted block to rebuild on proves invalid, the order is withdrawn, as it must be, and the next waits for settlement's next block like any other.
 
 **What a second tester found.** A chain had obeyed behind two replicas that had just frozen. It was given the raised order, and a Go client with no `OnBranch` took that for a new one.
-No order is now raised once the sequencer's node has left the block, and the client counts a raised order as the same. `TestAChainThatHasObeyedIsNotToldAgainOnTheWordOfFrozenReplicas` shows both.
+No order is now raised once the sequencer's node has left the block, and the client counts a raised order as the same. `TestNotice_AChainThatHasObeyedIsNotToldAgainOnTheWordOfFrozenReplicas` shows both.
 
 **What a third tester found.** An independent tester of the clients cut one voter off from the chain. It said that nothing was owed while the others served the order, and a client that preferred it was told to seal.
 It did not know, and said no. `belay_gate` now says retry there, so the client asks another. Two more testers found nodes that were frozen or behind taken for a chain that had obeyed. So the gate now says that nothing is owed only if the deciding nodes have left the block, and have the settled head. The sequencer's own calls are still taken.
-`TestAnOwedRebuildIsToldThoughThePreferredValidatorDoesNotHearTheChain` shows it. The last step of `TestARebuildStaysOwedThoughAFurtherBatchLands` demanded the wrong "nothing", and now demands that retry.
+`TestNotice_AnOwedRebuildIsToldThoughThePreferredValidatorDoesNotHearTheChain` shows it. The last step of `TestNotice_ARebuildStaysOwedThoughAFurtherBatchLands` demanded the wrong "nothing", and now demands that retry.
 The cost: while no validator hears such a chain, its own gate gives no answer, and its sequencer leaves messages out. So it is while a chain that has such an order stands still, or is below its settled head. A sequencer that waited for `Seal`, against the guide, would then wait for ever. `belay_status` is one validator's view, and shows no order there.
 A validator whose only node is stuck on the posted branch records that the chain has obeyed, as that is just how it looks. The order then ends everywhere, until settlement's next block. A chain's only node is trusted.

@@ -4,9 +4,9 @@
 
 | How it showed | Cure | Test |
 |---|---|---|
-| After every validator restarted, checks got retry until settlement's next block, as nobody knew whether its nodes were frozen. With a missed slot, recovery took 23 s. | Each validator notes when each node last moved, by the clock that counts from the machine's boot. See [`moves.go`](../internal/validator/moves.go). | `TestAValidatorThatRestartsKnowsWhenTheNodesLastMoved`, and the scene `restart-missed-slot` |
-| A chain had left a posted block, and every voter was down as settlement's next block came. The sending back waited for a further block: 23 s. The check of the promises met it in three storms, by their timelines. | The note also has each node's last head, and the waits for settlement's next block. The next process goes on with them, as a paused one would, if the agreed state is as it was. See [`resume.go`](../internal/verdict/resume.go). | `TestAttackLateARestartWhileAChainIsOffItsPostedBlock`, and those of `resume_test.go` |
-| A voter that was paused for 1.2 s in every 6 never found settlement unreached. | The time for which it has listened adds up across pauses. | `TestAttackLateShortPausesPutOffAnOutage` |
+| After every validator restarted, checks got retry until settlement's next block, as nobody knew whether its nodes were frozen. With a missed slot, recovery took 23 s. | Each validator notes when each node last moved, by the clock that counts from the machine's boot. See [`moves.go`](../internal/validator/moves.go). | `TestNode_AValidatorThatRestartsKnowsWhenTheNodesLastMoved`, and the scene `restart-missed-slot` |
+| A chain had left a posted block, and every voter was down as settlement's next block came. The sending back waited for a further block: 23 s. The check of the promises met it in three storms, by their timelines. | The note also has each node's last head, and the waits for settlement's next block. The next process goes on with them, as a paused one would, if the agreed state is as it was. See [`resume.go`](../internal/verdict/resume.go). | `TestConflict_ARestartWhileAChainIsOffItsPostedBlock`, and those of `resume_test.go` |
+| A voter that was paused for 1.2 s in every 6 never found settlement unreached. | The time for which it has listened adds up across pauses. | `TestSettlement_ShortPausesPutOffAnOutage` |
 
 **Cost.** A small file, `moves`, is written to the data folder twice a second, and never synced. It may be deleted. An earlier version's is ignored.
 
@@ -22,9 +22,9 @@
 
 ## Tests that were replaced
 
-`TestAValidatorThatRestartsTakesAVotersWordThatNodesAreNotFrozen` demanded retry after a restart of every voter. It now deletes their notes first, as a reboot makes them useless, and asserts the same.
-`TestAttackAnAbandonedChainsFrozenNodeAnswersAgain` does so too. With its note the validator knows that the node is not frozen, and rightly takes the chain to have returned.
-So do `TestNoChainIsAbandonedBeforeSettlementIsSeenToMove`, `TestABlockThatAwaitsAChainsReturnFallsWithItsOtherSource` and the two stories of C-frozen-return, which are all about a validator that cannot tell.
+`TestNode_AValidatorThatRestartsTakesAVotersWordThatNodesAreNotFrozen` demanded retry after a restart of every voter. It now deletes their notes first, as a reboot makes them useless, and asserts the same.
+`TestAbandonedChainsFrozenNodeAnswersAgain` does so too. With its note the validator knows that the node is not frozen, and rightly takes the chain to have returned.
+So do `TestAbandon_NoChainIsAbandonedBeforeSettlementIsSeenToMove`, `TestAbandon_ABlockThatAwaitsAChainsReturnFallsWithItsOtherSource` and the two stories of C-frozen-return, which are all about a validator that cannot tell.
 The first failed whenever its validator had lived long enough to write a note.
 
 ## A validator that loses a source as its next block comes

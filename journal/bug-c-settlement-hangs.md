@@ -9,7 +9,7 @@ The rest is the half second for which settlement must stay unreached, which no p
 
 It does not account for a rival that follows a low head in two steps. `rivalCameLate` looks only at the last step, so settlement gets the full 3 s, and the notice took 12.1 s.
 
-**Tests.** `TestAttackLateSettlementHangsAsALowHeadEnds` and `TestAttackLateSettlementHangsAfterALowHeadInTwoSteps`.
+**Tests.** `TestLowHead_SettlementHangsAsALowHeadEnds` and `TestLowHead_SettlementHangsAfterALowHeadInTwoSteps`.
 
 **Narrowed.** A rival that ends a long low head gets the half second, and not the 3 s. That at first looked only at the node's last head, and so failed if the head had fallen in two steps, or the rival was built upon at once.
-`TestAttackLateSettlementHangsAfterALowHeadInTwoSteps` shows the first, and met the second by chance: `TestARivalThatIsBuiltUponAtOnceIsStillOverdueAfterALowHead`.
+`TestLowHead_SettlementHangsAfterALowHeadInTwoSteps` shows the first, and met the second by chance: `TestARivalThatIsBuiltUponAtOnceIsStillOverdueAfterALowHead`.

@@ -1,7 +1,7 @@
 # Notices that the new waits hold up
 
 An independent review attacked the cures of the [fifth](bug-b-fifth-attack.md) and [sixth](bug-b-sixth-attack.md) attacks, with real validators. It looked for notices that those cures make late, or prevent.
-The tests are in `test/stories/gate_seventh_attack_test.go` and `gate_seventh_attack_timed_test.go`.
+The tests are in `test/stories/batch_seen_test.go` and `announcement_deadlines_timed_test.go`.
 
 | Bug | The cause | The cure |
 |---|---|---|

@@ -9,4 +9,4 @@ A new connection first asks for the chain's ID, and the header may be needed too
 
 **Why it stays.** Fewer requests would only move the limit. If the receipts take over 10 s, a forgery and a sound message with a spoiled fingerprint look the same until they come. One must fall in 10 s, and the other never.
 
-**Test.** `TestAForgeryFallsInTimeThoughItsSourceIsSlowToBeReadAgain` has a node that answers polls at once, and takes 11 s over receipts.
+**Test.** `TestForgeryFallsInTimeThoughItsSourceIsSlowToBeReadAgain` has a node that answers polls at once, and takes 11 s over receipts.

@@ -8,4 +8,4 @@ The rollback had its notice, but a consumer of the block was still waiting for i
 **Why it stays open.** In one world the dropped block had the log, and the consumer must fall within 10 s. In the other it did not, and the message is of a rival with the same timestamp, which the chain has yet to publish.
 Such a message is not wrong until the chain has passed its timestamp, so that consumer is sound. Every reply is the same in both worlds until the rival comes. To fell the consumer would be a false notice, so Belay waits.
 
-**Tests.** `TestAConsumerFallsWithASourceThatWasDroppedBeforeItWasRead` is expected to fail. `TestAConsumerStandsIfItsLogComesAfterAnUnreadBlockWasDropped` is the other world. A second tester checked the argument.
+**Tests.** `TestCascade_AConsumerFallsWithASourceThatWasDroppedBeforeItWasRead` is expected to fail. `TestCascade_AConsumerStandsIfItsLogComesAfterAnUnreadBlockWasDropped` is the other world. A second tester checked the argument.

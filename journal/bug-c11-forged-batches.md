@@ -6,7 +6,7 @@
 
 **Cure.** A posted block has existed since its batch. It now counts as seen from when that settlement block was agreed (`digest/settled.go`), so all share one wait. This replaces the same rule for a conflict's block alone.
 
-**Tests.** `TestAttackLateTwentyForgedBatchesInARow`, which now takes 2 s, and `TestABlockBehindAnInvalidBatchCountsAsSeenFromWhenItsOwnWas`.
+**Tests.** `TestForgery_TwentyForgedBatchesInARow`, which now takes 2 s, and `TestABlockBehindAnInvalidBatchCountsAsSeenFromWhenItsOwnWas`.
 
 **Cost.** None. Each forged block is still read twice and has its own notice, one after the other, so enough of them take over 20 s.
 That stays open as C-many-forged-batches: a chain can post more than any validator reads in that time.

@@ -6,7 +6,7 @@
 
 **Cure.** The held questions carry the time of their next look. To look whenever a multiple of 500 ms passes during a call was tried first. It misses those that pass between two calls, while a silent node is waited for.
 
-**Tests.** `TestAHeldCheckIsAnsweredThoughAnotherOfItsBatchIsInDoubt` and `TestALookAtHeldChecksIsDueHoweverTheCallsFall`.
+**Tests.** `TestCheck_AHeldCheckIsAnsweredThoughAnotherOfItsBatchIsInDoubt` and `TestALookAtHeldChecksIsDueHoweverTheCallsFall`.
 
 **Cost.** 24 bytes for each question.
 

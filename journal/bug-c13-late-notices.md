@@ -3,7 +3,7 @@
 ## Cured
 
 **A second reading that was lost in an outage** (seed 4531585). Its request was given up only after 5 s, though the nodes were heard again. It is now sent once more when they are.
-The first is not cancelled, or a chain that is heard only at times would never be read. The cost is one more read. `TestASecondReadingThatIsLostInAnOutageIsSentAgain`.
+The first is not cancelled, or a chain that is heard only at times would never be read. The cost is one more read. `TestForgery_ASecondReadingThatIsLostInAnOutageIsSentAgain`.
 
 **Validators that are cut off held a block in turn** (seed 3970641). Each waited half a second beyond its nodes' usual time before it passed the block on. One that has heard none of the nodes for a second no longer adds that.
 Each still waits the usual time, which is up to 1 s for each distant node. `TestAValidatorThatHearsNoNodePassesABlockOnWithoutWaiting`.

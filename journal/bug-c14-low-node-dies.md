@@ -10,4 +10,4 @@ Saying valid would trade a retry for a wrong answer. `TestADipGoesOnForAnswersOn
 **Checked.** An independent review found that this holds if "stays for 8 s" goes by the truth. If it goes by what the node has shown, no clock runs before the first rival, and valid would be right in both worlds.
 A validator that restarts, or that missed the low head, does say valid. Retry is wrong on one reading and valid on the other, and retry can be taken back, so it stays.
 
-**Test.** `TestALowNodeThatDiesCausesNoRetryBesideTwoHealthyReplicas`, expected to fail.
+**Test.** `TestNode_ALowNodeThatDiesCausesNoRetryBesideTwoHealthyReplicas`, expected to fail.

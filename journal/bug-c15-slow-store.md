@@ -6,14 +6,14 @@
 
 **Cure.** They are asked too for whatever a block still lacks after 1 s, however the store spends that time.
 
-**Test.** `TestASlowStoreDelaysNoForgerysNotice`.
+**Test.** `TestDigest_ASlowStoreDelaysNoForgerysNotice`.
 
 **Cost.** While the store is slow, the nodes serve whole blocks' receipts, as they do while it is down.
 
 ## What an independent review found
 
 Only pages that had a place in the store's queue of 8,192 were asked for elsewhere. With 16,368 old messages the notice took 16 s. Those that are turned away are now asked for too, and it takes 6 s
-(`TestASlowStoreDelaysNoForgeryBeyondItsQueue`, in `make attacks`).
+(`TestDigest_ASlowStoreDelaysNoForgeryBeyondItsQueue`, in `make attacks`).
 
 ## Tests that were replaced
 

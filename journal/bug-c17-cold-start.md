@@ -19,6 +19,6 @@ It would also keep a whole batch waiting for one old message. It was not kept. A
 fresh messages and would be answered. One whose nodes have pruned their history would never be. A bound on that wait would bring back the same retry just after it.
 Nothing wrong is said meanwhile: `not-indexed` tells the client to ask another validator, and has the block fetched.
 
-**Tests.** `TestAValidatorThatIsReadyAnswersForOldMessages`, expected to fail. `TestSpareNodesThatHangKeepNoOldMessageFromBeingRead` passes.
+**Tests.** `TestCheck_AValidatorThatIsReadyAnswersForOldMessages`, expected to fail. `TestCheck_SpareNodesThatHangKeepNoOldMessageFromBeingRead` passes.
 
 **Not traced.** An independent review also saw ten retries under that rule, nine of them within 32 ms of the moment at which a chain's nodes count as frozen.

@@ -8,7 +8,7 @@
 One such head is not enough, as a node may come back on a block that has since been rolled back. The branch is kept as it grows, so that nodes at different heights concur on it.
 From there the gate treats it like any other rival. The order names a block of the fork, which need not be its first.
 
-**Tests.** `TestAChainThatForksBelowItsFinalizedHeadIsSentBack`, `TestAForkBelowFinalityIsToldOnceThoughItsNodesShowDifferentHeads`, and `TestANodeThatIsBehindFinalityShowsNoFork`, which guards against a false notice.
+**Tests.** `TestRollback_AChainThatForksBelowItsFinalizedHeadIsSentBack`, `TestRollback_AForkBelowFinalityIsToldOnceThoughItsNodesShowDifferentHeads`, and `TestRollback_ANodeThatIsBehindFinalityShowsNoFork`, which guards against a false notice.
 
 **Cost.** A validator must see the fork grow, which may take one block time after it starts. The chain is told again when it can no longer be seen to be on the block that it was told to leave:
 about once in 256 blocks. An optional field in a head, `Forked`. A fork at a height whose final block no validator, archive or node has any more is still taken for a node that is behind.

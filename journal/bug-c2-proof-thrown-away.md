@@ -6,6 +6,6 @@
 
 **Cure.** Rule 3 of [the gate's rules](read-or-unreached.md). Each depth has its own wait, so a chain cannot put its notice off by going deeper.
 
-**Tests.** `TestAttackLateALowHeadEndsInARivalThatNoReplicaShows`, `TestAttackLateARivalIsDroppedWhileSettlementIsPaused`, `TestARivalDoesNotBeginALowHeadsWaitAgain`.
+**Tests.** `TestLowHeadEndsInARivalThatNoReplicaShows`, `TestRollback_ARivalIsDroppedWhileSettlementIsPaused`, `TestARivalDoesNotBeginALowHeadsWaitAgain`.
 
 **Cost.** None.

@@ -7,8 +7,8 @@
 **Cure.** A refutation that needs its source read again is set aside, one for each source, and another goroutine tries it (`digest/trial.go`). The comparison goes on meanwhile. So links are recorded,
 a source that comes later is matched, and a forgery of another chain is proven. A block that has looked wrong for 3 s is passed to the next validator by the planner, even if its own goroutine is held up.
 
-**Tests.** `TestABlockFallsWithItsSourceThoughItsForgeryOfADeadChainCannotBeProven`, `TestAttackLateAForgeryThatCannotBeReadAgainHidesARollback`, `TestAForgeryFallsThoughAnEarlierOneInItsBlockCannotBeProven`,
-`TestABlockWithAForgeryThatCannotBeProvenFallsWithASourceThatCameLater` and `TestABlockThatHasLongLookedWrongIsPassedOn`.
+**Tests.** `TestForgery_ABlockFallsWithItsSourceThoughItsForgeryOfADeadChainCannotBeProven`, `TestForgeryThatCannotBeReadAgainHidesARollback`, `TestForgeryFallsThoughAnEarlierOneInItsBlockCannotBeProven`,
+`TestForgery_ABlockWithAForgeryThatCannotBeProvenFallsWithASourceThatCameLater` and `TestABlockThatHasLongLookedWrongIsPassedOn`.
 
 **Cost.** A forged block is compared to its end. Its trials begin half a second apart, so each source that does not answer can put off another's by that much.
 
@@ -16,4 +16,4 @@ a source that comes later is matched, and a forgery of another chain is proven. 
 
 ## What an independent review found
 
-Only a block's first forgery of each source was ever tried. If the nodes had pruned the block that it named, a second forgery was never proven. They now take turns (`TestAForgeryFallsThoughAnEarlierOneOfTheSameSourceCannotBeProven`).
+Only a block's first forgery of each source was ever tried. If the nodes had pruned the block that it named, a second forgery was never proven. They now take turns (`TestForgeryFallsThoughAnEarlierOneOfTheSameSourceCannotBeProven`).

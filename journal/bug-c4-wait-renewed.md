@@ -6,6 +6,6 @@
 
 **Cure.** Settlement is asked once, and later blocks renew nothing. A conflict needs only the block that has its batch to stand. A branch that is being read counts only if another node may have it.
 
-**Tests.** `TestAttackLateSettlementKeepsReplacingItsNewestBlock`, `TestAttackLateSettlementIsQuickAndDistant`, `TestAttackLateOneLiarFeignsABacklogBesideADeadNode`.
+**Tests.** `TestSettlementKeepsReplacingItsNewestBlock`, `TestSettlementIsQuickAndDistant`, `TestNode_OneLiarFeignsABacklogBesideADeadNode`.
 
 **Cost.** A low head beside receipts that take 1.5 s is still late, at 11 s: the open bug C-slow-receipts.

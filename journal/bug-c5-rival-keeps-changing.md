@@ -6,6 +6,6 @@
 
 **Cure.** Rule 5 of [the gate's rules](read-or-unreached.md). If the walk fails or takes half a second, the poll searches by number for one header that names the agreed parent.
 
-**Tests.** `TestAttackLateALongRivalBranchKeepsChanging`, `TestAttackLateShortRivalBranchesTakeTurns`.
+**Tests.** `TestRollback_ALongRivalBranchKeepsChanging`, `TestRollback_ShortRivalBranchesTakeTurns`.
 
 **Cost.** A few more requests to such a node.

@@ -6,6 +6,6 @@
 
 **Cure.** While a head is low, validators tell each other for how long they have watched it. **If all restart at once nobody has watched,** and it is still late: the open bug C-restart.
 
-**Tests.** `TestAttackLateALowHeadIsWatchedInTurn`, `TestAttackLateALowHeadDuringARollingRestart`, `TestALowHeadCountsForAsLongAsSomeValidatorWatchedIt`.
+**Tests.** `TestLowHeadIsWatchedInTurn`, `TestLowHeadDuringARollingRestart`, `TestALowHeadCountsForAsLongAsSomeValidatorWatchedIt`.
 
 **Cost.** A low head now takes 9.1 s, where it took 8.1, as settlement is asked a second after its end.

@@ -8,7 +8,7 @@
 
 **Cure.** It is read again whenever a chain that it waits for has a notice, or has got far enough to decide its messages (`digest/revisit.go`). It also keeps its messages for up to 8 s while its source's logs are fetched.
 
-**Tests.** `TestABlockBeyondAFullQueueFallsWithItsSource` and `TestABlockThatHasLetGoOfItsMessagesIsReadAgainAsItsSourceMoves`.
+**Tests.** `TestDigest_ABlockBeyondAFullQueueFallsWithItsSource` and `TestABlockThatHasLetGoOfItsMessagesIsReadAgainAsItsSourceMoves`.
 
 **Cost.** Only a crowded chain pays: each validator may read its waiting blocks again, within the usual four fetches at once. If thousands wait for the chain that has a notice, the last of them can take over 10 s.
 That stays open as C-crowded-chain: a chain can publish more waiting messages than a validator can either hold or read in that time.
@@ -25,20 +25,20 @@ To keep every waiting message on disk would move the bound much further, and is 
 
 **Cure.** A chain's can too, one at a time. The logs are counted and paid for as they are hashed, and long data is hashed where it lies. All such files together take no more of the disk than they leave free.
 
-**Tests.** `TestABlockWithAHugeReceiptButFewLogsMissesNoCascade` and `TestSpoolsLeaveAsMuchOfTheDiskFreeAsTheyTake`.
+**Tests.** `TestDigest_ABlockWithAHugeReceiptButFewLogsMissesNoCascade` and `TestSpoolsLeaveAsMuchOfTheDiskFreeAsTheyTake`.
 
 **Cost.** Such a block is fetched twice, and takes disk meanwhile. A reply of over 4 GB was [still not read](bug-c-vast-receipts.md). Settlement's files have the same bound on the disk, which they lacked.
 
 ## What an independent review found
 
 A forgery was never proven if its block, or its source, took the node over 5 s to begin to serve, as a huge one may. A first reading waits longer after each failure, and a second did not.
-It now does (`TestAForgeryFallsThoughItsSourceIsSlowToBeReadAgain`). With such a node the notice still takes over 10 s. The full queue was only read.
+It now does (`TestForgeryFallsThoughItsSourceIsSlowToBeReadAgain`). With such a node the notice still takes over 10 s. The full queue was only read.
 
-The log index's own fetch had the same flaw, so logs that no validator held got retry for ever. It too now waits longer (`TestTheIndexFetchesABlockWhoseNodeIsSlowToBegin`).
+The log index's own fetch had the same flaw, so logs that no validator held got retry for ever. It too now waits longer (`TestArchive_TheIndexFetchesABlockWhoseNodeIsSlowToBegin`).
 Such a fetch may last 40 s and not 10, and the peers are not asked for that block again meanwhile.
 
 ## Tests that were replaced
 
 `TestALongReceiptIsHeldOnceAndOneThatCanNeverFitIsOversize` pinned the bug. As `…IsSpooled` it demands the right hashes, and that the block is still oversize with one log too many, or with no memory for its hashes.
 
-`TestABlockBeyondAFullQueueFallsWithItsSource` has moved unchanged to `make attacks`, with the other timed tests. Under the race detector, on a busy machine, it took 53 s, and its waits end at 60.
+`TestDigest_ABlockBeyondAFullQueueFallsWithItsSource` has moved unchanged to `make attacks`, with the other timed tests. Under the race detector, on a busy machine, it took 53 s, and its waits end at 60.

@@ -6,7 +6,7 @@
 
 **Cure.** If connecting has left a call under a second, and less than it took, the call fails at once and the connection is kept for the next (`ethrpc/pool.go`). That goes for headers too.
 
-**Test.** `TestNoFalseNoticeNeedsAFarNodeToBeHeardAtAll`.
+**Test.** `TestRollback_NoFalseNoticeNeedsAFarNodeToBeHeardAtAll`.
 
 **Cost.** The first poll of such a node fails, with a line in the log.
 

@@ -6,6 +6,6 @@
 
 **Cure.** The text names the chain of that block, and the advice says that the node may be needed there.
 
-**Test.** `TestTheChainIsNamedWhoseBlockCannotBeReadAgain`.
+**Test.** `TestDiagnosis_TheChainIsNamedWhoseBlockCannotBeReadAgain`.
 
 **Cost.** None.

@@ -16,14 +16,14 @@ To record such a link like any other would fell a sound block, if the source's c
 - If the source returns first, the block goes on. The core refuses a refutation that comes after that, or that names a link which the block's own sequencer did not declare.
 - If the declared block had the log of the block's highest message of that chain, the declaration is true, and the messages decide as before. Their logs may have reappeared.
   At first the height alone was compared. An independent tester of the cure showed a block that stood, though it consumed another log from the declared block's rival.
-  Now the fallen block's logs must bear the declaration out, and if nobody can get them it binds. `TestADeclarationOfAFallenBlockBindsUnlessThatHadTheLogConsumed` has both cases.
+  Now the fallen block's logs must bear the declaration out, and if nobody can get them it binds. `TestDeclarationOfAFallenBlockBindsUnlessThatHadTheLogConsumed` has both cases.
   This exception has since been [narrowed twice more](bug-d-lost-declaration.md#three-gaps-in-that-cure).
 - Once the block is posted, only the sources that had fallen by then still bind it, and only until they return.
 - A small block's digest could overtake its declaration. So links to fallen blocks are recorded without waiting for the block ([`ahead.go`](../internal/safety/ahead.go)).
 - A restore forgets unsure links, and takes no new ones for a block that may have been final.
 
 **Tests.** `TestAFalseDeclarationBindsThoughItsSourceIsAlreadyAnnounced` is no longer marked. `TestAnUnsureLinkFellsABlockOnlyIfItsSourceIsGoneBeforeItsDigestAndItsBatch` has the orders of events.
-The stories `TestABlockFallsThatFalselyDeclaresAFallenSource`, `TestAFalseDeclarationFellsNothingIfItsSourcesRollbackIsTakenBack` and `TestAFalseDeclarationThatComesBeforeItsBlockIsRecordedAtOnce` have a real validator.
+The stories `TestDeclaration_ABlockFallsThatFalselyDeclaresAFallenSource`, `TestDeclaration_AFalseDeclarationFellsNothingIfItsSourcesRollbackIsTakenBack` and `TestDeclaration_AFalseDeclarationThatComesBeforeItsBlockIsRecordedAtOnce` have a real validator.
 The core's histories now also declare fallen and unseen blocks, and must meet both the wait and the fall.
 
 **Cost.**

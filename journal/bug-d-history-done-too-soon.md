@@ -7,7 +7,7 @@ The operator retired it and turned its nodes off, and a consumer of an unread bl
 
 **Cure.** The archive's progress counts only once the backfill has reached the archived segments.
 
-**Test.** `TestAChainsHistoryIsNotDoneWhileItsNewestFinalBlocksAreUnread`.
+**Test.** `TestArchive_AChainsHistoryIsNotDoneWhileItsNewestFinalBlocksAreUnread`.
 
 **Cost.** A new disk says that it is filling until it has read up to 256 more blocks of each chain.
 
@@ -24,7 +24,7 @@ And when finality passed a segment, the archiver's last report was taken to cove
 
 **Tests that changed.** The index's tests waited for the archiver by waiting for `Done`, some with a finalized head that nobody had. They now wait for the archiver's own report.
 `TestAnEmptyValidatorAnswersFromTheArchiveAlone` and `TestARetiredChainsObjectsExpireAsTheOtherChainsGoOn` demanded this bug, and now demand that `Done` be unset while such a head is unread and unexpired.
-`TestAnEmptyValidatorChecksOldMessagesFromTheArchive` demanded it too. Before its last wait, the node now serves the blocks above the archive, and still none below.
+`TestArchive_AnEmptyValidatorChecksOldMessagesFromTheArchive` demanded it too. Before its last wait, the node now serves the blocks above the archive, and still none below.
 
 **Cost.** With an archive, a description of the validator looks up at most 255 blocks of each chain. A chain says that it is filling for a moment as each segment is archived.
 If its newest final blocks have made room, it says so until they are archived or the validator restarts.

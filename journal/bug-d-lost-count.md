@@ -13,7 +13,7 @@ the same on every validator, and nothing waits. `belay notices` then prints `150
 The chain must be told in 10 s in both, with the same knowledge, and a notice never changes. Nor can its range end at the last block that was read: the local-unsafe head would then fall by a block that no notice names.
 A short wait for receipts would make partial counts rarer, and every cascade later. It would not end them, as the next block can join meanwhile.
 
-**Tests.** `TestANoticeSaysHowManyBlocksItsCountLeavesOut`. The core's model now demands both figures of every notice and exposure. `TestANoticeCountsTheMessagesOfABlockThatWasNotYetRead` is still expected to fail.
+**Tests.** `TestNoticeSaysHowManyBlocksItsCountLeavesOut`. The core's model now demands both figures of every notice and exposure. `TestANoticeCountsTheMessagesOfABlockThatWasNotYetRead` is still expected to fail.
 
 **Cost.** One more field in a notice, which is optional in JSON and in a checkpoint. A notice that baa0000 made is served as it was, without it.
 

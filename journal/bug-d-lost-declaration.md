@@ -21,7 +21,7 @@ or if the block has its whole digest or its batch, is invalid, or is at a final 
 
 One that comes after the digest cannot bind in any design, as the block may be final by then. A restore forgets declarations, as it does other links of blocks that may have been final.
 
-**Tests.** `TestAFalseDeclarationBindsThoughItsValidatorRestartsBeforeItsBlock` is no longer marked. New are `TestADeclarationThatIsNotRecordedIsNotAcknowledged`,
+**Tests.** `TestDeclaration_AFalseDeclarationBindsThoughItsValidatorRestartsBeforeItsBlock` is no longer marked. New are `TestDeclarationThatIsNotRecordedIsNotAcknowledged`,
 `TestADeclarationGoesToOneValidatorAtATimeUntilItIsRecorded` and its TypeScript twin, and two orders of events in `TestAnUnsureLinkFellsABlockOnlyIf…`.
 The core's model has the new rules, and the histories compare with it whether each declaration would be acknowledged.
 
@@ -35,8 +35,8 @@ An independent tester of the cure found them. In each, a block stood that sectio
 | Gap | Cure | Test |
 |---|---|---|
 | A block that left the branch before its header was read was forgotten, with its links. A batch that settlement drops does that. | The links go back among those declared ahead. | `TestADeclarationBindsThoughItsBlockHasLeftTheBranchUnread` |
-| A declaration of a fallen block passed for true if that had the log of the *first* message at its height. | It must have had the logs of all the messages at its height. | `TestADeclarationOfAFallenBlockBindsIfThatLackedAnyLogConsumed` |
-| A source stood as it was declared, fell while the link was only unsure, and its log reappeared. The messages then decided. | A link notes whether its source had fallen as it was first recorded. If not, or if the source has been back since, it binds in any case. | `TestADeclarationOfAStandingBlockBindsThoughItsLogReappears`, `TestADeclarationIsLateOnlyIfItsSourceHasBeenFallenEverSince` |
+| A declaration of a fallen block passed for true if that had the log of the *first* message at its height. | It must have had the logs of all the messages at its height. | `TestDeclarationOfAFallenBlockBindsIfThatLackedAnyLogConsumed` |
+| A source stood as it was declared, fell while the link was only unsure, and its log reappeared. The messages then decided. | A link notes whether its source had fallen as it was first recorded. If not, or if the source has been back since, it binds in any case. | `TestDeclarationOfAStandingBlockBindsThoughItsLogReappears`, `TestADeclarationIsLateOnlyIfItsSourceHasBeenFallenEverSince` |
 
 **What is still left to the messages.** A block that is declared only *after* its source's notice stands, if that source had the logs of all its highest messages of that chain, and they have reappeared.
 Its lower messages are not compared with that source's ancestors. The tester proposed to fell such a block too. But the contract also says that a consumer "that drew on the new block after the notice stands",

@@ -7,6 +7,6 @@ It asked the old node for a second, and said valid for a made-up log.
 
 **Cure.** A validator starts afresh with the nodes and voters that it last applied, and reads the file once more before it asks any node.
 
-**Tests.** `TestAValidatorThatStartsAfreshAsksNoNodeThatWasReplaced` and `TestANodeThatIsReplacedWhileAVoterWaitsForAQuorumIsNotAsked`.
+**Tests.** `TestNode_AValidatorThatStartsAfreshAsksNoNodeThatWasReplaced` and `TestNodeThatIsReplacedWhileAVoterWaitsForAQuorumIsNotAsked`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Cure.** It is dated like any other record, and carries the number for its notice.
 
-**Test.** `TestTheNoticeOfABlockThatARestoreVoidsHasATimeAndNamesTheBlock`.
+**Test.** `TestRestore_TheNoticeOfABlockThatARestoreVoidsHasATimeAndNamesTheBlock`.
 
 **Cost.** `Void` has one more optional field.

@@ -6,8 +6,8 @@ Independent testers suspected these from reading the code.
 |---|---|---|---|
 | TypeScript's `beforeSeal` said `seal` in a chain's halt, if chain IDs were strings or numbers. | It compared them with a bigint by `===`. | Convert them first. | `seal.test.ts` |
 | A chain that was just added could be abandoned before a voter had listened to it. | A voter that did not yet follow it was passed over, and one that had just begun called it silent. | Refuse until each voter that follows any chain has listened to this one for a second. | `TestAChainIsNotSilentToAVoterThatIsAboutToFollowIt`, `TestAChainThatWasAddedIsNotSilentUntilItsNodesHaveHadTimeToAnswer` |
-| An abandon that had given its notice was reported as refused. | The validator looked at the state afterwards, and the chain's return had already ended the abandon. | It notes each chain's last abandon as it applies the record. | `TestAnAbandonThatTookEffectIsNotRefusedThoughItsChainReturnsAtOnce` |
-| `belay_block` called settlement's blocks below its finalized head `unknown`. | The core keeps none of them. | Ask `agree` nodes that have that head, or say retry. | `TestSettlementsBlocksBelowItsFinalizedHeadAreFinalized` |
+| An abandon that had given its notice was reported as refused. | The validator looked at the state afterwards, and the chain's return had already ended the abandon. | It notes each chain's last abandon as it applies the record. | `TestAbandonThatTookEffectIsNotRefusedThoughItsChainReturnsAtOnce` |
+| `belay_block` called settlement's blocks below its finalized head `unknown`. | The core keeps none of them. | Ask `agree` nodes that have that head, or say retry. | `TestReport_SettlementsBlocksBelowItsFinalizedHeadAreFinalized` |
 | `belay_block` named a notice that does not list the block. | A descendant takes the notice of its lowest invalid ancestor, which may have fallen later. | The report names the earliest notice of any invalid ancestor. Its cause and path still go by the lowest. | `TestAnInvalidBlocksReportNamesTheNoticeThatListsIt` |
 | `belay_undone` said `unavailable`, or left out `forgery`, for a minute after a node had recovered. | An absence was cached for every reader. | Only the search for a transaction uses it, as that counts what it passes over. | `TestABlockThatWasNotServedIsAskedForAgain` |
 | TypeScript's `announceRewind` sent a request after its signal had aborted. | It looked at the signal only after a failure. | Look before each request. | `seal.test.ts` |

@@ -18,6 +18,6 @@ Another: an announcement that waited for a batch had all its chain's waiting bat
 A digest that adds to a tangle still read all of it. That is [D-tangle](bug-d-tangle.md).
 
 **Tests.** `TestNoOtherRecordReadsATangleOfTwoChains`. `TestNoRecordReadsAChainsBacklog` makes a backlog unreadable, and applies eight kinds of record. It does not depend on the machine's speed. The audit of invariants holds the index against the branch after every record.
-`TestAChainWithALongBacklogStallsNobodyByItsAnnouncements` is the first case, with real validators. It is built only without the tag `invariants`, whose audit reads every block.
+`TestAnnouncement_AChainWithALongBacklogStallsNobodyByItsAnnouncements` is the first case, with real validators. It is built only without the tag `invariants`, whose audit reads every block.
 
 **Cost.** About 200 bytes for each block that is digested but not matched, and about a fifth more allocations for each block in `BenchmarkCore`. No format changes: the index is rebuilt from a checkpoint.

@@ -7,17 +7,17 @@
 **Cure.** OLD refuses before it changes anything. A dead voter is revoked before its successor is added, and no voter is added while a former one is stopped and not revoked. The same command finishes a replacement.
 An error after a change says how far it got, and is no longer a refusal.
 
-**Tests.** `TestAVoterThatIsAskedToReplaceItselfLeavesThreeVoters`, `TestADeadVoterIsShutOutThoughItsReplacementFailsHalfway`, `TestAReplacementCannotBeFinishedWithoutShuttingOutTheDeadVoter`.
+**Tests.** `TestMember_AVoterThatIsAskedToReplaceItselfLeavesThreeVoters`, `TestMember_ADeadVoterIsShutOutThoughItsReplacementFailsHalfway`, `TestMember_AReplacementCannotBeFinishedWithoutShuttingOutTheDeadVoter`.
 
 **Cost.** A dead voter's successor votes 3 s later. A former voter that goes on as a reader must be running, or removed, when a voter is added.
 
 ## What an independent review found
 
 Since the same command finishes a replacement, `members replace` took any former voter's name, even one replaced long ago. It then added a fourth voter, and reported success.
-Now it finishes one only while the number of voters is even, and otherwise refuses. `TestAVoterThatWasReplacedCannotBeReplacedAgain` shows it.
+Now it finishes one only while the number of voters is even, and otherwise refuses. `TestMember_AVoterThatWasReplacedCannotBeReplacedAgain` shows it.
 In a cluster that had an even number to begin with, `members add` finishes it instead.
 
-If the answer was lost, and the work had all been done, the same command was refused, and exited 1. It now succeeds and changes nothing, if NEW votes, OLD is a former voter, and no former voter is stopped and not shut out. `TestAReplacementThatIsDoneSucceedsAgain` shows it.
+If the answer was lost, and the work had all been done, the same command was refused, and exited 1. It now succeeds and changes nothing, if NEW votes, OLD is a former voter, and no former voter is stopped and not shut out. `TestMember_AReplacementThatIsDoneSucceedsAgain` shows it.
 
 ## Tests that were replaced
 

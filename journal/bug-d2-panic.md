@@ -10,7 +10,7 @@ The caller gets -32603, or retry if it is an OP Stack client. The log gets the s
 To go on is safe because the agreed state is immutable. Even a method that changes something only tries a record on a copy, and proposes it, so those are covered too. Records are applied on another goroutine, where a panic still stops the validator.
 The agreed log's engine and the read barrier do change in place, and run on their callers' goroutines. A panic there ends the process whoever called (`internal/base/fatal`). net/http used to swallow those on the admin and peer listeners.
 
-**Tests.** `TestAskingAboutAHeightAtWhichAZeroHashWasPostedCrashesNothing`, `TestAPanicInAReadIsAnErrorForItsCallerAlone` and `TestNoCallerCanRecover`.
+**Tests.** `TestBatch_AskingAboutAHeightAtWhichAZeroHashWasPostedCrashesNothing`, `TestAPanicInAReadIsAnErrorForItsCallerAlone` and `TestNoCallerCanRecover`.
 
 **Cost.** One more metric and alert. A panic in one check fails all the checks of its request.
 

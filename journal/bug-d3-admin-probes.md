@@ -7,7 +7,7 @@ And net/http answers `OPTIONS *` itself, reads the body, and then sleeps for 500
 
 **Cure.** No read keeps its slot while a probe's handler runs. `OPTIONS *` goes to the guard like any other request. A connection also gives up its slot when net/http half-closes it, which it does before each such sleep.
 
-**Tests.** `TestAProbeThatIsFollowedByMoreBytesDoesNotHangTheAdminListener`, `TestPipelinedScrapesLeaveTheAdminListenerServing` and `TestStrangersWhoMakeNetHTTPSleepDelayNoHalt`.
+**Tests.** `TestAProbeThatIsFollowedByMoreBytesDoesNotHangTheAdminListener`, `TestAccess_PipelinedScrapesLeaveTheAdminListenerServing` and `TestStrangersWhoMakeNetHTTPSleepDelayNoHalt`.
 
 **Cost.** None.
 

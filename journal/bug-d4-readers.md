@@ -6,8 +6,8 @@ Every message of the peer protocol was then gone through. Each row is something 
 
 | Message | What happened | Cure | Test |
 |---|---|---|---|
-| A read with a term | The follower forwarded it, and raft panicked. | It is dropped. | `TestAReadersRequestForAReadCrashesNoVoter`, `TestNoRaftMessageOfAReadersEndsAVoter` |
-| A false index for the read barrier | `belay members revoke` failed with all other reads. | Revoking needs only the agreed log. | `TestAReaderThatHasStoppedAllChecksCanBeRevoked` |
+| A read with a term | The follower forwarded it, and raft panicked. | It is dropped. | `TestMember_AReadersRequestForAReadCrashesNoVoter`, `TestNoRaftMessageOfAReadersEndsAVoter` |
+| A false index for the read barrier | `belay members revoke` failed with all other reads. | Revoking needs only the agreed log. | `TestMember_AReaderThatHasStoppedAllChecksCanBeRevoked` |
 | A join with an address of megabytes, or a read padded to that size | Voters sent it on. One that is too long closes their stream, and a roster is sent again for ever. | An address has at most 300 bytes, and a reader's raft message 256. | `TestAReaderCannotMakeVotersSendWhatNoStreamCarries` |
 | Joins without end | The roster was always changing, so no voter could rejoin, and nobody be revoked. | A voter's request that has had to wait goes before any reader's. | `TestAReaderThatJoinsWithoutEndKeepsOutNoVoterAndCanBeRevoked` |
 | A proposal under a voter's next request ID | The voter's own was dropped, and taken for done. So was a revocation. | A request ends only at its own record, and is a repeat only from the same sender. | `TestAReaderCannotAnswerOrBlockAnothersRequest` |

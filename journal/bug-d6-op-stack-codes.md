@@ -8,7 +8,7 @@ After a chain was retired, `supervisor_syncStatus` kept its timestamps for ever,
 **Cure.** The answer says, from the same state, whether the executing chain is halted altogether. An empty list is a check with no messages, so it needs a quorum and a known chain, and follows the halts.
 A check that names no executing chain gets -321401 during a halt of one chain. The sync status leaves out a retired chain. An abandoned chain may return, so its timestamps count, but it is listed only if its head's parent can be had.
 
-**Tests.** Those of `test/stories/opstack_answers_test.go`, `TestOPStackClientsAreToldOfAHaltOnlyIfItCoversTheirChain`, and the end of `internal/rpc/testdata/opstack.txt`.
+**Tests.** Those of `test/stories/opstack_sync_status_test.go`, `TestOPStackClientsAreToldOfAHaltOnlyIfItCoversTheirChain`, and the end of `internal/rpc/testdata/opstack.txt`.
 `TestTheOPStacksHaltCodeIsOnlyForAChainThatIsHaltedAltogether` showed the same, and is gone.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 hashes to know whether they fit in a record. A chain that does not fit is read again, alone.
 
 **Tests.** `TestAChainCannotFillMemoryWithBlocksThatItPosts`, `TestPostedBlocksThatProveInvalidTakeBoundedRoom`, `TestTheBatchesOfManyChainsNeedNotFitInMemoryTogether`
-and `TestVastBatchesOfSeveralChainsInOneBlockStopNoOtherChain`. The last is unchanged, but is built only without the race detector. With it, on a busy machine, the test's own node could not serve its 100 MB in time.
+and `TestBatch_VastBatchesOfSeveralChainsInOneBlockStopNoOtherChain`. The last is unchanged, but is built only without the race detector. With it, on a busy machine, the test's own node could not serve its 100 MB in time.
 
 **Cost.** An honest chain of 2 s blocks meets the first bound after six days without finality. Its newer blocks are then retry until finality returns. A chain that meets the second stays there, unless finality
 passes its fallen blocks. To forget them instead would let an invalid block return. When several chains' batches are left on settlement, a block is read once for each. `init`, `restore` and `chains add` still read all chains' hashes at once.

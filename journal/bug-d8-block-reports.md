@@ -2,10 +2,10 @@
 
 | How it showed | Cause | Cure | Test |
 |---|---|---|---|
-| A finalized block, asked for by hash, was at another number, and after a void invalid. | A batch had posted its hash again, and the report believed the batch. | The place of a block whose header is unread counts only if no node and no final mark in the log index says otherwise. | `TestAFinalizedBlockIsNeverReportedAtAnotherPlaceOrAsInvalid` |
-| It was `unknown` while its node was down. | Any failure of the lookup gave `unknown`. | That needs the word of `agree` nodes. Anything less is retry. | `TestAFinalizedBlockIsNotCalledUnknownWhileItsNodeIsDown`, `TestOneNodeOfThreeCannotCallAFinalizedBlockUnknown` |
-| A ring's path named a block that was not consumed from. | Each member led straight to the one that is blamed. | Each leads to the block at which the search for cycles left it. | `TestThePathFromAMemberOfARingFollowsItsMessages` |
-| A fallen block had no notice. | The notice came from an older snapshot than the status. | The whole report is from one. | `TestABlockIsNeverReportedFallenWithoutItsNotice` |
+| A finalized block, asked for by hash, was at another number, and after a void invalid. | A batch had posted its hash again, and the report believed the batch. | The place of a block whose header is unread counts only if no node and no final mark in the log index says otherwise. | `TestReport_AFinalizedBlockIsNeverReportedAtAnotherPlaceOrAsInvalid` |
+| It was `unknown` while its node was down. | Any failure of the lookup gave `unknown`. | That needs the word of `agree` nodes. Anything less is retry. | `TestReport_AFinalizedBlockIsNotCalledUnknownWhileItsNodeIsDown`, `TestReport_OneNodeOfThreeCannotCallAFinalizedBlockUnknown` |
+| A ring's path named a block that was not consumed from. | Each member led straight to the one that is blamed. | Each leads to the block at which the search for cycles left it. | `TestReport_ThePathFromAMemberOfARingFollowsItsMessages` |
+| A fallen block had no notice. | The notice came from an older snapshot than the status. | The whole report is from one. | `TestReport_ABlockIsNeverReportedFallenWithoutItsNotice` |
 | A check that executes on chain 0 was valid. | Zero stood for a chain that is left out. | It is `invalid unknown-chain`. | `TestACheckThatExecutesOnChainZeroIsNeverValid` |
 
 **What is left.** If the nodes withhold a final block's header and the log index no longer has it either, nothing can tell its hash from a made-up one, and the batch's word is reported.
@@ -16,7 +16,7 @@ which validators of the last version do not give.
 ## What an independent review found
 
 A node that had lost its disk made a finalized block `unknown`, and its transactions too. A node's word that it lacks one now counts only if `agree` nodes have the finalized head,
-and otherwise the answer is retry (`TestAFinalizedBlockIsNotCalledUnknownByANodeThatIsBehindIt`).
+and otherwise the answer is retry (`TestReport_AFinalizedBlockIsNotCalledUnknownByANodeThatIsBehindIt`).
 
 ## Tests that were replaced
 

@@ -1,6 +1,6 @@
 # A peer denied blocks whose marks it had yet to link
 
-`TestReplacingDisksKeepsARetiredChainsLogsThoughAnObjectIsDamaged` failed twice on a loaded machine, under `-race`: once
+`TestArchive_ReplacingDisksKeepsARetiredChainsLogsThoughAnObjectIsDamaged` failed twice on a loaded machine, under `-race`: once
 a validator was not ready in time, and once no disk had block 200 in the end. There were three faults.
 
 | Fault | Cure | Test |

@@ -10,7 +10,7 @@ Found by an independent tester of [the notes](bug-forgotten-digests.md). In each
 | After a restore a consumer fell, as the file had no `archive` and the note could not be offered. | `ConfirmLost` counted only an agreed digest. | A note counts too. It need not be shown to be of this history, as it only makes a block wait. |
 | A finalized one block after the backup, and the note was useless for an object far below. | The note had only its latest finalized head. | With each digest it has the lowest finalized head that the validator saw above the object. Parent links to either will do. |
 
-**Tests.** `TestANoteOfDigestsIsSetAsideUnlessWhatTheNextLacksHasExpired`, and those in `test/stories/digest_notes_test.go`.
+**Tests.** `TestANoteOfDigestsIsSetAsideUnlessWhatTheNextLacksHasExpired`, and those in `test/stories/archive_digest_notes_test.go`.
 
 **Still open.**
 

@@ -13,8 +13,8 @@
 |---|---|---|
 | `TestARestoredClusterFinalizesWhatWasFinalized` | A restore counted a batch that had been ignored. | [A-ignored-batch](bug-a-ignored-batch.md) |
 | The same | A reorganization of settlement cost the blocks below a reprieved one their digests. | [A-silent-invalid](bug-a-silent-invalid.md#what-random-histories-found-later) |
-| `TestANewDiskCopiesADeadChainsLogsThatAreNotYetFinal` | A new disk that had yet to hear a peer called itself ready. | [A23](bug-a23-only-copies.md#a-new-disk-was-ready-before-it-had-heard-a-peer) |
-| `TestAnEndpointThatTurnsIntoAnotherChainIsSilent` | Only a node's first failure was logged. If a poll met the restart, "wrong chain" never was. | That is logged too. The story now always has a poll fail first. |
+| `TestArchive_ANewDiskCopiesADeadChainsLogsThatAreNotYetFinal` | A new disk that had yet to hear a peer called itself ready. | [A23](bug-a23-only-copies.md#a-new-disk-was-ready-before-it-had-heard-a-peer) |
+| `TestNode_AnEndpointThatTurnsIntoAnotherChainIsSilent` | Only a node's first failure was logged. If a poll met the restart, "wrong chain" never was. | That is logged too. The story now always has a poll fail first. |
 
 ## Tests that were replaced
 
@@ -24,12 +24,12 @@ Only their staging changed. Every assertion and limit is as it was.
 |---|---|---|
 | Every story, and the tests of `test/e2e`, of `meridian` across machines and of its sequencers | Each validator drew a loopback address at random. Two in one run of the stories could draw the same, about once in a hundred runs. | `test/loopback` claims the address. |
 | The tests of `deploy` | Prometheus was given a port that had been free a moment ago. | The same. |
-| `TestARestoreShowsNoLowerFinalizedHeadWhateverSettlementsNodeSaidFirst` | The frozen node's head was healed before its finalized tag. A poll in between saw a node that moved, and lied. | The tag is healed first. |
-| `TestNoFalseNoticeIfABlockIsLeftJustAfterItsBatch`, `TestAttackADroppedRivalIsPublishedMuchLater`, `TestAttackAReorganizationSeemsToDropAnAbandonedChainsBatch`, `TestAttackLateAConsumerFromJustBeforeARollbackWhileSettlementIsDead`, `TestAttackLateAnAnnouncementComesJustAfterItsBatchWasDropped` | A node trailed until the story woke, 0.5 to 0.9 s later. If that overslept, the node was not healthy. | `LagFor` ends the same lag by the clock. |
-| `TestAttackLateSettlementHangsAsALowHeadEnds` | It is expected to fail, and passed if the story woke about 100 ms late to hang the node. | `HoldFrom` begins the fault by the clock, at the same time. |
-| `TestARestoredClusterDoesNotAccuseSettlementsNodes` | Just after a stall, the status rightly calls the nodes unreachable. | Its 4 s must pass with no stall. |
-| `TestAHugeBatchOfJunkStopsNoChain`, `TestJunkThatExtendsItsChainStopsNoOther`, `TestSettlementBlocksTooLargeForOneRecordGoInSeveral` | They serve megabytes beside other stories. On a crowded machine their requests timed out and piled up, and starved those too. Alone they take 4 to 10 s. | They are `heavy`. |
-| `TestADivergedReplicaFallsSilentAndTheOthersGoOn` | It failed every time, once a founding began with a record of its own: it took the first record for the network's. | Its checkpoint ends at the network's record, as it did before. |
+| `TestRestoreShowsNoLowerFinalizedHeadWhateverSettlementsNodeSaidFirst` | The frozen node's head was healed before its finalized tag. A poll in between saw a node that moved, and lied. | The tag is healed first. |
+| `TestRollback_NoFalseNoticeIfABlockIsLeftJustAfterItsBatch`, `TestConflict_ADroppedRivalIsPublishedMuchLater`, `TestAbandon_AReorganizationSeemsToDropAnAbandonedChainsBatch`, `TestCascade_AConsumerFromJustBeforeARollbackWhileSettlementIsDead`, `TestAnnouncementComesJustAfterItsBatchWasDropped` | A node trailed until the story woke, 0.5 to 0.9 s later. If that overslept, the node was not healthy. | `LagFor` ends the same lag by the clock. |
+| `TestLowHead_SettlementHangsAsALowHeadEnds` | It is expected to fail, and passed if the story woke about 100 ms late to hang the node. | `HoldFrom` begins the fault by the clock, at the same time. |
+| `TestDiagnosis_ARestoredClusterDoesNotAccuseSettlementsNodes` | Just after a stall, the status rightly calls the nodes unreachable. | Its 4 s must pass with no stall. |
+| `TestBatch_AHugeBatchOfJunkStopsNoChain`, `TestBatch_JunkThatExtendsItsChainStopsNoOther`, `TestSettlementBlocksTooLargeForOneRecordGoInSeveral` | They serve megabytes beside other stories. On a crowded machine their requests timed out and piled up, and starved those too. Alone they take 4 to 10 s. | They are `heavy`. |
+| `TestMember_ADivergedReplicaFallsSilentAndTheOthersGoOn` | It failed every time, once a founding began with a record of its own: it took the first record for the network's. | Its checkpoint ends at the network's record, as it did before. |
 
 The core's model changed in one line, with the second cure above.
 
@@ -40,8 +40,8 @@ These measure time, or rest on a premise that a stall breaks. No limit was widen
 - **The timed tests**, `make backlog attacks scenes`. Several notices of a low head are due in 10 s, and take 9.1 to 9.7 s.
 - **The three whole runs of Meridian:** `TestSmoke`, `TestARunAcrossMachinesSurvivesTheLossOfOne` and `TestChangesOfMembersAndARollingRestartKeepEveryPromise`.
   A run is not valid unless 99% of its load was offered in time. The last offered 96.6% when it was stopped for a second or two in every nine.
-- **`TestAChainReturnsToAnnouncedBlocksHoweverManyWereUnseen`** has 15 s for about 5 s of work. It failed once, on cores with twice their share of stories, and with 3 s of stalls.
-- **`TestAValidatorThatFlipsBitsFellsNoSoundBlock`** failed once, when everything stopped for 2.3 s just as the faulty validator asked its peers for a second reading.
+- **`TestRollback_AChainReturnsToAnnouncedBlocksHoweverManyWereUnseen`** has 15 s for about 5 s of work. It failed once, on cores with twice their share of stories, and with 3 s of stalls.
+- **`TestDigest_AValidatorThatFlipsBitsFellsNoSoundBlock`** failed once, when everything stopped for 2.3 s just as the faulty validator asked its peers for a second reading.
   That was a bug in Belay, and [it is cured](bug-b-one-reading.md).
 
 ## Memory that was taken before it was borrowed

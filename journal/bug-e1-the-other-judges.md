@@ -64,7 +64,7 @@ Its chains' nodes, links and clients still share one process, so it cannot kill 
 
 ## What had been cut without a record
 
-- c557235 deleted two stories. `TestASequencersNodeThatRestartsBehindShowsNoLogAbsent` [is back](bug-b8-sequencer-behind.md). The other, of a replica that brings a block back after a low head, is not: its replicas trail by over 1 s, which counts as lying.
+- c557235 deleted two stories. `TestNode_ASequencersNodeThatRestartsBehindShowsNoLogAbsent` [is back](bug-b8-sequencer-behind.md). The other, of a replica that brings a block back after a low head, is not: its replicas trail by over 1 s, which counts as lying.
 - 25ced83 let chaos seed 400114, with three rounds, end as an invalid run, as an event may give up waiting for a leader. Every promise must still hold in it.
 
 ## Tests that were replaced

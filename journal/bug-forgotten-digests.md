@@ -24,13 +24,13 @@ A wrong digest would be a wrong answer, so these are refused:
 
 Nothing deleted or overwrote an object for want of a digest. Expiry goes by the times in verified tables and in blocks, and an object is replaced only once all its blocks have been had again. A test now holds that.
 
-**Tests.** `TestAnObjectWhoseDigestIsForgottenIsNeitherLostNorTouched` fails without the first part, and `TestADeadChainsArchivedLogsOutlastARestoreFromBeforeTheyWereArchived` without the second.
-`TestADrillsNoteOfDigestsIsNotOfferedToTheRealCluster` says valid of a made-up log if the finalized head is not compared.
+**Tests.** `TestAnObjectWhoseDigestIsForgottenIsNeitherLostNorTouched` fails without the first part, and `TestRestore_ADeadChainsArchivedLogsOutlastARestoreFromBeforeTheyWereArchived` without the second.
+`TestRestore_ADrillsNoteOfDigestsIsNotOfferedToTheRealCluster` says valid of a made-up log if the finalized head is not compared.
 
 The notes were [mended further](bug-digest-notes.md).
 
 **Still open: C-lost-digests.** If no usable note is left, a dead chain's objects cannot be believed, since whoever has a backup can make one. Their consumers wait. The same holds for an object that was corrected after
-the backup, and if the blocks between the note's finalized head and the restored cluster's are on no disk. `TestADeadChainsArchivedLogsAreReadThoughEveryNoteOfTheirDigestIsLost` is marked for it, and fails plainly if the consumer falls.
+the backup, and if the blocks between the note's finalized head and the restored cluster's are on no disk. `TestRestore_ADeadChainsArchivedLogsAreReadThoughEveryNoteOfTheirDigestIsLost` is marked for it, and fails plainly if the consumer falls.
 
 **Cost.** While the store is down, a block that needs a dead chain's lost logs now also waits if their segment is final and was never archived, or if the cluster has ever been restored. After a restore, an object whose table is damaged
 must be deleted before its logs count as lost. A week's note is about 95 kB a chain. It is written and synced in both places when a digest changes, and at most every 10 s as finality rises.

@@ -6,6 +6,6 @@
 
 **Cure.** `Chain.RewoundTo` counts those too. It is only a query, so the core's records and its model are unchanged.
 
-**Test.** `TestANodeThatIsBrieflyBehindAfterARestoreDoesNotBearOutAnEndedAbandon`.
+**Test.** `TestRestore_ANodeThatIsBrieflyBehindAfterARestoreDoesNotBearOutAnEndedAbandon`.
 
 **Cost.** If a readmitted chain has really lost those blocks and builds nothing, a late consumer of them may take 8 s to fall. Nodes that stay at that very block for 8 s are still believed, as in the known issue B9: their replies are those of such a chain.

@@ -7,7 +7,7 @@
 **Cure.** Such a peer asks its own nodes and for the copy at once. It still refuses as soon as the copy fails.
 An abandoned chain has one span of 5 s to serve the block to two validators. If by then only a reading that lacks the log has come, the logs count as lost, as they do if none has. Peers that fall silent do not use the span up.
 
-**Tests.** `TestAPeerWhosePollsAreLateStillAsksItsOwnNodesForASecondReading` and `TestAForgeryOfAnAbandonedChainFallsThoughOnlyOneValidatorIsServed`.
+**Tests.** `TestForgery_APeerWhosePollsAreLateStillAsksItsOwnNodesForASecondReading` and `TestAForgeryOfAnAbandonedChainFallsThoughOnlyOneValidatorIsServed`.
 
 **Cost.** If an abandoned chain serves a block only to a validator that misreads it, a sound consumer falls, as it would if the chain served nobody.
 With a chain that is not abandoned and whose nodes take 4 s over each request, a forgery still took 11 s to fall in three runs of four. That is [C-slow-source](bug-c-slow-source.md).

@@ -12,6 +12,6 @@ for a cursor above the latest notice, one older than those kept, and one from be
 The clients and Meridian's sequencer are unchanged: they already end, or start again from the gate, on -32010. They are right not to take status 1008 for that error, since one slow subscription of
 three may be closed while the cursor is good. Nor does an error for the notice *before* the cursor say anything about the cursor.
 
-**Test.** The story `TestAFollowerIsToldOfALostCursorThoughTheVotersAreFarApart`, which fails without the cure.
+**Test.** The story `TestNotice_AFollowerIsToldOfALostCursorThoughTheVotersAreFarApart`, which fails without the cure.
 
 **Cost.** A validator that trails a subscriber's cursor takes a round trip to accept it. With no quorum, it says retry where it used to accept.

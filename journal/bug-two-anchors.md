@@ -11,6 +11,6 @@ From a lower anchor, history that was trusted is judged, and [finalized blocks c
 - `chains add` refuses while two notes differ, or, for a chain that no note has, two configurations. It names both validators and both blocks, and says which file to edit.
 - Until the confirmation a validator keeps its noted anchor, whatever the cluster has. The confirmation is refused while a note differs from the cluster.
 
-**Tests.** `TestAChainWithTwoAnchorsInTheNotesIsAddedWithNeitherUntilTheOperatorChooses` and `TestARestoreThatTookAnOldAnchorIsNotConfirmed`. Each fails without its part of the cure.
+**Tests.** `TestRestore_AChainWithTwoAnchorsInTheNotesIsAddedWithNeitherUntilTheOperatorChooses` and `TestRestoreThatTookAnOldAnchorIsNotConfirmed`. Each fails without its part of the cure.
 
 **Cost.** Two more refusals after a restore, each ended by editing a file. If every note of the later anchor is lost, nothing shows that the one which is left is old.

@@ -7,7 +7,7 @@
 **Cure.** Until the confirmation, `admin_confirmChains`, `admin_addChain` and `admin_lostChains` ask every voter and every live reader for theirs. So any validator refuses to confirm, and any can add the chain with its old anchor.
 A peer that sends heartbeats and does not answer makes the call say retry. A reader that is down holds nothing up.
 
-**Test.** `TestAVoterThatWasDownWhenAChainWasAddedLearnsOfItFromItsPeers`.
+**Test.** `TestRestore_AVoterThatWasDownWhenAChainWasAddedLearnsOfItFromItsPeers`.
 
 **Cost.** One more path between validators, `/chains`, which earlier builds lack. To give a chain up, its note must be deleted at every running validator.
 If every validator that saw the chain is down or lost, only the operator can know of it.

@@ -16,7 +16,7 @@ These were found up to baa0000. Each later one has a file of its own, named `bug
 | Raft panicked in a refounding voter: "requested index is unavailable due to compaction". | Belay started the election while etcd was finishing its replay. | Seen once in some thousands of restarts; no test forces it |
 | On an operator's etcd, a validator could miss the first entry and never catch up. | The entry was appended before the log's first checkpoint. | `go test ./internal/raftlog -run TestRestoreIntoAnOperatorsEtcd` at d5541dd; gone with etcd |
 | A refounding failed over and over on a damaged database that had passed the audit. | Inferred: a damaged length in a value that the audit did not read. | `go test ./internal/raftlog -run KillsAndWrongDisks/3 -rounds 150 -seed 41`, depending on timing at d5541dd; gone with etcd |
-| One validator whose settlement node lagged gave a storm of reorganization notices: 10 in a second. | Any lower head was taken for a fall, though that node had never shown a higher one. | `TestOneValidatorsLaggingSettlementNodeIsNoReorganization` |
+| One validator whose settlement node lagged gave a storm of reorganization notices: 10 in a second. | Any lower head was taken for a fall, though that node had never shown a higher one. | `TestSettlement_OneValidatorsLaggingSettlementNodeIsNoReorganization` |
 | With a slow disk under one voter, freshness fell from 0.26 s to 0.8 s, check p99 rose to 1 s, and no checkpoint was saved. | That voter was 20 s behind in applying the log, yet kept its share of the work. | `workloads/machines.yaml`, one disk at 20 operations a second; `TestOnlyAValidatorThatStaysBehindRests` |
 | A refounding voter panicked, once in thousands. | It stood for election after etcd had dropped a replayed entry, and before raft knew that it was applied. | `TestCampaignDuringAReplay` at d5541dd; gone with etcd |
 | One damaged byte made the audit of a voter's database loop, or end the process. | bbolt follows a page's offsets and children unchecked. | `TestOneDamagedByteInTheDatabase`, `TestPagesOfTheWrongShape` at d5541dd; gone with etcd |
@@ -29,38 +29,38 @@ Each of these tests fails at d5541dd. To see a story do so, build that commit an
 
 | What broke | The cause | Reproduced by |
 |---|---|---|
-| A node restarted behind, and other chains were told to drop sound blocks. | A head that came down was taken for a rollback. | `TestANodeThatRestartsBehindShowsNoRollback`; with real geth, `go test ./test/e2e -run KilledAndComesBack` |
-| A log rolled back 31 s before was valid; with settlement's node frozen, at cross-safe. | A node counted as heard for as long as it answered. | `TestAFrozenNodeKeepsNothingValid` (the old build knows no `block_time`) |
-| A chain that followed a reorganization of settlement was told to rebuild on its dead block. | Its new head was reported before settlement had been read. | `TestAChainThatFollowsAReorganizationIsNotToldToGoBack` |
-| The consumer of a posted block fell, when a validator heard of the chain's rival before it heard of the batch. | The same, for a batch that was not yet recorded. | `TestABatchThatIsHeardOfLateStillOutranksARollback` |
-| An invalid posted block displaced a sound one, whose consumers fell for ever. | A batch overruled before its blocks were digested. | `TestAnInvalidBatchThatWasInFlightDisplacesNothing`. Where no notice came first, [the promises now allow it](tests-replaced.md#because-a-conflicting-batch-is-now-a-rollback-and-one-gate-decides). |
-| After `belay restore`, a finalized block was invalid. | The same, for a posted block that had fallen in the history being replayed. | `TestAReplayFromABackupFinalizesTheSameBlocks` |
-| An order to rebuild on a settled head stood after settlement had dropped that head. | Only the chain's next head could withdraw it. | `TestAnOrderToRebuildOnASettledHeadIsWithdrawnWithIt` |
-| Two blocks with one timestamp stalled their chain. Real logs were invalid, and a rollback went unreported. | The core demanded rising timestamps. | `TestBlocksMayShareATimestamp`, `TestARollbackToBlocksThatShareATimestampIsReported`, `TestACircleThroughTwoBlocksOfOneChain` |
-| A halt was acknowledged and not in force. | Its key had been used before, and was taken for a repeat. | `TestAHaltIsInForceWhateverItsKeyDidBefore` |
-| One batch of 130,000 junk hashes stopped every chain, restarts included. | Its settlement block was too large for a record. | `TestAHugeBatchOfJunkStopsNoChain`, `TestJunkThatExtendsItsChainStopsNoOther` |
+| A node restarted behind, and other chains were told to drop sound blocks. | A head that came down was taken for a rollback. | `TestNodeThatRestartsBehindShowsNoRollback`; with real geth, `go test ./test/e2e -run KilledAndComesBack` |
+| A log rolled back 31 s before was valid; with settlement's node frozen, at cross-safe. | A node counted as heard for as long as it answered. | `TestNode_AFrozenNodeKeepsNothingValid` (the old build knows no `block_time`) |
+| A chain that followed a reorganization of settlement was told to rebuild on its dead block. | Its new head was reported before settlement had been read. | `TestSettlement_AChainThatFollowsAReorganizationIsNotToldToGoBack` |
+| The consumer of a posted block fell, when a validator heard of the chain's rival before it heard of the batch. | The same, for a batch that was not yet recorded. | `TestConflict_ABatchThatIsHeardOfLateStillOutranksARollback` |
+| An invalid posted block displaced a sound one, whose consumers fell for ever. | A batch overruled before its blocks were digested. | `TestBatch_AnInvalidBatchThatWasInFlightDisplacesNothing`. Where no notice came first, [the promises now allow it](tests-replaced.md#because-a-conflicting-batch-is-now-a-rollback-and-one-gate-decides). |
+| After `belay restore`, a finalized block was invalid. | The same, for a posted block that had fallen in the history being replayed. | `TestRestore_AReplayFromABackupFinalizesTheSameBlocks` |
+| An order to rebuild on a settled head stood after settlement had dropped that head. | Only the chain's next head could withdraw it. | `TestConflict_AnOrderToRebuildOnASettledHeadIsWithdrawnWithIt` |
+| Two blocks with one timestamp stalled their chain. Real logs were invalid, and a rollback went unreported. | The core demanded rising timestamps. | `TestDigest_BlocksMayShareATimestamp`, `TestDigest_ARollbackToBlocksThatShareATimestampIsReported`, `TestDigest_ACircleThroughTwoBlocksOfOneChain` |
+| A halt was acknowledged and not in force. | Its key had been used before, and was taken for a repeat. | `TestHaltIsInForceWhateverItsKeyDidBefore` |
+| One batch of 130,000 junk hashes stopped every chain, restarts included. | Its settlement block was too large for a record. | `TestBatch_AHugeBatchOfJunkStopsNoChain`, `TestBatch_JunkThatExtendsItsChainStopsNoOther` |
 | 20,000 blocks at once on one chain kept out cascades and halts for over 30 s. | Each link was passed on to every descendant. | `go test ./internal/safety -run TestTheWorkOfABurstIsLinear` (a test of the core, so `BELAY_BIN` does not apply) |
-| A check that executed on an unknown chain was valid, even while the chain that was meant was halted. | Only the source chain was looked up. | `TestACheckOnAnUnknownChainIsNeverValid` |
-| `supervisor_syncStatus` gave a finalized timestamp of 0 after a restart. | The time came from a node, and a slow one's silence was taken for zero. | `TestSyncStatusDoesNotGoBackWhileANodeIsSlow` |
-| A chain that flapped kept unrelated chains from sealing. | `BeforeSeal` compared the number of the latest notice of all. | `TestAFlappingChainKeepsNoUnrelatedChainFromSealing` |
-| A late consumer got no notice, though one validator could hear its source. | Only the first two validators in a block's order ever looked at it. | `TestTheOnlyValidatorThatHearsASourceDecidesItsLateConsumer` |
+| A check that executed on an unknown chain was valid, even while the chain that was meant was halted. | Only the source chain was looked up. | `TestCheckOnAnUnknownChainIsNeverValid` |
+| `supervisor_syncStatus` gave a finalized timestamp of 0 after a restart. | The time came from a node, and a slow one's silence was taken for zero. | `TestOPStack_SyncStatusDoesNotGoBackWhileANodeIsSlow` |
+| A chain that flapped kept unrelated chains from sealing. | `BeforeSeal` compared the number of the latest notice of all. | `TestCheck_AFlappingChainKeepsNoUnrelatedChainFromSealing` |
+| A late consumer got no notice, though one validator could hear its source. | Only the first two validators in a block's order ever looked at it. | `TestCascade_TheOnlyValidatorThatHearsASourceDecidesItsLateConsumer` |
 | A rewind as the OP Stack makes it, by way of a sibling block, cost an innocent chain a block. | A rival that stood for 3 ms was taken for a rollback. | `go test ./test/e2e -run ByWayOfASibling`; `TestARewindByWayOfASiblingSparesItsTarget` |
-| One flipped bit in one validator made all three call a real log invalid, for ever. | One reading of the source was enough to refute a block. | `TestAValidatorThatFlipsBitsFellsNoSoundBlock`, `TestAValidatorAloneReadsAgainBeforeItRefutes` (the old build has no hook to flip a bit) |
+| One flipped bit in one validator made all three call a real log invalid, for ever. | One reading of the source was enough to refute a block. | `TestDigest_AValidatorThatFlipsBitsFellsNoSoundBlock`, `TestDigest_AValidatorAloneReadsAgainBeforeItRefutes` (the old build has no hook to flip a bit) |
 | A block with 450,000 messages of its own timestamp stalled its chain, unreported. | Its digest was too large for a record. | `TestADigestOfAnySizeGoesInPieces`, a test of the core; `BenchmarkEdges`. For still larger receipts, [a limit remains](../docs/threat-model.md#not-covered). |
-| Three replies of 64 MB from a node took 7.5 GB. | Receipts were decoded whole, with no budget. | `TestRepliesThatSwellWhenDecodedTakeNoMemory` |
-| With one small chain dead, nine checks in ten got retry until it returned. | A chain had one node, and nothing could end the wait. | `workloads/node-faults.yaml`; `TestNoBlockWaitsForAnAbandonedChain` (the old build has neither) |
-| Clients could make a validator ask a node 22,000 times a second. | Each unknown hash, status or forged check caused a read. | `TestAFloodOfUnknownHashesReachesANodeAtASetRate`; `go test ./internal/ethrpc -run Ration` |
+| Three replies of 64 MB from a node took 7.5 GB. | Receipts were decoded whole, with no budget. | `TestDigest_RepliesThatSwellWhenDecodedTakeNoMemory` |
+| With one small chain dead, nine checks in ten got retry until it returned. | A chain had one node, and nothing could end the wait. | `workloads/node-faults.yaml`; `TestAbandon_NoBlockWaitsForAnAbandonedChain` (the old build has neither) |
+| Clients could make a validator ask a node 22,000 times a second. | Each unknown hash, status or forged check caused a read. | `TestAccess_AFloodOfUnknownHashesReachesANodeAtASetRate`; `go test ./internal/ethrpc -run Ration` |
 | Any web page could call a validator. | `Origin` and `Host` were not looked at. | `go test ./internal/rpc -run OnlyAllowedSites` |
 | Half a megabyte a second of `rpc.discover` starved the agreed log, and a halt failed. | Requests were limited in number, but not in CPU time. | `go test ./internal/rpc -run FloodsOfWork`; `workloads/flood.yaml` |
 | 33 MB of requests whose replies were never read took 4.4 GB. | Errors and answers to checks were outside the budget. | `go test ./internal/rpc -run NeverReadStay` |
 | One client could take all subscriptions, calls, memory or connections, even the admin listener's. | Every limit was shared, and refused whoever came last. | The rest of `internal/rpc/flood_test.go` |
 | Errors showed the passwords in nodes' URLs. | The YAML parser quotes the lines around a mistake, and flags their values. | `go test ./cmd/belay -run Password` |
-| A late consumer never fell, though one validator called its message rolled back. | Only the first two validators in turn looked at a waiting block. | `TestTheOnlyValidatorThatHearsASourceDecidesItsLateConsumer` |
+| A late consumer never fell, though one validator called its message rolled back. | Only the first two validators in turn looked at a waiting block. | `TestCascade_TheOnlyValidatorThatHearsASourceDecidesItsLateConsumer` |
 | One flipped bit in one validator made a sound block invalid for ever, unnoticed. | A refutation rested on one reading. | `go test -tags crashpoints ./test/stories -run 'Flips\|ReadsAgain\|Spoiled'`; d5541dd lacks their hook |
 | A block with 450,000 same-timestamp messages wedged its chain. | Its digest was larger than a record may be. | `go test ./test/stories -run LastPiece -bench Edges`; only the benchmark is that large |
-| Three replies of 9 MB from one node took 2.7 GB. | Three bytes of JSON became a whole log, and nothing counted decoded bytes. | `TestRepliesThatSwellWhenDecodedTakeNoMemory`, `TestMemoryIsBoundedWhateverANodeSends` |
-| A chain whose receipts no node served showed as well. | A failed fetch was only logged. | `TestABlockWhoseReceiptsNoNodeServesIsAProblemUntilOneDoes` |
-| Each unknown hash that a client asked about was a request to a node. | Nothing told a client's reads from Belay's own. | `TestAFloodOfUnknownHashesReachesANodeAtASetRate` |
+| Three replies of 9 MB from one node took 2.7 GB. | Three bytes of JSON became a whole log, and nothing counted decoded bytes. | `TestDigest_RepliesThatSwellWhenDecodedTakeNoMemory`, `TestMemoryIsBoundedWhateverANodeSends` |
+| A chain whose receipts no node served showed as well. | A failed fetch was only logged. | `TestDigest_ABlockWhoseReceiptsNoNodeServesIsAProblemUntilOneDoes` |
+| Each unknown hash that a client asked about was a request to a node. | Nothing told a client's reads from Belay's own. | `TestAccess_AFloodOfUnknownHashesReachesANodeAtASetRate` |
 | A paused node cost each read a timeout, though others had the block. | Nodes were tried one after another. | `TestABadNodeCostsTheOthersNothing` |
 
 ## In the agreed log on raft, by its simulation and by kills
@@ -74,8 +74,8 @@ The tests are in `internal/raftlog` and its folders.
 | After an election, a voter with a slow disk applied nothing for two of its writes. | Raft sends nothing more until its first entries are acknowledged. | `TestASlowDiskSlowsNobodyAndASlowLeaderHandsOver` |
 | A whole log counted as damaged, three times in 300 rounds. | A header of the file format cut a record's stamp in two. | `TestAWholeFileIsNeverTakenForDamaged`; `-run KillsAndWrongDisks -rounds 150 -seed 22`, depending on timing |
 | A killed leader that came back at once tried to rejoin through itself. | A follower had not yet missed it. | `TestAPauseIsNotTakenForAFailureToElect` |
-| **An acknowledged halt was lost.** A voter on its disk from when it was alone started a cluster of one. | The voters that must report were read from that disk. | `TestAVoterOnADiskFromWhenItWasAloneWaitsForThoseOfItsConfiguration`; `TestTheFirstVoterOnADiskFromBeforeTheOthersWereAddedKeepsAHalt`, in `test/stories` |
-| After every voter returned on an old disk, a reader said **valid after a new halt**, or left the voters without a quorum. | The barrier compared indexes of two generations of the log. | `TestAReaderOfAnEarlierGenerationConfirmsNothing` and `TestAMarkOfAnEarlierGenerationHoldsUpNoVoter`, in `internal/cluster`; `test/stories/older_test.go` |
+| **An acknowledged halt was lost.** A voter on its disk from when it was alone started a cluster of one. | The voters that must report were read from that disk. | `TestAVoterOnADiskFromWhenItWasAloneWaitsForThoseOfItsConfiguration`; `TestDisk_TheFirstVoterOnADiskFromBeforeTheOthersWereAddedKeepsAHalt`, in `test/stories` |
+| After every voter returned on an old disk, a reader said **valid after a new halt**, or left the voters without a quorum. | The barrier compared indexes of two generations of the log. | `TestAReaderOfAnEarlierGenerationConfirmsNothing` and `TestAMarkOfAnEarlierGenerationHoldsUpNoVoter`, in `internal/cluster`; `test/stories/disk_old_test.go` |
 | A halt was lost when a disk turned up after the cluster had gone on from older ones. | It held more bootstraps, and so a higher term. | `TestADiskThatTurnsUpAfterItWasGivenUpUndoesNothing` |
 | A quorum had no leader for 20 timeouts (simulated seeds 1026439, 1075850 and 1098897, at e7f09ef). | A voter that could not win stood, and each failure lengthened every wait. Votes were asked for once. | `TestTheLastTwoVotersElectSoonAfterVotesStopBeingLost`, `TestALeaderIsElectedSoonAfterAStormOfPausesAndPartitions` |
 | A quorum had no leader until the dead one returned. | The voter with the best log had not heard that the other's promotion was committed. | `TestAVoterThatMissedAPromotionStillGetsALeader` |
@@ -107,7 +107,7 @@ The tests are in `internal/raftlog` and its folders.
 |---|---|---|
 | Ranges of a console file, tiny TLS records, or checks all over the disk stopped halts for seconds. | Each cost far more than its price. | `TestWorkOfAnyKindIsHeldToItsClientsSlots`, `TestTLSIsHeldToTheStrangersSlots`; `make floods` |
 | One key stalled all others. | Its debt was the whole class's. | `TestALanesLongTurnsDelayNoOtherLaneUnlessTheCoresAreShared`; in `make floods`, `TestIsolationFromAnotherKeyThatHangsUp` |
-| A revoked key kept its sockets, and blocked its successor. | Accounts went by name. | `TestARevokedKeyHoldsNothingOfItsSuccessors` |
+| A revoked key kept its sockets, and blocked its successor. | Accounts went by name. | `TestAccess_ARevokedKeyHoldsNothingOfItsSuccessors` |
 | Behind a proxy, one client took every subscription, and failed `/readyz`. | All had one address, and load counted against readiness. | `TestATrustedProxysClientsHaveSharesOfTheirOwn`, `TestFloodsOfWorkWaitForThePublicsTurn` |
 | With slots, probes from many addresses kept a sequencer from connecting. | They shared slots with a connection's first read. | `TestASequencerConnectsThoughProbesHaveSpentTheirTime` |
 | Two keys together kept a third key's checks waiting for over 10 s. | They held every slot, and one check of 25,000 claims is one turn. | `TestKeysThatFloodTogetherKeepNoOtherKeyWaiting`; in `make floods`, `TestIsolationFromTwoKeysTogether` |
@@ -124,12 +124,12 @@ The tests are in `internal/raftlog` and its folders.
 
 | What broke | The cause | Reproduced by |
 |---|---|---|
-| A drill that shared the bucket made a forgery finalized in the real cluster. | A page was believed on a key that is in every backup. | `TestObjectsFromARestoredCopyOfTheClusterProveNothing` |
+| A drill that shared the bucket made a forgery finalized in the real cluster. | A page was believed on a key that is in every backup. | `TestArchive_ObjectsFromARestoredCopyOfTheClusterProveNothing` |
 | A store that sent too much took a validator to 4 GB. | Each read took in up to 64 MB. | `TestAReplyFarLongerThanItsRangeIsRefused`; in `make floods`, `TestIsolationFromAStoreThatSendsTooMuch` |
-| Checks with a key cost a node 500 requests a second. | Only the public was rationed. | `TestChecksWithAKeyReachANodeAtASetRate`; in `make floods`, `TestIsolationOfNodesFromChecksWhoeverAsks` |
+| Checks with a key cost a node 500 requests a second. | Only the public was rationed. | `TestArchive_ChecksWithAKeyReachANodeAtASetRate`; in `make floods`, `TestIsolationOfNodesFromChecksWhoeverAsks` |
 | One sequencer kept the others from old messages. | All waited in one queue. | `TestOneKeyCannotTakeAnothersReadsOfTheArchive`, `TestAKeyThatAsksMoreOftenDoesNotGetAllOfANodesRation`; in `make floods`, `TestIsolationOfASequencersOldChecks` |
-| `belay_node` showed anyone the store's address. | It repeated the last error. | `TestAStrangerIsNotToldWhereTheStoreIs` |
-| A retired chain's objects never expired. | Expiry went by the chain's own finalized head. | `TestARetiredChainsObjectsExpire` |
+| `belay_node` showed anyone the store's address. | It repeated the last error. | `TestArchive_AStrangerIsNotToldWhereTheStoreIs` |
+| A retired chain's objects never expired. | Expiry went by the chain's own finalized head. | `TestArchive_ARetiredChainsObjectsExpire` |
 
 ## In certificates, by review
 
@@ -171,10 +171,10 @@ The tests are in `internal/raftlog` and its folders.
 
 | What broke | The cause | Reproduced by |
 |---|---|---|
-| For a second, a log of a sound block was called invalid. | It was compared with a posted rival, which turned out invalid and so did not count. | Seed 100440; `TestAPostedBlockThatMayBeInvalidProvesNoLogAbsent` |
-| Beside a faulty node, a few checks got retry though enough nodes were healthy. | A check waited only 250 ms for a node, though one that is under a second late is healthy. Seen in a second run, whose retry came after 317 ms; the first run's history is gone. | `workloads/node-faults.yaml`, on a busy machine; `TestALateReplyBesideADeadNodeCausesNoRetry` |
-| Settlement was never followed past a block whose receipts took a node over 5 s to begin sending. | Every try had the same timeout. A very busy machine showed it, not chaos. | `TestASettlementBlockThatIsSlowToServeIsReadInTheEnd` |
-| Every validator panicked, or else took a displaced block for final. The independent audit found it, not chaos. | The log index was told of final blocks from the state before the record, which had replaced them and finalized their rivals in one step. | `TestRivalsThatAreFinalizedAsTheyDisplaceBlocksAreTheOnesRemembered` |
+| For a second, a log of a sound block was called invalid. | It was compared with a posted rival, which turned out invalid and so did not count. | Seed 100440; `TestConflict_APostedBlockThatMayBeInvalidProvesNoLogAbsent` |
+| Beside a faulty node, a few checks got retry though enough nodes were healthy. | A check waited only 250 ms for a node, though one that is under a second late is healthy. Seen in a second run, whose retry came after 317 ms; the first run's history is gone. | `workloads/node-faults.yaml`, on a busy machine; `TestNode_ALateReplyBesideADeadNodeCausesNoRetry` |
+| Settlement was never followed past a block whose receipts took a node over 5 s to begin sending. | Every try had the same timeout. A very busy machine showed it, not chaos. | `TestSettlementBlockThatIsSlowToServeIsReadInTheEnd` |
+| Every validator panicked, or else took a displaced block for final. The independent audit found it, not chaos. | The log index was told of final blocks from the state before the record, which had replaced them and finalized their rivals in one step. | `TestConflict_RivalsThatAreFinalizedAsTheyDisplaceBlocksAreTheOnesRemembered` |
 | A chain was told to rebuild on a forged block. The audit found this too. | A batch's sound first block displaced the published ones, and the notice named the batch's last. | `make audit AUDIT='-only "under a forged"'` |
 | A chain that showed a new fork of 500 blocks every 150 ms grew every validator by 6 MB a second. An independent review found it, not chaos. | Nothing bounded the blocks that were unposted or rolled back. | `TestAChainCannotFillMemoryWithBlocksThatItNeverPosts` |
 | Sound blocks were reported rolled back. The simulation found it, not chaos. | A batch had posted them, settlement dropped that batch, and nodes that had just frozen still showed the branch before. | `make simulate SEED=275 SEEDS=1` at 34f0d25; `TestANodeThatHasJustFrozenOnALeftBranchDoesNotUndoTheNewOne` |
@@ -202,82 +202,82 @@ A seed fixes a run only for one build, so each has a test of its own.
 
 | What broke | The cause | Reproduced by |
 |---|---|---|
-| A chain stayed disputed for ever, and held up all that depended on it. | Its posted rival forged a message from its own height. The refutation waited for nodes to show the rival, which none does. | `TestBatchesThatNeedEachOtherOrWhatTheyDisplaceStopNoChain` |
+| A chain stayed disputed for ever, and held up all that depended on it. | Its posted rival forged a message from its own height. The refutation waited for nodes to show the rival, which none does. | `TestBatch_BatchesThatNeedEachOtherOrWhatTheyDisplaceStopNoChain` |
 | The same, for two chains. | Each one's rival forged a message from the height that the other disputed, and each refutation waited for the other dispute. | The same |
-| A log was valid at local-unsafe 12 s after a rollback that it rested on. | Belay had never seen the block that was rolled back, and the refutation waited for a second reading. | `TestNothingIsVouchedForOnABlockThatWaitsForASourceBlockWhichHasCome` |
-| Sound blocks were displaced by a batch that settlement had dropped 13 s before. | A rival's trial did not ask settlement, which nobody had heard since. | `TestABatchDisplacesNothingWhileSettlementIsUnheard` |
+| A log was valid at local-unsafe 12 s after a rollback that it rested on. | Belay had never seen the block that was rolled back, and the refutation waited for a second reading. | `TestCheck_NothingIsVouchedForOnABlockThatWaitsForASourceBlockWhichHasCome` |
+| Sound blocks were displaced by a batch that settlement had dropped 13 s before. | A rival's trial did not ask settlement, which nobody had heard since. | `TestConflict_ABatchDisplacesNothingWhileSettlementIsUnheard` |
 | A block was called finalized that was not. | One node's false tag was kept while the request for the next hung, and added up with another node's later lie. | `TestTwoLiarsThatTakeTurnsDecideNothing` |
 | A cascade came over 10 s after a partition had healed. | A fetch that had only waited was taken for a costly one, and was left for 10 s. | `TestAFetchThatOnlyWaitedIsTriedAgainSoon` |
 | A validator that was restarted to cure its divergence at once took itself for diverged again. | Late replies to its earlier run outvoted it. It took messages that were repeated and late, which a stream may never give. | `TestARestartedValidatorIsNotOutvotedByRepliesToItsEarlierRun` |
 | Sound blocks were reported as rolled back, on a chain whose one node was frozen. | A restarted validator assumed that the node had shown blocks which were known only from a dropped batch. | `TestARestartDoesNotCreditANodeWithBlocksOfADroppedBatch` |
 | A validator with a key that the others lacked went on answering. | The state's fingerprint left keys out. | `TestAKeyChangesTheFingerprint` |
 | One node that dripped receipts held up a block for a minute. | The block was posted before the other nodes had it, and they were asked only once. | `TestANodeThatTrailedIsAskedAgainWhileAnotherDrips` |
-| A chain was abandoned that was never silent while settlement was heard (3534311 at 64d089e). | The voters were asked only before the wait for settlement, and both came back during it. | `TestAnAbandonIsRefusedIfItsChainIsHeardAgainWhileItWaits` |
-| A forgery was not reported (3450020 at 64d089e). | Only one validator could read its block, and only another heard settlement. That one now borrows the block. | `TestAForgeryFallsThoughOneVoterReadsItsChainAndAnotherSettlement` |
+| A chain was abandoned that was never silent while settlement was heard (3534311 at 64d089e). | The voters were asked only before the wait for settlement, and both came back during it. | `TestAbandonIsRefusedIfItsChainIsHeardAgainWhileItWaits` |
+| A forgery was not reported (3450020 at 64d089e). | Only one validator could read its block, and only another heard settlement. That one now borrows the block. | `TestForgeryFallsThoughOneVoterReadsItsChainAndAnotherSettlement` |
 
 ## In Belay, by an hour's attack with real processes
 
 Someone who wrote none of it tried to freeze a dependent chain, or to cause a false notice, and then attacked the cures. Two more did the same. **No hour has yet found nothing:** see [the rounds](hostile-rounds.md).
-The tests are in [`attack_test.go`](../test/stories/attack_test.go) and its neighbours.
+The tests are in [`batch_misplaced_test.go`](../test/stories/batch_misplaced_test.go) and its neighbours.
 
 | What broke | The cause | Reproduced by |
 |---|---|---|
-| A posted block was rolled back, and three chains froze for good. | Junk hashes took the room for a chain's batches, so a real one stayed unread. | `TestJunkHidesNoBatchFromARollback`, `TestJunkHidesNoBatchThatFinalityNeeds` |
-| After a restore, no chain showed a head. | All waited for one chain's backlog. | `TestABacklogHoldsNoOtherChainBackAfterARestore` |
-| A rollback went unreported for as long as its chain liked. | Each misplaced batch had its own wait. Each fall of a higher block restarted the gate. | `TestAStreamOfMisplacedBatchesHidesNoRollback`, `TestAStreamOfAnnouncementsHidesNoDeeperRollback` |
-| The diagnosis advised a void that undid a cross-safe block. | Its hash was posted again higher up, and the header withheld. | `TestAHashThatIsPostedAgainHigherUpIsMisplaced` |
-| The diagnosis advised abandoning an honest chain. | Another chain's block named one that it had not built. | `TestTheDiagnosisBlamesTheBlockThatNamesAnUnbuiltSource` |
-| A sound block became invalid. | It was compared with a branch that a misplaced batch had put it on. | `TestNoBlockIsRefutedAboveOneThatMayBeMisplaced` |
-| The consumer of a cross-safe log became invalid. | It matched a twin of its source that a notice had named, but that had never been live. | `TestNoConsumerFallsWithABlockThatWasOnlyAstray` |
-| A consumer held up its source for 55 s. | Each of 3,000 forgeries had the source read again, all at once. | `TestManyForgeriesOfOneChainHaveTheirSourceReadOnlyAFewTimes` |
-| One careless batch displaced sound blocks. | A pause used up the time for a run of conflicts, which a cure above had brought in. | `TestAPauseDoesNotUseUpTheWaitForAMisplacedBlocksHeader` |
-| The advised void did not end a wait. | The consumer went on waiting for the voided block's logs. | `TestAVoidEndsTheWaitForAPublishedBlockThatCannotBeRead` |
-| A chain held up others, and the diagnosis was empty. | It timed one cause, and any rise restarted the clock. | `TestAWayOutOfBurstsOfMisplacedBatches`, `TestAWayOutOfAChainThatDripsItsReceipts`, `TestAChainThatPostsOneBlockNowAndThenIsLate` |
-| The diagnosis advised undoing an honest chain's blocks. | A source was blamed for being named, and a consumer for naming a block that was kept out. | `TestAWayOutOfABlockThatNamesAPrunedOne`, `TestAWayOutOfAForgeryThatIsServedOnlyOnce`, `TestAWayOutOfAChainThatKeepsItsOwnBlocksOut` |
-| The new diagnosis blamed a healthy source, and advised an abandon that was always refused. | It added up short waits for different blocks. It took a chain for silent that the abandon did not. | `TestAChainThatRunsAheadGetsNoSourceBlamed`, `TestAWayOutOfHeadsThatHaveNoParents` |
-| One chain's slow node kept every other chain out of the archive. | Its segments took all the writers. | `TestOneChainKeepsNoOtherOutOfTheArchive` |
-| A posted, final block was rolled back after an outage, or a restore. | The wait for settlement ran out while its blocks were being read. | `TestCatchingUpWithSettlementRollsBackNothingPosted` |
-| A sound block became invalid. | A batch moved it to another parent during its second reading. | `TestABlockThatMovesDuringItsSecondReadingIsNotRefuted` |
-| One node of three caused retry until the next batch. | The sequencer's node stayed low, though the replicas kept rising. | `TestASequencersNodeThatStaysBehindCausesNoRetry` |
-| A late consumer got no notice. | Each rival of its source fell before it had been read twice. | `TestRivalsThatChangeFasterThanTheyAreReadHideNoLateConsumer` |
+| A posted block was rolled back, and three chains froze for good. | Junk hashes took the room for a chain's batches, so a real one stayed unread. | `TestBatch_JunkHidesNoBatchFromARollback`, `TestBatch_JunkHidesNoBatchThatFinalityNeeds` |
+| After a restore, no chain showed a head. | All waited for one chain's backlog. | `TestRestore_ABacklogHoldsNoOtherChainBackAfterARestore` |
+| A rollback went unreported for as long as its chain liked. | Each misplaced batch had its own wait. Each fall of a higher block restarted the gate. | `TestBatch_AStreamOfMisplacedBatchesHidesNoRollback`, `TestAnnouncement_AStreamOfAnnouncementsHidesNoDeeperRollback` |
+| The diagnosis advised a void that undid a cross-safe block. | Its hash was posted again higher up, and the header withheld. | `TestBatch_AHashThatIsPostedAgainHigherUpIsMisplaced` |
+| The diagnosis advised abandoning an honest chain. | Another chain's block named one that it had not built. | `TestDiagnosisBlamesTheBlockThatNamesAnUnbuiltSource` |
+| A sound block became invalid. | It was compared with a branch that a misplaced batch had put it on. | `TestBatch_NoBlockIsRefutedAboveOneThatMayBeMisplaced` |
+| The consumer of a cross-safe log became invalid. | It matched a twin of its source that a notice had named, but that had never been live. | `TestCascade_NoConsumerFallsWithABlockThatWasOnlyAstray` |
+| A consumer held up its source for 55 s. | Each of 3,000 forgeries had the source read again, all at once. | `TestForgery_ManyForgeriesOfOneChainHaveTheirSourceReadOnlyAFewTimes` |
+| One careless batch displaced sound blocks. | A pause used up the time for a run of conflicts, which a cure above had brought in. | `TestBatch_APauseDoesNotUseUpTheWaitForAMisplacedBlocksHeader` |
+| The advised void did not end a wait. | The consumer went on waiting for the voided block's logs. | `TestDigest_AVoidEndsTheWaitForAPublishedBlockThatCannotBeRead` |
+| A chain held up others, and the diagnosis was empty. | It timed one cause, and any rise restarted the clock. | `TestDiagnosis_AWayOutOfBurstsOfMisplacedBatches`, `TestDiagnosis_AWayOutOfAChainThatDripsItsReceipts`, `TestAChainThatPostsOneBlockNowAndThenIsLate` |
+| The diagnosis advised undoing an honest chain's blocks. | A source was blamed for being named, and a consumer for naming a block that was kept out. | `TestDiagnosis_AWayOutOfABlockThatNamesAPrunedOne`, `TestDiagnosis_AWayOutOfAForgeryThatIsServedOnlyOnce`, `TestDiagnosis_AWayOutOfAChainThatKeepsItsOwnBlocksOut` |
+| The new diagnosis blamed a healthy source, and advised an abandon that was always refused. | It added up short waits for different blocks. It took a chain for silent that the abandon did not. | `TestDiagnosis_AChainThatRunsAheadGetsNoSourceBlamed`, `TestDiagnosis_AWayOutOfHeadsThatHaveNoParents` |
+| One chain's slow node kept every other chain out of the archive. | Its segments took all the writers. | `TestArchive_OneChainKeepsNoOtherOutOfTheArchive` |
+| A posted, final block was rolled back after an outage, or a restore. | The wait for settlement ran out while its blocks were being read. | `TestSettlement_CatchingUpWithSettlementRollsBackNothingPosted` |
+| A sound block became invalid. | A batch moved it to another parent during its second reading. | `TestForgery_ABlockThatMovesDuringItsSecondReadingIsNotRefuted` |
+| One node of three caused retry until the next batch. | The sequencer's node stayed low, though the replicas kept rising. | `TestNode_ASequencersNodeThatStaysBehindCausesNoRetry` |
+| A late consumer got no notice. | Each rival of its source fell before it had been read twice. | `TestCascade_RivalsThatChangeFasterThanTheyAreReadHideNoLateConsumer` |
 | A forgery behind 4,096 waiting blocks got no notice. | Its block let go of its messages before the second that a proof takes. | `TestABlockKeepsItsMessagesUntilOneThatLooksWrongIsProvenSo` |
 | One chain's waiting messages had no bound in memory. | A block let go of them only once its digest was taken. | `TestBlocksThatHaveNoDigestHoldFewMessages` |
 | One chain's dropped blocks delayed unrelated cascades by 6 s. | Each rollback gave it 16 new blocks that took no turns, and a look went on after its block fell. | `TestOnlyAFewNearBlocksAreLookedAtAtOnce`. The same attack then cost 0.2 s. |
-| One slow node of three held up a restore for ten minutes. | A walk down a branch asked the next node only once the first had failed. | `TestOneSlowNodeHoldsUpNoRestore` |
-| A posted, final block was rolled back after an outage, again. | The walk down settlement's headers had only 5 s. | `TestALongWalkDownSettlementRollsBackNothingPosted` |
+| One slow node of three held up a restore for ten minutes. | A walk down a branch asked the next node only once the first had failed. | `TestRestore_OneSlowNodeHoldsUpNoRestore` |
+| A posted, final block was rolled back after an outage, again. | The walk down settlement's headers had only 5 s. | `TestSettlement_ALongWalkDownSettlementRollsBackNothingPosted` |
 | Recovery took over a minute after a gap of 500 settlement blocks, 150 ms away. | Their receipts were read one by one. They are now read 16 at a time, and it took 19 s, with a walk of 1,900 headers. A longer gap takes longer. | `TestSettlementsBlocksAreReadSideBySideAfterAnOutage` |
-| A restore made a finalized block invalid. | A misplaced batch whose header was slow was taken on trust. | `TestASlowHeaderUndoesNoFinalityAfterARestore` |
-| A slow chain's return to an old block got no notice after a restart. | The validator had forgotten what the node had shown, and waited for it to move. | `TestASlowChainsReturnIsReportedAfterARestart` |
-| Every command advised had been run, and a chain still waited. | Any other trouble of the chain at fault hid the void. | `TestAWayOutOfAPostedBlockThatNamesAnUnbuiltOne` |
+| A restore made a finalized block invalid. | A misplaced batch whose header was slow was taken on trust. | `TestRestore_ASlowHeaderUndoesNoFinalityAfterARestore` |
+| A slow chain's return to an old block got no notice after a restart. | The validator had forgotten what the node had shown, and waited for it to move. | `TestRollback_ASlowChainsReturnIsReportedAfterARestart` |
+| Every command advised had been run, and a chain still waited. | Any other trouble of the chain at fault hid the void. | `TestDiagnosis_AWayOutOfAPostedBlockThatNamesAnUnbuiltOne` |
 | One chain's waiting blocks delayed unrelated cascades by up to 13 s. | They took every core. They now take turns. | `go test ./internal/ingest/digest -run Turn`. The same attack then cost 0.3 s. |
-| A sound block became invalid. | A batch moved it to a wrong parent after it had been read. | `TestABlockThatABatchMovesToAWrongParentIsNotRefuted` |
+| A sound block became invalid. | A batch moved it to a wrong parent after it had been read. | `TestBatch_ABlockThatABatchMovesToAWrongParentIsNotRefuted` |
 | A circle of 4,101 blocks was never reported. | The first 4,096 filled their chain's queue, so the one that they waited for was never read. | `TestAFullQueueReadsTheBlocksBeyondItOnceAndDecidesThemLater`, a test of the queue |
-| A consumer still waited after its source was abandoned. | The source dripped its second reading, which had a minute. | `TestAVoidEndsTheWaitForAnAbandonedChainToDripASecondReading` |
-| One lying node of three had every chain's checks retry, or held a block up for 24 s. | It padded true receipts with white space, ever more slowly, until that looked usual. The next node is now asked after 2 s in any case. | `TestTheNextNodeIsAskedHoweverUsualASlowReplyLooks`; in `make attacks`, `TestAttackOneLiarPadsSettlementsReceipts`, `TestAttackTheSequencersNodePadsItsReceipts` |
-| One dripping node held a block up for over 30 s. | Replicas that trailed had answered with no receipts, as geth does, and were never asked again. | `TestANodeThatHadNoReceiptsYetIsAskedAgainWhileAnotherDrips`; in `make attacks`, `TestAttackTheSequencersNodeDripsBesideTrailingReplicas` |
-| One dripping node stopped the reading of settlement, or a refutation. | The block had been dropped, the honest nodes had forgotten it, and the read went on. | `TestTheReadOfADroppedSettlementBlockIsGivenUp`; in `make attacks`, `TestAttackOneLiarDripsASettlementBlockThatWasDropped`, `TestAttackOneLiarDripsASourceThatWasDropped` |
-| An abandoned chain's posted block was rolled back, and its consumer made invalid. | A reorganization that posted it again was recorded only in part, because of another chain's junk or one failed read. | `TestAReorganizationIsRecordedWholeHoweverMuchOneChainPosts`, `TestNoBlockFallsWhileAReorganizationIsRecordedInPart`; in `make attacks`, `TestAttackAReorganizationPostsAnAbandonedChainsBatchAgain` |
-| A rollback was never reported while settlement's receipts took longer than its blocks. | Fewer than 16 blocks were read one by one, so the reading never caught up. | In `make attacks`, `TestAttackSettlementsReceiptsTakeLongerThanItsBlocks` |
-| A quick chain 350 ms away was never heard. | Each poll walked down its new blocks in three round trips or more, and was too old by then. | In `make attacks`, `TestAttackAQuickChainIsFarAway` |
-| A chain and its dependents froze for good. | Its old batches were in a settlement block that took over 2 s to read, which was the limit. | In `make attacks`, `TestAttackOldBatchesAreInASlowBlock` |
-| A rollback waited for over 30 s. | One of settlement's nodes was dead, and another made up a backlog. | In `make attacks`, `TestAttackOneLiarMakesUpABacklogBesideADeadNode` |
-| A posted block was rolled back while a reader was reading its batch. | Only voters were asked whether they heard settlement. | In `make attacks`, `TestAttackOnlyAReaderHearsSettlement` |
-| A forgery got no notice. | Each rival of its source fell before it had been read twice. Only a late consumer had been covered. | In `make attacks`, `TestAttackRivalsChangeFasterThanAForgeryIsRefuted` |
-| A forgery got no notice in 30 s, with healthy nodes 400 ms away. | A call that raced a slow one took its connection as that came free, and closed it. So a node over 200 ms away was dialled again for each poll. | `TestADistantNodeKeepsItsConnection`; in `make attacks`, `TestAttackAForgeryAmongDistantNodes` |
-| An abandoned chain's posted block was rolled back, again. | Its batch was unread beside its own junk, or a liar showed only the start of the new branch. | In `make attacks`, `TestAttackAReorganizationSeemsToDropAnAbandonedChainsBatch` |
-| Nothing was finalized while settlement's node was 600 ms away. | Its word on finality had to be under 1 s old. | In `make attacks`, `TestAttackFinalityIsSlowToBeRead` |
-| A rollback waited for the chain's next block. | One replica trailed by nearly a second, so the sequencer's rival looked older than the suspicion. | In `make attacks`, `TestAttackOneRivalAndATrailingReplica` |
-| **A block whose batch was final was rolled back** after an outage. | A stuck node and a near one had fixed the settlement blocks to wait for, before a distant one was read. | `TestABatchIsWaitedForThoughOnlyTheLastNodeToBeReadBearsItOut`; in `make attacks`, `TestAttackAStuckNodeAnswersLongBeforeOneWithABacklog` |
-| The same, with healthy nodes. | One voter did not hear settlement, and was not told that the others were reading a backlog. | `TestARollbackWaitsForSettlementWhileAnotherValidatorReachesIt`; in `make attacks`, `TestAttackOneVoterIsCutOffWhileTheOthersReadABacklog` |
-| A posted block was rolled back while its batch was being read. | A validator had seen a rival once, long before, and waited only for the settlement blocks of that time. | `TestAnOldSuspicionWaitsForTheSettlementBlocksThatCameSince`; in `make attacks`, `TestAttackARivalWasSeenOnceLongAgo` |
-| One liar of three had an off-by-one batch displace a block. | It was asked first for each header, and used up the time. | `TestOneNodesHeaderShowsThatABatchIsOffByOne`; in `make attacks`, `TestAttackOneLiarHoldsBackMisplacedHeaders` |
-| A consumer fell though its abandoned source was back. | Its wait was reported before the return was agreed. | `TestAConsumerOfAChainThatIsReturningDoesNotFall`; in `make attacks`, `TestAttackAnAbandonedChainReturnsBetweenTwoBlocks` |
-| One liar of three held a rollback up for a minute. | Its made-up headers counted as a backlog, though the others concurred already. | `TestABranchThatIsBeingReadCountsOnlyIfAnotherNodeMayHaveIt`; in `make attacks`, `TestAttackOneLiarMakesUpABacklogBesideSlowReceipts` |
-| A rollback got no notice behind a settlement block that no node served. | The reading of each later block counted as progress. | In `make attacks`, `TestAttackOneSettlementBlockIsNeverServed`. **Open again,** as C-slow-receipts: the cure gave false notices. |
-| A rollback got no notice while settlement was down. | Another chain had posted the block's hash, in a batch that was read and not recorded. | `TestABlockWhoseBatchHasBeenReadIsNotRolledBack`; in `make attacks`, `TestAttackAnotherChainPostsTheHashOfABlockThatIsDropped` |
-| A consumer fell though its abandoned source was back, again. | The first cure waited only if the validator that read the consumer had heard the source already. | In `make attacks`, `TestAttackAnAbandonedChainReturnsDuringAnOutage` and `TestAttackOnlyOneVoterHearsAnAbandonedChainReturn` |
-| A sound block was refuted by a node that trailed by 0.8 s. | It counted as seen from a batch that had been dropped long before. | `TestARivalWhoseBatchWasDroppedIsSeenAfresh`; in `make attacks`, `TestAttackADroppedRivalIsPublishedMuchLater` |
-| A low head was reported after 12 s. | It sank in more steps than were timed. | In `make attacks`, `TestAttackAHeadSinksInManySteps` |
+| A consumer still waited after its source was abandoned. | The source dripped its second reading, which had a minute. | `TestAbandon_AVoidEndsTheWaitForAnAbandonedChainToDripASecondReading` |
+| One lying node of three had every chain's checks retry, or held a block up for 24 s. | It padded true receipts with white space, ever more slowly, until that looked usual. The next node is now asked after 2 s in any case. | `TestTheNextNodeIsAskedHoweverUsualASlowReplyLooks`; in `make attacks`, `TestNode_OneLiarPadsSettlementsReceipts`, `TestNode_TheSequencersNodePadsItsReceipts` |
+| One dripping node held a block up for over 30 s. | Replicas that trailed had answered with no receipts, as geth does, and were never asked again. | `TestANodeThatHadNoReceiptsYetIsAskedAgainWhileAnotherDrips`; in `make attacks`, `TestNode_TheSequencersNodeDripsBesideTrailingReplicas` |
+| One dripping node stopped the reading of settlement, or a refutation. | The block had been dropped, the honest nodes had forgotten it, and the read went on. | `TestTheReadOfADroppedSettlementBlockIsGivenUp`; in `make attacks`, `TestNode_OneLiarDripsASettlementBlockThatWasDropped`, `TestNode_OneLiarDripsASourceThatWasDropped` |
+| An abandoned chain's posted block was rolled back, and its consumer made invalid. | A reorganization that posted it again was recorded only in part, because of another chain's junk or one failed read. | `TestAReorganizationIsRecordedWholeHoweverMuchOneChainPosts`, `TestNoBlockFallsWhileAReorganizationIsRecordedInPart`; in `make attacks`, `TestAbandon_AReorganizationPostsAnAbandonedChainsBatchAgain` |
+| A rollback was never reported while settlement's receipts took longer than its blocks. | Fewer than 16 blocks were read one by one, so the reading never caught up. | In `make attacks`, `TestSettlementsReceiptsTakeLongerThanItsBlocks` |
+| A quick chain 350 ms away was never heard. | Each poll walked down its new blocks in three round trips or more, and was too old by then. | In `make attacks`, `TestRollback_AQuickChainIsFarAway` |
+| A chain and its dependents froze for good. | Its old batches were in a settlement block that took over 2 s to read, which was the limit. | In `make attacks`, `TestSettlement_OldBatchesAreInASlowBlock` |
+| A rollback waited for over 30 s. | One of settlement's nodes was dead, and another made up a backlog. | In `make attacks`, `TestNode_OneLiarMakesUpABacklogBesideADeadNode` |
+| A posted block was rolled back while a reader was reading its batch. | Only voters were asked whether they heard settlement. | In `make attacks`, `TestSettlement_OnlyAReaderHearsSettlement` |
+| A forgery got no notice. | Each rival of its source fell before it had been read twice. Only a late consumer had been covered. | In `make attacks`, `TestForgery_RivalsChangeFasterThanAForgeryIsRefuted` |
+| A forgery got no notice in 30 s, with healthy nodes 400 ms away. | A call that raced a slow one took its connection as that came free, and closed it. So a node over 200 ms away was dialled again for each poll. | `TestADistantNodeKeepsItsConnection`; in `make attacks`, `TestForgeryAmongDistantNodes` |
+| An abandoned chain's posted block was rolled back, again. | Its batch was unread beside its own junk, or a liar showed only the start of the new branch. | In `make attacks`, `TestAbandon_AReorganizationSeemsToDropAnAbandonedChainsBatch` |
+| Nothing was finalized while settlement's node was 600 ms away. | Its word on finality had to be under 1 s old. | In `make attacks`, `TestSettlement_FinalityIsSlowToBeRead` |
+| A rollback waited for the chain's next block. | One replica trailed by nearly a second, so the sequencer's rival looked older than the suspicion. | In `make attacks`, `TestRollback_OneRivalAndATrailingReplica` |
+| **A block whose batch was final was rolled back** after an outage. | A stuck node and a near one had fixed the settlement blocks to wait for, before a distant one was read. | `TestABatchIsWaitedForThoughOnlyTheLastNodeToBeReadBearsItOut`; in `make attacks`, `TestSettlement_AStuckNodeAnswersLongBeforeOneWithABacklog` |
+| The same, with healthy nodes. | One voter did not hear settlement, and was not told that the others were reading a backlog. | `TestARollbackWaitsForSettlementWhileAnotherValidatorReachesIt`; in `make attacks`, `TestSettlement_OneVoterIsCutOffWhileTheOthersReadABacklog` |
+| A posted block was rolled back while its batch was being read. | A validator had seen a rival once, long before, and waited only for the settlement blocks of that time. | `TestAnOldSuspicionWaitsForTheSettlementBlocksThatCameSince`; in `make attacks`, `TestRollback_ARivalWasSeenOnceLongAgo` |
+| One liar of three had an off-by-one batch displace a block. | It was asked first for each header, and used up the time. | `TestBatch_OneNodesHeaderShowsThatABatchIsOffByOne`; in `make attacks`, `TestNode_OneLiarHoldsBackMisplacedHeaders` |
+| A consumer fell though its abandoned source was back. | Its wait was reported before the return was agreed. | `TestAbandon_AConsumerOfAChainThatIsReturningDoesNotFall`; in `make attacks`, `TestAbandonedChainReturnsBetweenTwoBlocks` |
+| One liar of three held a rollback up for a minute. | Its made-up headers counted as a backlog, though the others concurred already. | `TestABranchThatIsBeingReadCountsOnlyIfAnotherNodeMayHaveIt`; in `make attacks`, `TestNode_OneLiarMakesUpABacklogBesideSlowReceipts` |
+| A rollback got no notice behind a settlement block that no node served. | The reading of each later block counted as progress. | In `make attacks`, `TestSettlement_OneSettlementBlockIsNeverServed`. **Open again,** as C-slow-receipts: the cure gave false notices. |
+| A rollback got no notice while settlement was down. | Another chain had posted the block's hash, in a batch that was read and not recorded. | `TestABlockWhoseBatchHasBeenReadIsNotRolledBack`; in `make attacks`, `TestRollback_AnotherChainPostsTheHashOfABlockThatIsDropped` |
+| A consumer fell though its abandoned source was back, again. | The first cure waited only if the validator that read the consumer had heard the source already. | In `make attacks`, `TestAbandonedChainReturnsDuringAnOutage` and `TestAbandon_OnlyOneVoterHearsAnAbandonedChainReturn` |
+| A sound block was refuted by a node that trailed by 0.8 s. | It counted as seen from a batch that had been dropped long before. | `TestARivalWhoseBatchWasDroppedIsSeenAfresh`; in `make attacks`, `TestConflict_ADroppedRivalIsPublishedMuchLater` |
+| A low head was reported after 12 s. | It sank in more steps than were timed. | In `make attacks`, `TestLowHead_AHeadSinksInManySteps` |
 
 ## In the gate, by the wider simulation and the audit
 
@@ -290,11 +290,11 @@ The tests are in [`attack_test.go`](../test/stories/attack_test.go) and its neig
 | A log was valid 13 s after its rollback. | A paused validator timed a low head from its waking. | `TestADipThatBeganDuringAPauseMayHaveLastedForAllOfIt` |
 | A posted block was rolled back. | A voter that could not hear settlement overtook one that could. | `TestARollbackWaitsForSettlementWhileAnotherValidatorReachesIt` |
 | A conflict took blocks that were built after its batch was dropped. | They were agreed while its record was held up. | `TestNoBlockJoinsABranchThatABatchIsAboutToDisplace` |
-| A block stayed undigested for a minute after a partition. | Its fetch had been lost, and no other validator stepped in. | `TestAFetchThatWasLostInAPartitionIsRepeatedOnceItHeals` |
+| A block stayed undigested for a minute after a partition. | Its fetch had been lost, and no other validator stepped in. | `TestDigest_AFetchThatWasLostInAPartitionIsRepeatedOnceItHeals` |
 | A chain that had just been added was sent back to a misplaced batch. | Nobody had yet read its header. | Seed 1350016 at 1e435af; `TestNoChainIsSentBackToAMisplacedBatch` |
 | A validator panicked as a chain was added. | Its survey had one chain fewer than its state. | The simulation, once in 30,000 seeds; `TestNothingIsTracedWhileAnAddedChainIsNotYetFollowed` |
-| A chain whose nodes answered was abandoned as silent (seeds 1705820, 1724130, 1725526 and 1733958 at a4f0765). | Behind a slow link, the blocks under each new head took over 1 s to read, and only a finished reading counted as an answer. | `TestAChainIsNotSilentWhileItsNewBlocksAreRead` |
-| After a restore, a batch at the wrong heights displaced blocks that had been finalized (seed 1732575 at a4f0765). | It began with the hash of a fallen block, which the node had forgotten. Belay knew that block's real height, but looked only on the branch. | `TestTheHashOfAFallenBlockAtAnotherHeightDisplacesNothing` |
+| A chain whose nodes answered was abandoned as silent (seeds 1705820, 1724130, 1725526 and 1733958 at a4f0765). | Behind a slow link, the blocks under each new head took over 1 s to read, and only a finished reading counted as an answer. | `TestAbandon_AChainIsNotSilentWhileItsNewBlocksAreRead` |
+| After a restore, a batch at the wrong heights displaced blocks that had been finalized (seed 1732575 at a4f0765). | It began with the hash of a fallen block, which the node had forgotten. Belay knew that block's real height, but looked only on the branch. | `TestBatch_TheHashOfAFallenBlockAtAnotherHeightDisplacesNothing` |
 | Settlement was not followed for 2 minutes (seed 2301108 at 2c29bc1). | One of its nodes dripped receipts. The other two had been cut off for a moment, and were not asked again. | `TestANodeThatWasCutOffIsAskedAgainWhileAnotherDrips` |
 | A restore failed though enough nodes were healthy (seed 2340837 at 2c29bc1). | One node was dead, and two trailed by 300 ms. | `TestANodeThatTrailsBesideADeadOneIsAskedAgain` |
 | A canonical log was called rolled back (3550470 at 64d089e). | Its block had been announced as dropped. Nodes that showed a new block on it, no higher than the last announced, were taken for replicas that keep the old ones. | `TestAFallenLogIsAbsentOnlyIfTheNodesShowThatItsHeightIsUnbuilt` |
@@ -311,14 +311,14 @@ The tests are in [`attack_test.go`](../test/stories/attack_test.go) and its neig
 | A block was rolled back after a dip of 3 s (history 8684, at 815bfb1). | A validator that had been cut off went on with its count from the dip before, against another block of that height. | `TestTheTimeOfADipDoesNotCountAgainstABlockThatCameSince` |
 | A forged batch was reported after 12 s (3762380 and 3810120 at 7a9c128). | Its conflict waited for settlement's next block, and its refutation for the one after. | `TestAPostedRivalCountsAsSeenFromWhenItsBatchWas` |
 | A posted block was rolled back (3491363 at 64d089e). | Every validator had read its batch, but that record was refused, and settlement was then cut off. The block fell as if nobody had seen it. | `TestABlockWhoseBatchHasBeenReadIsNotRolledBack` |
-| A chain was abandoned while settlement's node was frozen (seed 2470627, in the fourth campaign of [the journal](simulation.md#campaigns-and-the-cause-of-each-failure)). | A restarted validator took settlement for heard before it had seen it move. | `TestNoChainIsAbandonedBeforeSettlementIsSeenToMove` |
-| Behind links of 400 ms, no chain was sent back (2570125). | A poll waited its pace after the last reply, so each reading was over 1 s old for a moment, and the suspicion began again. | `TestADistantNodeIsPolledAgainAsSoonAsItAnswers` |
-| A canonical log was called rolled back (seeds 1743513 and 1753005 at a4f0765). | It was built while its chain was astray, and counted as undone though no notice had named it. | `TestWhatAChainBuiltWhileAstrayCountsOnceTheBatchIsDropped` |
-| A sound consumer became invalid (1704828 at a4f0765; 2042717, 2060045 and 2152570 at 5d8db25). | Nodes that held its source block were taken for replicas that keep a dropped branch, with no sign that it had been dropped again. | `TestNodesThatHoldALogsBlockRefuteNoConsumer`, `TestAnAnnouncedRewindToABlockRefutesNoConsumerOfIt` |
+| A chain was abandoned while settlement's node was frozen (seed 2470627, in the fourth campaign of [the journal](simulation.md#campaigns-and-the-cause-of-each-failure)). | A restarted validator took settlement for heard before it had seen it move. | `TestAbandon_NoChainIsAbandonedBeforeSettlementIsSeenToMove` |
+| Behind links of 400 ms, no chain was sent back (2570125). | A poll waited its pace after the last reply, so each reading was over 1 s old for a moment, and the suspicion began again. | `TestNode_ADistantNodeIsPolledAgainAsSoonAsItAnswers` |
+| A canonical log was called rolled back (seeds 1743513 and 1753005 at a4f0765). | It was built while its chain was astray, and counted as undone though no notice had named it. | `TestConflict_WhatAChainBuiltWhileAstrayCountsOnceTheBatchIsDropped` |
+| A sound consumer became invalid (1704828 at a4f0765; 2042717, 2060045 and 2152570 at 5d8db25). | Nodes that held its source block were taken for replicas that keep a dropped branch, with no sign that it had been dropped again. | `TestCascade_NodesThatHoldALogsBlockRefuteNoConsumer`, `TestAnnouncement_AnAnnouncedRewindToABlockRefutesNoConsumerOfIt` |
 | A log was valid 16 s after its rollback (1751501 at a4f0765). | A replica got the last dropped block after the notice, and that counted as a new one on top. | `TestBlocksDoNotReturnUnderOneThatTheSequencerDroppedWithThem` |
 | A displaced log was valid for 15 s (1714079 at a4f0765; 2040575 and 2073327 at 5d8db25). | The time that a freeze takes to show was added to an answer's 8 s. | `TestNoAllowanceIsAddedToTheTimeThatAFreezeTakesToShow` |
 | A posted block was rolled back (1712387 at a4f0765; 2040380 at 5d8db25). | Its batch had been read and was held up. Settlement's node then froze, and what it had shown no longer counted as news. | `TestABlockWhoseBatchHasBeenReadIsNotRolledBack`, `TestABlockWhoseBatchHasBeenSeenIsNotUnposted` |
-| A late consumer was never told (1704209 at a4f0765; 2031997 at 5d8db25). | Its source had rewound and stopped, so all its nodes counted as frozen. | `TestALateConsumerOfASourceThatHasRewoundAndStoppedFallsByAnAbandon` |
+| A late consumer was never told (1704209 at a4f0765; 2031997 at 5d8db25). | Its source had rewound and stopped, so all its nodes counted as frozen. | `TestCascade_ALateConsumerOfASourceThatHasRewoundAndStoppedFallsByAnAbandon` |
 | A chain was sent back to a dropped batch, or a message refuted by it (2063579, 2063617 and 2112457 at 5d8db25). | Slow settlement had frozen. Its next block was awaited only if Belay remembered that the chain had shown the posted block. | `TestAChainThatNeverShowedAPostedBlockIsSentBackOnlyOnceSettlementHasMoved` |
 | A low head was not reported after every validator had restarted. | Only the sequencer's node was remembered to have shown a block. | `TestALowHeadIsReportedOnlyIfEnoughNodesWereSeenToComeDown` |
 | After a restore, a lower finalized head was shown. | A cure above let a chain catch up before a batch that it rested on was taken whole. The core's model had been given the same wrong rule. | The simulation, once in 600 seeds; now the model too. |
@@ -343,14 +343,14 @@ The tests are in [`attack_test.go`](../test/stories/attack_test.go) and its neig
 | Cross-safe fell, though settlement posted the same batches again. | The reorganization was recorded only as far as a lagging node had it. | `TestAReorganizationIsNotRecordedOnlyAsFarAsANodeThatLagsHasIt`. It came back as C-reorg-in-part, and [was cured again](bug-b-seen-batches.md). No block falls: `TestNoBlockFallsWhileAReorganizationIsRecordedInPart`. |
 | A held fall made a sound block invalid (3163485). | The block came after the fall's cause had been taken back. | The script `rollbacks/fall-overtaken-by-a-consumer` |
 | A held fall undid blocks that the chain had gone back to (3231724). | The block that it had built on them had fallen again, so the head was as before. | The script `rollbacks/fall-overtaken-by-a-block-that-falls` |
-| A posted block was rolled back (3202660). | Settlement's node came back behind while its batch was on its way to the log, and seemed to have no more. | `TestNoFalseNoticeOfABlockWhoseBatchWasReadBeforeItsNodeFellBehind` |
+| A posted block was rolled back (3202660). | Settlement's node came back behind while its batch was on its way to the log, and seemed to have no more. | `TestRollback_NoFalseNoticeOfABlockWhoseBatchWasReadBeforeItsNodeFellBehind` |
 | An announcement undid a posted block (3432765, 3471429 at 64d089e). | The cure above noted a height, and from the first replies. A trailing node answered first, or the height was of another branch. | `TestARollbackWaitsForABlockThatSettlementsFirstRepliesDidNotBothHave`, `TestARollbackWaitsForAReorganizationThatOneNodeNoLongerShows` |
 | The consumer of a log that had reappeared became invalid (3921068 at 7a9c128). | The nodes had frozen before the log's first block, which only a batch brought, and were taken to have come down from it. | `TestALogThatOnlyABatchBroughtIsAbsentOnlyOnceItsNodeMoves` |
 | A forgery was never refuted while settlement's blocks came faster than they were recorded. | It too waited for settlement's latest head. | `TestAForgeryIsRefutedThoughSettlementIsNeverAllRecorded` |
-| The consumer of a posted log became invalid. | The cure above took settlement's word from before the source's nodes were heard again. | `TestARefutationWaitsForTheSettlementBlocksFromBeforeItsSourceWasHeard`; in `make attacks`, `TestAttackARivalIsPostedWhileItsChainIsNotHeard` |
+| The consumer of a posted log became invalid. | The cure above took settlement's word from before the source's nodes were heard again. | `TestARefutationWaitsForTheSettlementBlocksFromBeforeItsSourceWasHeard`; in `make attacks`, `TestConflict_ARivalIsPostedWhileItsChainIsNotHeard` |
 | A posted log was called absent, 10 ms after its batch (audit seed 320 or 321 at 4fa8931). | Inferred: one node showed the settlement block, an ailing one did not, and the third had yet to answer. | `TestSettlementIsNotTakenForRecordedBeforeItsThirdNodeHasAnswered` |
 | A held announcement undid a newer block after a recovery (one history in a million). | The recovery forgot the blocks' serial numbers. | The script `restores/held-announcement` |
-| A canonical log was called rolled back (chaos seed 460027). | Its chain announced the block as dropped, went back to it, and its sequencer died. The announcement then spoke for the replicas. | `TestAttackAnAnnouncementIsTakenBackAndTheSequencerDies` |
+| A canonical log was called rolled back (chaos seed 460027). | Its chain announced the block as dropped, went back to it, and its sequencer died. The announcement then spoke for the replicas. | `TestAnnouncementIsTakenBackAndTheSequencerDies` |
 | An abandoned chain lost blocks that a reorganization had posted again (3223887, and an attack). | The standing rule did not wait for batches that were yet to be taken. | The script `nodes/abandoned-chain-is-posted-again` |
 | A dropped batch displaced a newer block, behind frozen nodes of a settlement with 6 s blocks (3143049, 3223186). | Only a next block within 4 s was awaited, though the cascade's 10 s leave room for 7. | `TestASignOfLifeIsAwaitedWheneverItFitsInACascade` |
 | A conflict named a block that was built after its batch had been dropped. | Its evidence was dated from the first block displaced. | `TestAConflictIsDatedFromWhenItWasSeenHoweverOldItsBlocksAre` |
@@ -372,11 +372,11 @@ The tests are in [`attack_test.go`](../test/stories/attack_test.go) and its neig
 |---|---|---|
 | A validator panicked an hour after its start, if a chain had never been heard. | The reporter's timer began armed. | None now; that timer is gone |
 | Settlement was never followed past two blocks with 16,000 posted blocks each. | A record's limit was checked only before a block was added. | `TestSettlementBlocksTooLargeForOneRecordGoInSeveral` |
-| A consumer of a branch that settlement had displaced waited until that chain obeyed. | A higher head was taken to mean that the source might yet be canonical. | `TestAConsumerOfABranchAstrayFallsThoughTheSourceNeverObeys` |
+| A consumer of a branch that settlement had displaced waited until that chain obeyed. | A higher head was taken to mean that the source might yet be canonical. | `TestSettlement_AConsumerOfABranchAstrayFallsThoughTheSourceNeverObeys` |
 | One block stamped in milliseconds wiped its chain's log index on every validator. | Expiry went by the highest block, final or not. It now needs the finalized head and the machine's clock to agree. | `go test ./internal/logindex -run FromTheFuture` |
-| A forgery that named a block which the node had pruned waited for ever. | Only receipts could refute it, though timestamps would have. | `TestAForgeryThatNamesAPrunedBlockDoesNotWaitForEver` |
+| A forgery that named a block which the node had pruned waited for ever. | Only receipts could refute it, though timestamps would have. | `TestForgeryThatNamesAPrunedBlockDoesNotWaitForEver` |
 | A block with one source fallen and another finalized could not be reported. | Its digest kept a link below finality, which the core refuses. | `TestABlockFallsWithOneSourceThoughAnotherWasFinalizedMeanwhile` |
-| After a validator jumped to a checkpoint, newly final logs got retry until their chain finalized again. | The log index learned of finality only from records. | `TestFinalityLearnedFromACheckpointCanBeChecked` |
+| After a validator jumped to a checkpoint, newly final logs got retry until their chain finalized again. | The log index learned of finality only from records. | `TestMember_FinalityLearnedFromACheckpointCanBeChecked` |
 | A sound replica could be outvoted as diverged while it caught up. | Its beat took the fingerprint from a ring that a long batch had overwritten. | `TestABeatSentDuringALongCatchUpIsTrue` |
 | A diverged replica stopped answering, but could still refute blocks. | Nothing kept it from appending. | `TestATieIsDivergenceWhileItLastsAndBeingOutvotedIsForGood` |
 | A write was lost, and its last copy deleted, though that disk was sound. | When the system refused to open a log, as for a wrong owner or no file descriptors, the voter reported having none. | `TestALogOutOfReachIsNotTakenForLost` |
@@ -436,8 +436,8 @@ Their records were not kept, and a seed does not fix the timing. [The journal](a
 
 | What broke | Who was wrong | Reproduced by |
 |---|---|---|
-| Seed 178275108735: a chain was never told of a doomed block. | Belay. Two forged batches each named the other's chain, and each judgment waited for the other. No judgment waits now. | `TestTwoForgedBatchesThatComeFirstAndNameEachOtherStopNoChain` |
-| Seed 555000014608: a validator had not recovered after 20 s. | Belay. Some twenty forged batches had queued up, and most refutations waited for their source's next block. It recovered after about 25 s. **[It is as slow now](../docs/promises.md#what-the-promises-cost).** | `TestForgedBatchesInARowAreEachReportedAndTheRealOneRises` shows the order, and not the time |
+| Seed 178275108735: a chain was never told of a doomed block. | Belay. Two forged batches each named the other's chain, and each judgment waited for the other. No judgment waits now. | `TestBatch_TwoForgedBatchesThatComeFirstAndNameEachOtherStopNoChain` |
+| Seed 555000014608: a validator had not recovered after 20 s. | Belay. Some twenty forged batches had queued up, and most refutations waited for their source's next block. It recovered after about 25 s. **[It is as slow now](../docs/promises.md#what-the-promises-cost).** | `TestBatch_ForgedBatchesInARowAreEachReportedAndTheRealOneRises` shows the order, and not the time |
 | Three late cascades in 2,800 aimed seeds. | Belay, inferred. Their seeds were not kept, and 2,800 more had two. One was the first row again. In the other, a forged message named a chain that was in dispute behind a queue of forged batches. Each of those is now a rollback at once, with a clock of its own. | Both of those tests |
 
 ## In the simulator and the judge

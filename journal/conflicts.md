@@ -23,7 +23,7 @@ An unserved batch costs more blocks because its header is awaited for a second, 
 
 So trials do save blocks from a forged batch. But only a chain's own batcher can post one, and the same key can undo the same blocks with a sound rival. Trials protected against a mistake and not against an
 attack, and their price was a stall with no end, a second way to digest, and several of the wrong answers of [the gate](gate.md). We kept the half of the saving that is cheap: a batch whose block is
-*already known* to be invalid, or to have consumed from one that fell, displaces nothing (`TestAnInvalidBatchThatWasInFlightDisplacesNothing`).
+*already known* to be invalid, or to have consumed from one that fell, displaces nothing (`TestBatch_AnInvalidBatchThatWasInFlightDisplacesNothing`).
 
 ## Replaying history
 

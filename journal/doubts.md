@@ -3,7 +3,7 @@
 ## The problem
 
 At de916af3 several waits ended in a guess, and a wrong guess makes a sound block invalid for ever. Each row was first seen with real
-processes, some against anvil behind a mock gateway. The times are those of `test/stories/doubt_test.go` against that release.
+processes, some against anvil behind a mock gateway. The times are those of `test/stories/rollback_proof_test.go` against that release.
 
 | The event | What de916af3 did | The rule now |
 |---|---|---|

@@ -9,7 +9,7 @@ An operator does only what the diagnosis says. Below, A is the hostile chain, B 
 ## Round 1
 
 5 January 2027, 02:00 to 02:56 UTC. It began on 5c76433, and went on to the cures, at 18b824e, as they are in 288d1d1, and at 98ff324. The attacker read the core, the gate and the digester, and
-wrote each attack as a story. Most of those that are mended are now in [`attack_test.go`](../test/stories/attack_test.go), and [the list of bugs](bugs-found.md) names each one's test.
+wrote each attack as a story. Most of those that are mended are now in [`batch_misplaced_test.go`](../test/stories/batch_misplaced_test.go), and [the list of bugs](bugs-found.md) names each one's test.
 
 Most ran once, on one voter, on a machine of 32 cores with a load of 30 to 140. So a time is an order of magnitude, and "held" is not a proof.
 
@@ -44,7 +44,7 @@ That is mended for a block that was on the branch as shown.
 
 ### What was left open
 
-The diagnosis [has since been rebuilt](diagnosis.md#when-is-a-chain-stalled-and-by-whom). The stories named are in [`advice_test.go`](../test/stories/advice_test.go).
+The diagnosis [has since been rebuilt](diagnosis.md#when-is-a-chain-stalled-and-by-whom). The stories named are in [`diagnosis_advice_test.go`](../test/stories/diagnosis_advice_test.go).
 
 | Attack | What happened | Now |
 |---|---|---|
@@ -90,7 +90,7 @@ Three first cures closed the attack as it was written, and left its cause. A fou
 ## Round 2
 
 5 January 2027, 03:55 to 04:55 UTC, by someone new. It began on 1d54cbf, and followed the cures as they landed, up to 1387979. It found 26 faults, 7 of them in cures made during the hour.
-"Now" is as of the end of the hour, unless it says otherwise. The stories are in [`advice_test.go`](../test/stories/advice_test.go) and [`delay_test.go`](../test/stories/delay_test.go), and [the list of bugs](bugs-found.md) names each one's test.
+"Now" is as of the end of the hour, unless it says otherwise. The stories are in [`diagnosis_advice_test.go`](../test/stories/diagnosis_advice_test.go) and [`settlement_catching_up_test.go`](../test/stories/settlement_catching_up_test.go), and [the list of bugs](bugs-found.md) names each one's test.
 
 Most attacks ran once or twice, on one voter, on a busy machine of 32 cores. Many need A's own nodes to serve slowly, or not at all, as in round 1.
 
@@ -156,7 +156,7 @@ Three cures again closed the attack as it was written, and left its cause. Two t
 
 5 January 2027, 06:13 to 07:13 UTC, by someone new. It began on c0c3a22, and followed the cures as they landed, up to 2daad2c. **It found 24 faults, of which 6 are open.**
 It was not a whole hour of attack: the attacker wrote many of the cures within it, and was interrupted for several minutes.
-The stories of what is mended are in [`timed_attack_test.go`](../test/stories/timed_attack_test.go), which `make attacks` runs. [The list of bugs](bugs-found.md) names each one's test.
+The stories of what is mended are in [`node_lying_timed_test.go`](../test/stories/node_lying_timed_test.go), which `make attacks` runs. [The list of bugs](bugs-found.md) names each one's test.
 
 Most attacks ran once or twice, on one voter, on a busy machine of 32 cores. "Away" is a round trip. Voters that are "apart" talked through a proxy with that delay each way.
 That needed a build without the check that a voter listens on its own address, so those stories were not kept.
@@ -230,7 +230,7 @@ Two of the cures' own bounds were again what broke, and two faults came from cur
 
 5 January 2027, 07:18 to 08:11 UTC, by someone new. It began on 8d95d6c, and followed the cures as they landed, up to 95f7880. **It found 20 faults, of which 8 are open.**
 It was not a whole hour of attack: it was ended seven minutes early, and the attacker wrote most of the cures within it. Nothing found after 08:00 was mended.
-The stories of what is mended are in [`wait_attack_test.go`](../test/stories/wait_attack_test.go) and [`return_attack_test.go`](../test/stories/return_attack_test.go), which `make attacks` runs.
+The stories of what is mended are in [`settlement_slow_timed_test.go`](../test/stories/settlement_slow_timed_test.go) and [`abandon_returns_timed_test.go`](../test/stories/abandon_returns_timed_test.go), which `make attacks` runs.
 
 Each attack ran once or twice, on one voter unless the row names more, on a shared machine. "Away" is a round trip. In an *outage*, every validator is down while settlement goes on.
 

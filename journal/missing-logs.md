@@ -29,4 +29,4 @@ archive like none. Waiting stalls the consumer's chain until the logs return or 
 - Every voter has started on an old disk. Settlement that is unreached then hides final batches. So until a validator has read settlement since its start, it tells of no such wait, and a forced
   abandon is refused until some voter has. To take the decree and put off its falls would need a second kind of staleness in the core. A void still needs only a quorum.
 
-The tests are in `test/stories/abandon_posted_test.go`.
+The tests are in `test/stories/abandon_old_disks_test.go`.

@@ -14,4 +14,4 @@
 
 `belay notices --after N` shows what is kept on both sides of a restore, and then fails, so that a script does not miss the gap.
 
-**Tests.** `TestARestoreKeepsItsBackupsNoticesAsHistory` and `TestTheCommandsShowTheNoticesFromBeforeARestore`.
+**Tests.** `TestRestoreKeepsItsBackupsNoticesAsHistory` and `TestTheCommandsShowTheNoticesFromBeforeARestore`.

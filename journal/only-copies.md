@@ -11,13 +11,13 @@ Once a chain's nodes are gone, the index and the archive are no cache. A review 
 | A new disk was ready with no `fsync`, or with a record whose pages were lost. | It verifies and syncs first. Only copies are also synced every 2 s. | `TestANewDiskIsReadyOnlyOnceItsCopiesWouldOutlastALossOfPower` |
 | Damage was found only when a check read that very page. | A daily scrub. | `TestTheScrubMendsAnOnlyCopyThatNobodyReads` |
 | A proxy's page with status 200 passed for an empty listing. | The reply's root element is checked. | `TestAProxysPageIsNotTakenForAListing` |
-| A drill's marks of finality were believed (C-foreign-index). | See below. | `TestADrillsIndexIsNotBelievedByTheRealCluster` |
+| A drill's marks of finality were believed (C-foreign-index). | See below. | `TestArchive_ADrillsIndexIsNotBelievedByTheRealCluster` |
 
 ## Marks of finality
 
 | Option | Outcome |
 |---|---|
-| Believe only what parent links have reached | Tried. `TestReplacingDisksKeepsARetiredChainsLogsThoughAnObjectIsDamaged` failed below a gap. By the backfill's pace, each start would also withhold a week of 12 chains for 72 s. |
+| Believe only what parent links have reached | Tried. `TestArchive_ReplacingDisksKeepsARetiredChainsLogsThoughAnObjectIsDamaged` failed below a gap. By the backfill's pace, each start would also withhold a week of 12 chains for 72 s. |
 | Each mark has its writer's name, and one right mark proves that writer's lower ones | Tried, in about 70 lines. It passed both tests. But all of de916af3's marks shared one name, so a mixed index stayed believed, and earlier processes' marks still waited for the backfill. |
 | The same, but a mark also names the last earlier one that was proved, and unnamed marks are proved singly and written again | Chosen. A start opens one segment for each earlier process. |
 

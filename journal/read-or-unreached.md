@@ -100,7 +100,7 @@ A cluster at baa0000 [moves by backup and restore](../docs/operations.md#moving-
 
 ## What an independent review found
 
-It attacked these rules with real processes. The tests are in `test/stories/gate_attack_test.go` and `gate_attack_timed_test.go`.
+It attacked these rules with real processes. The tests are in `test/stories/rollback_settlement_test.go` and `settlement_outages_timed_test.go`.
 
 | What showed | The cause | The cure |
 |---|---|---|

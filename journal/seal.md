@@ -5,8 +5,8 @@
 A Raft log does not show how much of its end was agreed. When most disks are lost or old, the cluster goes on from one log. A notice at its end may have been agreed and told, and must stay.
 Or a leader that was cut off appended it, and the others finalized its blocks. [The first cure](bug-a-recovered-notice.md) guessed, by a file of counts. A review then showed two wrong answers at de916af3, each in 5 runs of 5:
 
-- A plain start applied a rollback that was never agreed, and a finalized block became invalid for ever (`TestAPlainStartKeepsNoRollbackThatWasNeverAgreed`).
-- So did `recover`, when the log had gone back and `log.counts` had counted another notice of the same number (`TestACountOfAnotherNoticeVouchesForNoRollback`).
+- A plain start applied a rollback that was never agreed, and a finalized block became invalid for ever (`TestNotice_APlainStartKeepsNoRollbackThatWasNeverAgreed`).
+- So did `recover`, when the log had gone back and `log.counts` had counted another notice of the same number (`TestNotice_ACountOfAnotherNoticeVouchesForNoRollback`).
 
 The opposite guess lost a notice that others had told. That was the known issue A-doubtful-notice.
 
@@ -30,11 +30,11 @@ The review's trial ran `cascades.yaml` twice on each build, on three cores. The 
 - **A checkpoint is saved only where no seal is due.** Otherwise it could hold a notice whose seal comes after it, and two copies of one log would disagree about what a restart drops.
 
 Every validator appends the seal as it applies the notice. The leader is first, so the cost is one round. The others' seals are a few bytes each, and are sent again to a new leader like any record.
-If only the leader sealed, a follower would need a timer, and a leader that had diverged would stall them all (`TestANoticeIsToldThoughTheLeaderDiesBeforeItsSeal`).
+If only the leader sealed, a follower would need a timer, and a leader that had diverged would stall them all (`TestNoticeIsToldThoughTheLeaderDiesBeforeItsSeal`).
 
 ## What it costs
 
-If every voter stops between a notice and its seal, the notice is judged again from the chains (`TestANoticeThatACrashLeftUnsealedIsJudgedAgain`). A void in that place was not acknowledged, and must be repeated.
+If every voter stops between a notice and its seal, the notice is judged again from the chains (`TestNoticeThatACrashLeftUnsealedIsJudgedAgain`). A void in that place was not acknowledged, and must be repeated.
 
 The logs of de916af3 have no seals. A plain start keeps all their notices, as that release did. `recover` refuses such a log if its last notice is uncounted and some voter is unheard, and names the release that can guess.
 

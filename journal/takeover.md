@@ -22,7 +22,7 @@ So the old voters are silent 10 s after the posting, or four block times and 2 s
 The signed log is in no public answer, and not in the agreed log. Otherwise whoever could read a staging copy's status could stop the real cluster.
 
 **The cost.** One transaction in a disaster. Finalized logs get retry, and gates close, after 8 s without settlement, or while its only node is known to be behind.
-`TestFinalizedHoldsAfterARestartAgainstANodeThatIsBehind` demanded valid there. It now demands the same finalized head, and retry.
+`TestSettlement_FinalizedHoldsAfterARestartAgainstANodeThatIsBehind` demanded valid there. It now demands the same finalized head, and retry.
 
 **What it cannot do.**
 
@@ -35,4 +35,4 @@ The signed log is in no public answer, and not in the agreed log. Otherwise whoe
 **Old secrets, again.** A restore at first dropped every earlier key. A later restore from an older backup, with its secret, then waited out a takeover that nobody heeded.
 So a cluster now keeps them (`TestARestoredClusterHeedsTheSecretOfAnOlderBackup`), and only `--forget-old-secrets` drops them.
 
-**Tests.** `test/stories/takeover_test.go`, `TestMostVotersThatRecoverGaveUpConfirmNothingWhenTheyWake`, and on real geth `TestAPrintedTakeoverStopsTheOldCluster`.
+**Tests.** `test/stories/takeover_old_voters_test.go`, `TestRestore_MostVotersThatRecoverGaveUpConfirmNothingWhenTheyWake`, and on real geth `TestAPrintedTakeoverStopsTheOldCluster`.

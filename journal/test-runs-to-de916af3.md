@@ -331,7 +331,7 @@ voided a block, and ran the examples of the Go and TypeScript clients. Every pro
 | What broke | The cause | Reproduced by |
 |---|---|---|
 | With `$BELAY_CONFIG` set, a halt went to the demo's cluster. | [The demo's variables outranked it.](bug-d-two-clusters.md) | `TestVariablesThatNameTwoClustersHaltNeither` |
-| After `chains confirm`, and while a rollback waited, `status` said that honest nodes may have been broken into. | [They were compared with a log that was out of date.](bug-d9-wrong-reports.md) | `TestAClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes`, `TestARollbackThatHasWaitedLongForSettlementAccusesNoNode` |
+| After `chains confirm`, and while a rollback waited, `status` said that honest nodes may have been broken into. | [They were compared with a log that was out of date.](bug-d9-wrong-reports.md) | `TestDiagnosis_AClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes`, `TestDiagnosis_ARollbackThatHasWaitedLongForSettlementAccusesNoNode` |
 
 ## Testers who tried to break it
 

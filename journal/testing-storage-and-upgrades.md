@@ -22,7 +22,7 @@ That reading is made by the index's writer, which waits for at most 4 s. To read
 - A forced abandon before or after a batch with a gap, a rival, or blocks that no node serves. A consumer of an unposted block fell in 1.1 to 1.2 s, and one of a posted block stood.
 - The headers of 14 real blocks, of Ethereum, the OP Stack and Arbitrum, gave their timestamps. They take 509 to 649 bytes. Catching up on 9,000 blocks took 10.1 s of CPU, against 10.5 s without headers.
 
-`TestASlowStoreDelaysNoForgeryBeyondItsQueue` is bound by CPU, and is no slower than it was. In six alternating runs on three crowded cores, de916af3 took 6.6 to 12.6 s (median 9.0), and was late twice.
+`TestDigest_ASlowStoreDelaysNoForgeryBeyondItsQueue` is bound by CPU, and is no slower than it was. In six alternating runs on three crowded cores, de916af3 took 6.6 to 12.6 s (median 9.0), and was late twice.
 Its successor took 5.1 to 18.4 s (median 8.3), and was late once.
 
 ## What is left

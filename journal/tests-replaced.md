@@ -11,15 +11,15 @@ The contract changed, and so did the tests that demanded the old behaviour. [The
 
 | Old | New | The promise now |
 |---|---|---|
-| Eight tests of frozen nodes, such as `TestAFrozenNodeKeepsNothingValid` | The same, with longer waits | A node is frozen after at least 8 s. |
-| `TestALowerHeadIsARollbackThoughNobodySawItFall`, `TestALowHeadIsReportedAfterEveryValidatorHasRestarted` | `TestALowerHeadThatNobodySawFallIsOnlyADoubtUntilTheChainBuilds`, `TestALowHeadIsReportedOnlyIfEnoughNodesWereSeenToComeDown` | A low head after a break is only a doubt. |
-| The restart or break in `TestARewindThatOnlyTheSequencersNodeShows…`, `TestWhoeverSawANodeShowAndLeave…`, `TestBlocksAboveALowHeadOfUnknownAge…`, `TestALowHeadCountsOnlyWhile…` and `TestARestartDoesNotCreditANode…` | No notice is demanded after it. | The same |
+| Eight tests of frozen nodes, such as `TestNode_AFrozenNodeKeepsNothingValid` | The same, with longer waits | A node is frozen after at least 8 s. |
+| `TestALowerHeadIsARollbackThoughNobodySawItFall`, `TestALowHeadIsReportedAfterEveryValidatorHasRestarted` | `TestLowHead_ALowerHeadThatNobodySawFallIsOnlyADoubtUntilTheChainBuilds`, `TestALowHeadIsReportedOnlyIfEnoughNodesWereSeenToComeDown` | A low head after a break is only a doubt. |
+| The restart or break in `TestNode_ARewindThatOnlyTheSequencersNodeShows…`, `TestWhoeverSawANodeShowAndLeave…`, `TestBlocksAboveALowHeadOfUnknownAge…`, `TestALowHeadCountsOnlyWhile…` and `TestARestartDoesNotCreditANode…` | No notice is demanded after it. | The same |
 | `TestReplicasThatAnswerFirstAfterAnOutage…` | Retry lasts until the chain builds. | Retry, once the sequencer's node is unheard and no block has come for 8 s |
-| `TestALateConsumerFallsThoughTheSourceNeverRebuilds`, `…ThoughItsSourceHasRewoundAndStopped`, `TestALateConsumerOfAnAnnouncedRewindFalls…` | `TestALateConsumerFallsOnceTheSourceRebuilds`, `…HasRewoundAndStoppedFallsByAnAbandon`, `…WaitsUntilTheReplicasShowANewBlock`. In two more stories the source now builds. | A consumer from after the notice waits for its source to build. |
+| `TestALateConsumerFallsThoughTheSourceNeverRebuilds`, `…ThoughItsSourceHasRewoundAndStopped`, `TestALateConsumerOfAnAnnouncedRewindFalls…` | `TestCascade_ALateConsumerFallsOnceTheSourceRebuilds`, `…HasRewoundAndStoppedFallsByAnAbandon`, `…WaitsUntilTheReplicasShowANewBlock`. In two more stories the source now builds. | A consumer from after the notice waits for its source to build. |
 | The announced cases of `absent_test.go`; `TestABlockThatWasAnnouncedIsNotNewWhenAReplicaGetsIt` | `TestNoTimeRefutesAConsumerFromAfterTheNotice`, `TestAnAnnouncementRefutesAConsumerFromBeforeItsNotice…` | The same |
-| `TestAConflictIsReportedThoughNodesThatAreHeardWithholdItsHeader`, `TestAConflictHidesNoRollbackThatALowHeadShows`, `TestNoConflictIsTakenOnTrustWhileARestoreCatchesUp` | `TestAConflictIsReportedOnceANodeServesItsHeader`, `TestALowHeadUnderAMisnumberedBatchIsReported…`, `TestNoNoticeRestsOnAPostedBlockUntilItsHeaderIsServed`. Five more keep their names. | A conflict's clock starts once its header is served. |
-| `TestAChainThatObeysMayShowTheSiblingForLonger` | `TestASiblingOfTheBlockToRebuildOnIsOnlyADoubtUntilItHasAChild`. In three stories and `wentBack`, the chain now builds or announces. `TestAttackLateALowHeadOnAnOldBranch` is marked. | A return, or a sibling of `rebuildOn`, is only a doubt. |
-| 15 stories and 9 tests of `verdict` in which a late or withdrawn announcement did nothing, or the nodes had to bear it out; `TestOnlyAConsumerThatCameBeforeAnAnnouncementFallsWithIt` | `TestAnAnnouncementCountsThoughItIsTakenBack`, `TestAnAnnouncementFellsNothingOnceItsLastBlockHasAChild`, `verdict/announcement_test.go`, `TestAConsumerThatCameBeforeAnAnnouncementsNoticeFallsWithIt` | An announcement binds, even if it is taken back. |
+| `TestAConflictIsReportedThoughNodesThatAreHeardWithholdItsHeader`, `TestAConflictHidesNoRollbackThatALowHeadShows`, `TestNoConflictIsTakenOnTrustWhileARestoreCatchesUp` | `TestConflictIsReportedOnceANodeServesItsHeader`, `TestLowHeadUnderAMisnumberedBatchIsReported…`, `TestNoNoticeRestsOnAPostedBlockUntilItsHeaderIsServed`. Five more keep their names. | A conflict's clock starts once its header is served. |
+| `TestAChainThatObeysMayShowTheSiblingForLonger` | `TestASiblingOfTheBlockToRebuildOnIsOnlyADoubtUntilItHasAChild`. In three stories and `wentBack`, the chain now builds or announces. `TestLowHeadOnAnOldBranch` is marked. | A return, or a sibling of `rebuildOn`, is only a doubt. |
+| 15 stories and 9 tests of `verdict` in which a late or withdrawn announcement did nothing, or the nodes had to bear it out; `TestOnlyAConsumerThatCameBeforeAnAnnouncementFallsWithIt` | `TestAnnouncementCountsThoughItIsTakenBack`, `TestAnnouncementFellsNothingOnceItsLastBlockHasAChild`, `verdict/announcement_test.go`, `TestAConsumerThatCameBeforeAnAnnouncementsNoticeFallsWithIt` | An announcement binds, even if it is taken back. |
 | Six scripts of announcements; `restores/held-announcement`; the core's `doubt_test.go` | Rewritten; `TestAfterARestoreAnAnnouncementWaits…`; the same, under rules 1 | The same |
 | Every raw call of `belay_announceRewind` | It sends a number, and expects an outcome. | A call with no number is refused. |
 
@@ -27,26 +27,26 @@ The contract changed, and so did the tests that demanded the old behaviour. [The
 
 | Old | New | The promise now |
 |---|---|---|
-| `TestNoBlockWaitsFor…`: an abandoned chain's old logs, its late batch, logs that every voter lacks, lost logs while a voter is down, a dripped second reading | `TestABlockWaitsFor…` and `TestAVoidEndsTheWaitFor…`. Each demands the wait, and then the rise or the advised void. | A block that needs an abandoned chain's posted logs waits for them, or for a void. |
-| `TestAForgeryOfAnAbandonedChainFallsThoughOnlyOneValidatorIsServed`; two `TestAWayOut…` | `…WaitsWhileOnlyOneValidatorIsServed`; the advice is now a void | The same |
+| `TestAbandon_NoBlockWaitsFor…`: an abandoned chain's old logs, its late batch, logs that every voter lacks, lost logs while a voter is down, a dripped second reading | `TestABlockWaitsFor…` and `TestAVoidEndsTheWaitFor…`. Each demands the wait, and then the rise or the advised void. | A block that needs an abandoned chain's posted logs waits for them, or for a void. |
+| `TestAForgeryOfAnAbandonedChainFallsThoughOnlyOneValidatorIsServed`; two `TestDiagnosis_AWayOut…` | `…WaitsWhileOnlyOneValidatorIsServed`; the advice is now a void | The same |
 | Four scripts of abandons, and the model's `waitingFor` | They fell a block that waits for an unposted one. | The same |
-| Four tests of `ConfirmLost`, and the guards of that code | Deleted with it. `TestAnObjectWhoseDigestIsForgottenIsKeptAndItsConsumerWaits` | The same |
+| Four tests of `ConfirmLost`, and the guards of that code | Deleted with it. `TestRestore_AnObjectWhoseDigestIsForgottenIsKeptAndItsConsumerWaits` | The same |
 | `TestFinalMayPrecedeItsBlock`, `TestARefusedBlockIsLeftToTheArchiveOnlyOnceTheBucketHasListedIt` | The mark is first linked; `…OnlyOnceItHasItsReceipt` | [A stored fact must link to an agreed one.](only-copies.md) |
 
 ### The log, restores and formats
 
 | Old | New | The promise now |
 |---|---|---|
-| Three `TestARecovery…` of notices that a voter had not seen agreed; `TestARecoveryIsGivenWhatAnotherSurvivorHadCounted` | `TestARecoveryKeepsJustTheSealedNotices`, `TestARecoveryGuessesNothingAboutALogFromBeforeSeals`, `TestACountOfAnotherNoticeVouchesForNoRollback` | Durability, by [the seal](seal.md) |
+| Three `TestARecovery…` of notices that a voter had not seen agreed; `TestARecoveryIsGivenWhatAnotherSurvivorHadCounted` | `TestARecoveryKeepsJustTheSealedNotices`, `TestARecoveryGuessesNothingAboutALogFromBeforeSeals`, `TestNotice_ACountOfAnotherNoticeVouchesForNoRollback` | Durability, by [the seal](seal.md) |
 | The marked tests of A20, A21 and B13-restore | Each passes with a store, and has a twin without one. | [Three limits](what-no-system-can-do.md) |
-| The marked tests of B13-held-notice and D-lost-count | `TestANoticeThatWasHeldUpNamesANewerBlockOnlyIfBuiltOnOneThatItReplaces`, `TestANoticeCountsTheMessagesOfEveryBlockThatWasRead` | A notice's moment leaves out blocks built since. It counts the blocks that were read. |
-| `TestMostVotersThatRecoverGaveUp…`; `TestFinalizedHoldsAfterARestartAgainstANodeThatIsBehind`; every confirmation | A takeover is posted; a finalized log is retry while settlement is unread; it gives `votersStopped` | Voters that were given up say nothing valid. |
-| `TestSyncStatusGoesByANoteThatComesLate`, and four guards | Deleted with those notes. `TestSyncStatusDoesNotGoBackThoughNoNoteHasTheLostRetirement` passes. | It may say retry after a restore. |
+| The marked tests of B13-held-notice and D-lost-count | `TestANoticeThatWasHeldUpNamesANewerBlockOnlyIfBuiltOnOneThatItReplaces`, `TestNoticeCountsTheMessagesOfEveryBlockThatWasRead` | A notice's moment leaves out blocks built since. It counts the blocks that were read. |
+| `TestRestore_MostVotersThatRecoverGaveUp…`; `TestSettlement_FinalizedHoldsAfterARestartAgainstANodeThatIsBehind`; every confirmation | A takeover is posted; a finalized log is retry while settlement is unread; it gives `votersStopped` | Voters that were given up say nothing valid. |
+| `TestSyncStatusGoesByANoteThatComesLate`, and four guards | Deleted with those notes. `TestOPStack_SyncStatusDoesNotGoBackThoughNoNoteHasTheLostRetirement` passes. | It may say retry after a restore. |
 | `TestYesVoidsNoBlockThatMayHaveBeenFinalized` | `--yes` voids nothing at all. | Only an operator's decree |
 | 16 tests that read versions before de916af3; `TestAFolderOfAnEarlierVersionIsRefusedBeforeItIsTouched` | Deleted with that code; `TestUpgradeRefusesAFolderFromBeforeDe916af3Untouched` | Upgrades begin at de916af3. |
 | `TestCheckpointFormatIsPinned`, and three `TestACheckpointWithout…IsRead` | `TestSavedLogsGiveWhatTheirReleaseGave` | The same |
 | `TestAnotherKeyDiscardsTheFiles`, `TestAnEarlierVersionIsRefusedWhicheverEndCalls` | `TestAnotherKeyNeitherReadsNorDeletesTheFiles`, `TestPeersVersionsMustOverlapWhicheverEndCalls` | A later format changes nothing. |
-| `TestAMisreadTimestampFellsNoSoundBlock` wanted an alarm. | It wants the consumer to rise. | A flipped bit spoils nothing that is for ever. |
+| `TestDigest_AMisreadTimestampFellsNoSoundBlock` wanted an alarm. | It wants the consumer to rise. | A flipped bit spoils nothing that is for ever. |
 
 ### The judges
 
@@ -85,9 +85,9 @@ A further review read the changes below, and ran nothing. What it found to check
 | The core's model finalized before the confirmation, forgot links for any chain's loss, and kept a block above an unread one as read. | It does none of those, and must still agree exactly with the core. | The first two are stricter. The third copies the core's rule, so it is no second opinion on that. |
 | Meridian's judge took the nodes' lag as a check was sent. | For a paused validator, [as it wakes](bug-b14-chaos-460148.md). *Weaker,* and right. Its pair of histories covers only `invalid`, though a late `valid` gets the same lag. | "An answer is judged at some moment between its sending and its receipt." |
 | The simulation restored no cluster that had a dead chain. | It does. A chain that waits for a dead one's logs is counted as A21. | At first that stopped the cascade's clock for every chain. *Tightened:* the others are timed. |
-| `TestAHeaderCanBeAskedOfAllNodesAtOnce` | `TestOneNodesHeaderShowsThatABatchIsOffByOne`. It has harder nodes, but is *weaker* on time: it has only a story's usual wait. | The function is gone. |
-| `TestASlowStoreDelaysNoForgerysNotice` and `TestABlockBeyondAFullQueueFallsWithItsSource` ran with the other stories. | They are unchanged, in `make attacks`. *Weaker:* they run without the race detector and the core's audits. | They are timed. With under 16 cores `make test` runs no timed test, so not these, nor the six attacks and eight scenes that are marked as open bugs. |
-| `TestReplacingDisksOneAtATimeKeepsARetiredChainsFinalLogs` had one batch of 10,000 blocks. | It has a hundred batches. | Only the story's beginning differs. |
+| `TestAHeaderCanBeAskedOfAllNodesAtOnce` | `TestBatch_OneNodesHeaderShowsThatABatchIsOffByOne`. It has harder nodes, but is *weaker* on time: it has only a story's usual wait. | The function is gone. |
+| `TestDigest_ASlowStoreDelaysNoForgerysNotice` and `TestDigest_ABlockBeyondAFullQueueFallsWithItsSource` ran with the other stories. | They are unchanged, in `make attacks`. *Weaker:* they run without the race detector and the core's audits. | They are timed. With under 16 cores `make test` runs no timed test, so not these, nor the six attacks and eight scenes that are marked as open bugs. |
+| `TestArchive_ReplacingDisksOneAtATimeKeepsARetiredChainsFinalLogs` had one batch of 10,000 blocks. | It has a hundred batches. | Only the story's beginning differs. |
 | `TestAnOldBackupDoesNotHoldTheKeyThatARestoredClusterUses` wanted a new key after a restore. | `TestAPairOfLogsThatWasFoundWithTheKeyDoesNotCollideInTheBlockThatEmitsOne` | [A new key could lose the only copy of some logs](bug-d12-key.md). |
 | The core's model, and two scripts, forgot a backup's links and digests for good. | They [give the links back](bug-b13-restore.md), and [the digests](bug-a21-dead-chain-after-a-restore.md). | They pinned B13-restore and A21. |
 | The core's model kept a block invalid through a restore, though it had had no notice. | It [reprieves that block](bug-a-silent-invalid.md). | It pinned A-silent-invalid. |
@@ -119,7 +119,7 @@ A fourth review read the last changes, up to 4d09279. It did not run these tests
 | It [spares a consumer while its source's final headers are unread](bug-b13-restore.md#what-an-independent-review-found). | It copies the core here too. That keeps a finalized block from falling, and is *weaker* on Containment: a consumer in a final batch stays spared, even if those headers then prove sound. That is a narrower case of B13-restore, which the marked test does not show. |
 | `finalizesWhatWasCrossSafe` leaves out a batch that stops at a reprieved block, those after it, and their consumers. | *Weaker* than the promises, by the open bug A-reprieve-waits. It changes nothing for a backup with no reprieve, and those blocks must still be finalized once the nodes return. Such histories are not counted, so no test fails if they grow commoner. |
 | `TestOnlyAnOperatorCanVouchForWhatSettlementsNodesHaveDropped` wants a refusal where it wanted anchors. | Stricter. It keeps both its other refusals, and wants the same anchors once the operator vouches for more. |
-| `TestAttackABlockThatWasAnnouncedWhilePostedFallsAtItsFirstRival` and `TestAttackAnAnnouncementCountsThoughItsBatchWasDroppedUnseen` | The first is *weaker* than the story that it replaces, and right: an announcement of posted blocks does nothing. It wants a fall, where that one took retry. The second has the old demand, from the acknowledgement on. So retry passes it, and it does not show that a notice comes. |
+| `TestAnnouncement_ABlockThatWasAnnouncedWhilePostedFallsAtItsFirstRival` and `TestAnnouncementCountsThoughItsBatchWasDroppedUnseen` | The first is *weaker* than the story that it replaces, and right: an announcement of posted blocks does nothing. It wants a fall, where that one took retry. The second has the old demand, from the acknowledgement on. So retry passes it, and it does not show that a notice comes. |
 
 The second review also named what replaced each unit test that went with the gate's timers. The waits are now those of [the new rule](read-or-unreached.md).
 
@@ -151,25 +151,25 @@ Each of the first three has small histories in [`truth_test.go`](../meridian/str
 
 | Old | New | Why |
 |---|---|---|
-| `TestAForgedRivalDisplacesNothing` | `TestAForgedBatchIsARollbackAndIsThenSkipped` | The batch displaces first. Both notices are exact, and the published block returns. |
+| `TestAForgedRivalDisplacesNothing` | `TestBatch_AForgedBatchIsARollbackAndIsThenSkipped` | The batch displaces first. Both notices are exact, and the published block returns. |
 | `TestConsumersThatDifferentValidatorsDigestFallInOneNotice` | None. | Refutations are [no longer gathered](stepping-in.md#late-consumers), and no promise counts notices. |
 | The core's model let a block fall as unposted behind an unread batch, and kept every restored chain waiting for any one's backlog. | It demands that such a fall is refused, and that only the backlog's dependents wait. | An attack showed a false notice and a freeze. |
 | The core's model refused a rollback after any revision. | It refuses one only if the branch has grown since, or settlement has been revised. | A chain hid a rollback by losing its top blocks one by one. |
-| `TestAPauseDoesNotUseUpTheWaitForAMisplacedBlocksHeader` held the header back, and let it through after the pause. | Its first request fails, and it demands the same. | It passed 2 times in 3 without its cure. |
+| `TestBatch_APauseDoesNotUseUpTheWaitForAMisplacedBlocksHeader` held the header back, and let it through after the pause. | Its first request fails, and it demands the same. | It passed 2 times in 3 without its cure. |
 | Four stories that serve megabytes ran beside all the others, and three timed out under the race detector. | They run alone, with the same limits. | Every story's chains share one process. |
-| `TestAFlappingChainKeepsNoUnrelatedChainFromSealing` could replace a rival before it was agreed. | It waits for each. | A fall no longer adds the rival. |
+| `TestCheck_AFlappingChainKeepsNoUnrelatedChainFromSealing` could replace a rival before it was agreed. | It waits for each. | A fall no longer adds the rival. |
 | `TestIsolationFromHandshakes` attacked from the sequencer's own process. | The attackers have their own, 3,000 at a time too, and the sequencer subscribes at the flood's height. | Its checks waited 1.2 s for that process, and 30 ms without it. |
 | `TestALargeBodyIsReadAside` sent a large body of checks. | `TestALargeBodyThatIsNotAllChecksIsReadAside` sends one that needs the slow parser. | Checks now give way as they are read, so they stay in the key's own slots. `TestIsolationFromKeysThatPulse` and `TestIsolationFromWhiteSpaceByManyKeys` time that. |
-| `TestNothingIsVouchedForOnABlockThatWaitsForASourceBlockWhichHasCome` raced the validator's first poll. | It first waits until the chain is heard. | A waiting block of unknown age is retry. |
-| `TestARivalThatForgesItsOwnLogDisplacesNothing`, `TestTwoRivalsThatForgeFromEachOthersHeightDisplaceNothing` | `TestBatchesThatNeedEachOtherOrWhatTheyDisplaceStopNoChain` | Four kinds, of which three once waited for ever. Each posted block must become invalid, and both chains finalize. |
-| `TestAForgedBatchThatComesFirstDisplacesNothing` | `TestTwoForgedBatchesThatComeFirstAndNameEachOtherStopNoChain` | The chains are sent back without waiting for a judgment. |
-| `TestWhatARivalWouldDisplaceIsRetryUntilItCanBeRead` | `TestABatchIsARollbackWhetherOrNotItCanBeRead`, `TestABatchThatNoNodeServesEndsWithAVoid` | The notice no longer waits for the receipts. |
-| `TestAChainIsNotToldToRebuildOnAForgedBlockAboveItsRival` | `TestAChainThatWasToldToRebuildOnAForgedBlockIsToldAgain` | The first notice cannot know. The last is exact. |
-| `TestAPublishedConsumerOfARivalStands` | `TestAPublishedConsumerOfAConflictingBatchStands` | The batch no longer waits for a trial. |
-| `TestRivalsThatConsumeFromEachOtherAreTriedTogether` | `TestBatchesThatConsumeFromEachOtherRiseTogether` | Each conflict has a notice of its own. |
-| `TestARivalDisplacesNothingWhileSettlementIsUnheard` | `TestABatchDisplacesNothingWhileSettlementIsUnheard` | A batch that is heard now displaces at once, so the published block comes after it. |
-| `TestACrashMidCascadeLosesAndRepeatsNoNotice` wanted a second notice, for the rival. | It wants none. | A fall no longer adds the rival, which is gone again before it is agreed. |
-| `TestABlockThatWaitsForASilentChainIsNotValid` published its block before the validator started, with an allowance of 2 s. | It publishes afterwards, and waits the promised 8 s. | A waiting block of unknown age is now retry. |
+| `TestCheck_NothingIsVouchedForOnABlockThatWaitsForASourceBlockWhichHasCome` raced the validator's first poll. | It first waits until the chain is heard. | A waiting block of unknown age is retry. |
+| `TestARivalThatForgesItsOwnLogDisplacesNothing`, `TestTwoRivalsThatForgeFromEachOthersHeightDisplaceNothing` | `TestBatch_BatchesThatNeedEachOtherOrWhatTheyDisplaceStopNoChain` | Four kinds, of which three once waited for ever. Each posted block must become invalid, and both chains finalize. |
+| `TestAForgedBatchThatComesFirstDisplacesNothing` | `TestBatch_TwoForgedBatchesThatComeFirstAndNameEachOtherStopNoChain` | The chains are sent back without waiting for a judgment. |
+| `TestWhatARivalWouldDisplaceIsRetryUntilItCanBeRead` | `TestConflict_ABatchIsARollbackWhetherOrNotItCanBeRead`, `TestConflict_ABatchThatNoNodeServesEndsWithAVoid` | The notice no longer waits for the receipts. |
+| `TestAChainIsNotToldToRebuildOnAForgedBlockAboveItsRival` | `TestBatch_AChainThatWasToldToRebuildOnAForgedBlockIsToldAgain` | The first notice cannot know. The last is exact. |
+| `TestAPublishedConsumerOfARivalStands` | `TestConflict_APublishedConsumerOfAConflictingBatchStands` | The batch no longer waits for a trial. |
+| `TestRivalsThatConsumeFromEachOtherAreTriedTogether` | `TestConflict_BatchesThatConsumeFromEachOtherRiseTogether` | Each conflict has a notice of its own. |
+| `TestARivalDisplacesNothingWhileSettlementIsUnheard` | `TestConflict_ABatchDisplacesNothingWhileSettlementIsUnheard` | A batch that is heard now displaces at once, so the published block comes after it. |
+| `TestNotice_ACrashMidCascadeLosesAndRepeatsNoNotice` wanted a second notice, for the rival. | It wants none. | A fall no longer adds the rival, which is gone again before it is agreed. |
+| `TestCheck_ABlockThatWaitsForASilentChainIsNotValid` published its block before the validator started, with an allowance of 2 s. | It publishes afterwards, and waits the promised 8 s. | A waiting block of unknown age is now retry. |
 | `TestAChainIsNotFrozenWhileItAwaitsItsLaunch`, `TestAnUnfinalizedBlockFromTheFutureDoesNotVouchForANode` | `internal/verdict/frozen_test.go` | No timestamp is read. |
 | `TestANodesWordOnFinalityDoesNotOutlastItsSilence` | `TestTwoLiarsThatTakeTurnsDecideNothing` | It holds with a clock that has stopped, too. |
 | `TestAReadingFromBeforeTheLastChangeReportsNothing` | `TestAReadingFromBeforeTheLastRevisionReportsNothing` | An idle announcement is no revision. |
@@ -222,14 +222,14 @@ Each of the first three has small histories in [`truth_test.go`](../meridian/str
 | Old | New | Why |
 |---|---|---|
 | A chain returns to a branch that it left, with no new block (stories, the core's scripts and model, the judge, the audit). | Its logs are retry until there is a new block on top, and valid after. | A replica that trails must not undo a rollback. |
-| A lower head is a rollback at once; on settlement, a reorganization. | Most stories roll back by a rival block. `TestANodeThatStaysBelowItsOldHeadHasRolledBack` takes the 8 s. Settlement needs a rival. | A node that is behind shows no rollback. |
+| A lower head is a rollback at once; on settlement, a reorganization. | Most stories roll back by a rival block. `TestLowHead_ANodeThatStaysBelowItsOldHeadHasRolledBack` takes the 8 s. Settlement needs a rival. | A node that is behind shows no rollback. |
 | A log is absent once its chain has reached its timestamp. Timestamps must rise. | The chain must have passed it. Timestamps must not fall. | Blocks may share a timestamp. |
 | A batch displaces published blocks at once. | The same notice, once the posted blocks are digested. | An invalid batch displaces nothing. |
 | A validator refuses to start if a node serves another chain (`TestAWrongChainIsRefused`, and one refusal of the drills). | `TestAWrongChainIsNamedAndStopsNoOther`; `TestARefusedStartLeavesNoFiles` | No chain may keep a validator from starting. |
 | `init` and `chains add` anchor each chain at its last finalized batch (three tests of `cmd/belay`). | The same tests, of anchors at one earlier time, in longer histories. | Anchors must be consistent. |
-| A restored cluster works out by itself which posted blocks had fallen (`TestAReplayFromABackupFinalizesTheSameBlocks`, the drills). | The same seven histories. The restore must list just the block that fell, and after the confirmation no lower finalized head may be shown. | The operator voids, and Belay does not guess. |
+| A restored cluster works out by itself which posted blocks had fallen (`TestRestore_AReplayFromABackupFinalizesTheSameBlocks`, the drills). | The same seven histories. The restore must list just the block that fell, and after the confirmation no lower finalized head may be shown. | The operator voids, and Belay does not guess. |
 | A cluster that moves from etcd still serves its old notices. | Their blocks are still invalid, and the rebuild is still owed. | A restore forgets the notices, so that no cursor meets a gap. |
-| A spare node serves blocks, but never the head. | `TestOneFaultyNodeOfThreeChangesNothing` | All nodes now count. |
+| A spare node serves blocks, but never the head. | `TestNode_OneFaultyNodeOfThreeChangesNothing` | All nodes now count. |
 | Any notice makes a sequencer check again. | Only one that touches its sources does. | One chain must not stall another. |
 | The index expires by a chain's highest block. | By its finalized one. | One block from the future wiped it. |
 | Readers halt, change members and save checkpoints. | Voters do, and a reader is refused. | A reader is no longer an admin. |
@@ -389,8 +389,8 @@ The three allowances above are narrowed, and a page has its bound again. [The au
 | The simulated operator only repeated the removal of a voter. | If the refusal names a former voter that it has stopped, it removes that one first. The change must still be made in the same time. | Belay cannot tell that member from a reader that is cut off, and would be stranded. Seed 74 showed it. |
 | The agreed log's simulation drew the loss of every disk with a weight of 1. | 2 | Once its premises were narrowed, no reader outlived the log in its first 14 seeds, which it demands. |
 | The digester's tests gave a failure's cost as a number, asked a peer for a reading by a path, and listed a block's sources in a slice. | They let the time pass, send the question as a body, and use a map. The assertions are the same. | [Digesting was simplified](simpler-digesting.md). |
-| `TestCatchingUpWithSettlementRollsBackNothingPosted` had 200 blocks, 40 ms away. | It has 255, whose receipts take 450 ms. | Blocks are now read 16 at a time, so the old gap no longer outlasted the 5 s that it tests. |
-| In `TestAStreamOfAnnouncementsHidesNoDeeperRollback`, every announcement ended at the old head. | Each ends at a block that Belay has never seen. | Stricter. Since faf613c all but the first did nothing, so there was no stream. |
+| `TestSettlement_CatchingUpWithSettlementRollsBackNothingPosted` had 200 blocks, 40 ms away. | It has 255, whose receipts take 450 ms. | Blocks are now read 16 at a time, so the old gap no longer outlasted the 5 s that it tests. |
+| In `TestAnnouncement_AStreamOfAnnouncementsHidesNoDeeperRollback`, every announcement ended at the old head. | Each ends at a block that Belay has never seen. | Stricter. Since faf613c all but the first did nothing, so there was no stream. |
 | Tests of etcd's pages, quota, elections and ports, and of an operator's own etcd. | None. | That code is gone. |
 | Tests of voters that return with old or empty disks, and crashes at etcd's steps. | `internal/raftlog/protocol`'s scenarios and simulation, and crashes at the new store's steps. | The rule is the same, on another engine. |
 | The read barrier's model, on a copy of its code: 300 seeds. | The same test on the real code: 120 seeds, with the same least number of answers. | The copy could not fail with the original. |

@@ -9,8 +9,8 @@ the gate's model and the core's properties. Not read: most of how the judge and 
 
 No property sets a history aside, and the slack that an earlier review had found is gone. Each reproduction of a wrong answer, stall or flood is a test here or has a replacement; those that are timed
 run only in `make floods`. Of 32 stories that were run against aadf8e7, 29 fail by their defect. One is older than that, and passes. The stories of restores fail there for want of `--yes`, so they were run again without that flag, and without their list of voids.
-In `TestARestoreDoesNotUndo…` a finalized block then gets the notice `invalid-message`. In `TestFollowRebuildsMisses…` notice 1 is used twice, and the chain is never told. `TestAReplayFromABackup…` fails only by showing a lower finalized head:
-given 8 s, aadf8e7 guesses its seven histories right. The guess goes wrong in `TestASecondBatchUndoesNoSettledBlock…`, where a settled block is rolled back.
+In `TestRestoreDoesNotUndo…` a finalized block then gets the notice `invalid-message`. In `TestRestore_FollowRebuildsMisses…` notice 1 is used twice, and the chain is never told. `TestRestore_AReplayFromABackup…` fails only by showing a lower finalized head:
+given 8 s, aadf8e7 guesses its seven histories right. The guess goes wrong in `TestConflict_ASecondBatchUndoesNoSettledBlock…`, where a settled block is rolled back.
 
 | Where | What was too wide, and is now narrowed |
 |---|---|
@@ -77,10 +77,10 @@ The refused declaration's other links go with it. A true one of those then fells
 | Test | It had become weaker | Now |
 |---|---|---|
 | `TestALeadersDiskThatSlowsUnderLoadStallsNoCheck` | eecd6e6 cut its load from 10 s to 3, with no record. The stall that it looks for had taken 6.7 s. | 10 s again. |
-| `TestAttackAnAnnouncementCountsThoughItsBatchWasDroppedUnseen` | Retry passed it. | It also demands the fall, within 10 s. |
-| `TestNoChainIsAbandonedBeforeSettlementIsSeenToMove` | It deletes the note of moves, so nothing tried an abandon after a restart that keeps one. | `TestNoChainIsAbandonedByAnOldNoteOfSettlementsMoves` does. |
+| `TestAnnouncementCountsThoughItsBatchWasDroppedUnseen` | Retry passed it. | It also demands the fall, within 10 s. |
+| `TestAbandon_NoChainIsAbandonedBeforeSettlementIsSeenToMove` | It deletes the note of moves, so nothing tried an abandon after a restart that keeps one. | `TestAbandon_NoChainIsAbandonedByAnOldNoteOfSettlementsMoves` does. |
 | Meridian's judge, for a paused validator | No pair of histories bounded what it allows a late `valid`. | "a validator that was paused may say valid late only if the nodes trail when it wakes" |
-| `TestAClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes` | b25fcc8 gave it one node, as it failed with three. | Three again, and [the bug is cured](bug-d9-wrong-reports.md). |
+| `TestDiagnosis_AClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes` | b25fcc8 gave it one node, as it failed with three. | Three again, and [the bug is cured](bug-d9-wrong-reports.md). |
 | `TestSimulation` | Any number of seeds could meet a listed bug. | At most 10 of the 200. |
 | `TestTheGateAgreesWithItsModel` | So could any number of histories. | At most 7 of the 48 may meet any one. |
 
@@ -88,16 +88,16 @@ The refused declaration's other links go with it. A true one of those then fells
 
 | Change | Why |
 |---|---|
-| Eight tests that passed at baa0000 are marked as open bugs: the two of A8-stale-list, `TestAttackOneSettlementBlockIsNeverServed`, `TestASlowChainsReturnIsReportedAfterARestart`, and four of the gate's unit tests. | They demand what they did. Belay passed them by acting on a guess, and now waits. Only a cure can take the marks off. |
+| Eight tests that passed at baa0000 are marked as open bugs: the two of A8-stale-list, `TestSettlement_OneSettlementBlockIsNeverServed`, `TestRollback_ASlowChainsReturnIsReportedAfterARestart`, and four of the gate's unit tests. | They demand what they did. Belay passed them by acting on a guess, and now waits. Only a cure can take the marks off. |
 | The gate's model puts lateness down to open bugs, some of which would have failed it at baa0000. Its clock also stops for a block whose batch was seen, while nobody reaches settlement. | The same. The promises let a block count as unposted then only if its batch has not been seen. |
 | Two unit tests give a rival 4.2 s and not 2, and Meridian gives an abandon 2 s and not 1. | The old limits can be kept only by the false notices B1 to B4. No promise gives them. |
 | The model's low head has the lag of settlement's healthy nodes. The judges allow a consumer in between, and one whose source's batch was dropped in time. The clock stops after a restore. | A sentence of the promises gives each, so a stricter judge would fail right answers. |
 | The simulation lets a posted block fall if all who read its batch are dead or cut off. | The validators that are left get the same replies as if there were no batch, and must then report within 10 s. Such a seed is not clean, so it counts against the bound above. |
-| The audit allows halts' numbers a leap for each start of a validator. | One start beside a stall of another voter rightly makes all stop, and the audit cannot see that. `TestRestartsThatLoseNothingLeaveNoGap` holds the narrow rule. |
+| The audit allows halts' numbers a leap for each start of a validator. | One start beside a stall of another voter rightly makes all stop, and the audit cannot see that. `TestNotice_RestartsThatLoseNothingLeaveNoGap` holds the narrow rule. |
 | `TestChaos` passes a run that meets only B13-held-notice, with no sign of a hold. | A history does not show a record that is held. At baa0000 the judge passed the same notices unnamed. |
 | `disks-retired-chain` waits for its 4,000 blocks to be read. | Its old speed was no demand but a race, and no promise gives one. |
-| `TestOneNodesHeaderShowsThatABatchIsOffByOne` has no limit of its own on time. | It needs none. The old limit kept the header within the second after which a batch was believed. That is now 7 s, and the story fails by a false notice if the silent node costs that long. |
-| `TestASlowStoreDelaysNoForgerysNotice` and `TestABlockBeyondAFullQueueFallsWithItsSource` run without the race detector. | With it they time the detector. Both are newer than baa0000. |
+| `TestBatch_OneNodesHeaderShowsThatABatchIsOffByOne` has no limit of its own on time. | It needs none. The old limit kept the header within the second after which a batch was believed. That is now 7 s, and the story fails by a false notice if the silent node costs that long. |
+| `TestDigest_ASlowStoreDelaysNoForgerysNotice` and `TestDigest_ABlockBeyondAFullQueueFallsWithItsSource` run without the race detector. | With it they time the detector. Both are newer than baa0000. |
 | The property of restores, and the core's model, leave out A-reprieve-waits and B13-restore. | They are open bugs, each with a marked test. At baa0000 the property had no dead chain at all. |
 
 ### What is weaker, and could be mended
@@ -108,9 +108,9 @@ The refused declaration's other links go with it. A true one of those then fells
 
 ### Changes that had no record, and are as strict
 
-- `TestNothingIsListedByAFrozenSettlement` became the story `TestARestoreStopsAtAFrozenSettlement`.
-- Two stories of a dead chain's logs were joined in `TestNewDisksAndNewVotersCopyTheLogsOfAChainThatIsDeadAndNotAbandoned`.
-- `TestABlockIsNeverReportedFallenWithoutItsNotice` has twenty voids on three voters, where it had four rollbacks on one.
+- `TestNothingIsListedByAFrozenSettlement` became the story `TestRestoreStopsAtAFrozenSettlement`.
+- Two stories of a dead chain's logs were joined in `TestArchive_NewDisksAndNewVotersCopyTheLogsOfAChainThatIsDeadAndNotAbandoned`.
+- `TestReport_ABlockIsNeverReportedFallenWithoutItsNotice` has twenty voids on three voters, where it had four rollbacks on one.
 - `TestYesVoidsNoBlockThatMayHaveBeenFinalized` interrupts its validator, where it killed it. That folder is then deleted.
 - An attack on an announcement that was taken back lost its case in which one voter does not hear the chain. That case was run once more, and passes.
 
@@ -122,8 +122,8 @@ The same reader read these, and ran none but their own. Tests that were only add
 |---|---|
 | `TestAConflictHidesNoRollbackThatALowHeadShows` wants the notice of a rollback, where it wanted that of a conflict. | ***Weaker* than the promises.** Its batch is a true rival, so the node is below the settled head, where a low head shows nothing. The same blocks fall, and rightly. But the cause should be `settlement-conflict`, and A is told to rebuild below its posted block. It cannot be as strict: if the batch were off by one the replies would be the same, and [the conflict's notice would be false](bug-b6-off-by-one-batch.md). |
 | Five stories end a node's lag by the clock, and one begins a hang by it. | As strict. The spans are the same, and no longer grow when a story wakes late. |
-| `TestARestoreShowsNoLowerFinalizedHeadWhateverSettlementsNodeSaidFirst` heals a node's tag before its head. | As strict. It loses only an instant in which the lone node moved and lied, which is outside the promises. |
-| `TestARestoredClusterDoesNotAccuseSettlementsNodes` waits for 4 s with no stall, and `TestAValidatorThatRestartsKnowsWhenTheNodesLastMoved` for its note. | As strict. Each waits for what its sleep stood for. |
+| `TestRestoreShowsNoLowerFinalizedHeadWhateverSettlementsNodeSaidFirst` heals a node's tag before its head. | As strict. It loses only an instant in which the lone node moved and lied, which is outside the promises. |
+| `TestDiagnosis_ARestoredClusterDoesNotAccuseSettlementsNodes` waits for 4 s with no stall, and `TestNode_AValidatorThatRestartsKnowsWhenTheNodesLastMoved` for its note. | As strict. Each waits for what its sleep stood for. |
 | Three stories are `heavy`. Tests claim their loopback addresses. A test's chain adds a block in one step. | As strict. No assertion, limit or load has changed. |
 | The tests of `cmd/belay`, and one story, read the first halt's number, where they took it for 1. | As strict, but for that number, which no promise gives. They still want each next halt to be one higher. |
 | `TestAMoveFromBaa0000ServesNoOtherNoticeUnderAnOldNumber` is gone. | Stricter. The same log must now serve all its notices, and so must four more. |
@@ -135,7 +135,7 @@ The same reader read these, and ran none but their own. Tests that were only add
 | The simulation draws `recover`. A batch's reader is lost only if it lacked a quorum, and not if its records were held. | Stricter there. But that is now counted from a block's first proposed fall, which is wider if that came long before the notice. Such a seed is still not clean. |
 | The core's model has the new rules for restores, counts, doubts and lapses, and must still agree exactly. | As strict, but it copies the core, and is no second opinion. It also takes the core's word that a record had no news, before it reviews announcements. The property of restores rests on neither. |
 | `TestNodesThatStandOnTheRivalOfAFinalBlockSendNoChainBackAgain` lost a case, and a wait of 3 s, when its cure was narrowed. | *Weaker.* Both still pass, so they are back. |
-| `TestADivergedReplicaFallsSilentAndTheOthersGoOn` spoils the state after the record of the network, and not after the first record. | As strict. Only the staging differs. |
+| `TestMember_ADivergedReplicaFallsSilentAndTheOthersGoOn` spoils the state after the record of the network, and not after the first record. | As strict. Only the staging differs. |
 
 ## A second reader, up to 23e13bd
 
@@ -143,11 +143,11 @@ Someone who made none of these changes read them: all since 91bc0b2, and those s
 
 | Change | Verdict |
 |---|---|
-| `TestAttackLateALowHeadBesideADistantReader` became `TestARollbackDoesNotWaitForAReaderThatIsTooFarAwayToHaveAQuorum`. | ***Weaker.*** The old one wanted a low head's notice in 10 s. The new one wants a rival's in 20 s, so it shows only that the wait ends. No test now times a low head beside a distant reader. The old one was run once more, and passed all three of its rounds. It is not back, as a stall of a second would fail it. |
+| `TestAttackLateALowHeadBesideADistantReader` became `TestRollbackDoesNotWaitForAReaderThatIsTooFarAwayToHaveAQuorum`. | ***Weaker.*** The old one wanted a low head's notice in 10 s. The new one wants a rival's in 20 s, so it shows only that the wait ends. No test now times a low head beside a distant reader. The old one was run once more, and passed all three of its rounds. It is not back, as a stall of a second would fail it. |
 | The first reader's own: the seven of [What was made stricter](#what-was-made-stricter), and the cases that they put back. | Stricter, each. The gate's model lost their bound on all bugs together, and keeps one for each bug. That is still more than it had at 400eac2. |
 | Those of [the tests that failed now and then](bug-e-tests-that-failed-now-and-then.md#tests-that-were-replaced), and the model's line for a reorganization below a reprieved block. | As strict. The verdicts above stand, and that line has a test of its own. |
-| `TestAnEndpointThatTurnsIntoAnotherChainIsSilent` has a poll fail first. | The same assertions, in the harder case. It no longer tries a node whose first failure is the wrong chain. |
-| `TestABatchThatADeadVoterHadReadDoesNotCountForABlockThatWasBuiltSince` also goes on if B1 is not vouched for. It and its sibling wait until both voters have the sighting. | As strict. Only the staging differs, and the same notice is due. |
+| `TestNode_AnEndpointThatTurnsIntoAnotherChainIsSilent` has a poll fail first. | The same assertions, in the harder case. It no longer tries a node whose first failure is the wrong chain. |
+| `TestBatchThatADeadVoterHadReadDoesNotCountForABlockThatWasBuiltSince` also goes on if B1 is not vouched for. It and its sibling wait until both voters have the sighting. | As strict. Only the staging differs, and the same notice is due. |
 | `TestAnAnnouncementFallsThoughEachValidatorHearsItsChainOnlyInTurn` holds for 0.6 s and not 0.4, and so lasts 9 s and not 8. | Stricter. The gate has the same four chances, and it fails without its cure. |
 | The core's model refuses a held refutation whose named block has been announced, or whose source is abandoned. | Right, and as strict: the core must refuse just where the model does. |
 | The model draws the consequences again when a chain catches up. | As strict. It must still agree exactly, but it copies the core's order, and so is no second opinion of that. |
@@ -165,11 +165,11 @@ Each tester of a set of cures also judged the tests that it had changed. All wer
 | The first story of the sync status | *Weaker* than the script that found the bug. It was replaced by that script, and again demands the code for retry. |
 | The model's count of an empty block that an abandon drops | *Weaker:* it was bent to the core. The core was mended, and the model put back. |
 | The property of restores, and three scripts, with the cure of missed rivals | *Weaker.* [They were mended](bug-a-a-restore-asked-about-false-rivals.md), and the next tester found them stricter. |
-| `TestAConsumerStandsIfItsLogComesAfterAnUnreadBlockWasDropped` | It did not stage the other world, and now does. |
+| `TestCascade_AConsumerStandsIfItsLogComesAfterAnUnreadBlockWasDropped` | It did not stage the other world, and now does. |
 | A dead chain's archived segment may make room; 64 declared blocks may wait, and not 16; an added chain gets 5 s to be heard, and not 1; the audit wants its made-up declaration acknowledged only before its flood | Each is looser, as its cure meant it to be. |
 | Two cases of `TestAnUnsureLinkFellsABlockOnlyIf…`, which could not fail | Stricter now. |
 
-`TestReplicasThatAreLeftAmongAnnouncedBlocksHoldUpNoLateConsumerForLong` was marked as expected to fail when [its cure was undone](bug-b-built-on-an-announced-block.md).
+`TestAnnouncement_ReplicasThatAreLeftAmongAnnouncedBlocksHoldUpNoLateConsumerForLong` was marked as expected to fail when [its cure was undone](bug-b-built-on-an-announced-block.md).
 
 ## A third reader, up to 107ba43
 
@@ -202,7 +202,7 @@ What is still weak:
 
 - The simulation lets a falsely declared block fall, and never demands it. Only the core's model and the stories hold Belay to that promise, and the model copies the core's rules for it.
 - The strict check's upheavals are in no automatic run. Most of what they flagged was [matched to right outcomes by a script](test-runs-to-de916af3.md#upheavals). Its scenes do not demand an exact count of lost messages.
-- `TestAnAbandonThatTookEffectIsNotRefusedThoughItsChainReturnsAtOnce` passes any error but one refusal and a wrong number, so on a busy machine it may show nothing.
+- `TestAbandonThatTookEffectIsNotRefusedThoughItsChainReturnsAtOnce` passes any error but one refusal and a wrong number, so on a busy machine it may show nothing.
 - With under 16 cores `make test` runs no timed attack and no scene, and so does not try their marks.
 
 ## The changes since 107ba43
@@ -212,15 +212,15 @@ Each was read by a tester who had not made it.
 | Test | Change | Verdict |
 |---|---|---|
 | The true half of `TestWithTheSequencersNodeDeadItsReplicasNextBlock…` | It is now [expected to fail](bug-b-late-announcement-unmarked.md). | The same steps and limits. It trades a late notice for a false one, and says so. |
-| `TestExpiryFollowsEachChainsFinalTime`; the set-up of `TestChecksWithAKeyReachANodeAtASetRate` | Logs [expire by the chain that is furthest behind](bug-a-expiry-outran-a-consumer.md). | As strict. The second still fails if the ration is removed. |
-| `TestARebuildStaysOwedThoughAFurtherBatchLands`; `opstack.txt` | They pinned wrong answers. | As strict. |
+| `TestExpiryFollowsEachChainsFinalTime`; the set-up of `TestArchive_ChecksWithAKeyReachANodeAtASetRate` | Logs [expire by the chain that is furthest behind](bug-a-expiry-outran-a-consumer.md). | As strict. The second still fails if the ration is removed. |
+| `TestNotice_ARebuildStaysOwedThoughAFurtherBatchLands`; `opstack.txt` | They pinned wrong answers. | As strict. |
 | `TestArchivedBlocksThatAPeerFailsToSend…`; `TestABlockThatTheDiskRefused…` | The first demanded a timer that lost data. The second is refused by a full disk. | As strict, but the second no longer showed that the budget bounds a chain. That hid a bug, since mended. |
 | The excuses for C-restart, in the simulation and the gate's model | Narrowed. | Stricter. But only a third of the model's restarts now lose their notes, where all did, and its 48 histories in CI do not notice if notes are ignored. Two direct tests do. |
 | The core's model; `TestAConfirmationNeedsTheWordOfEveryMember` | Lost retirements, and readers. | As strict, and stricter. The model's check that times never fall does not span a restore. |
-| `TestRecoverSaysWhatToDoAboutAProxyThatHoldsConnectionsOpen`; `TestDrills/refusals` | The first closes both proxies. The second lets a first start finish. | As strict. |
+| `TestRestore_RecoverSaysWhatToDoAboutAProxyThatHoldsConnectionsOpen`; `TestDrills/refusals` | The first closes both proxies. The second lets a first start finish. | As strict. |
 | The strict check | Two scenes and three rules more. | No rule, limit or seed has changed. |
 | The marks of open bugs, and two of Meridian's tests | Tightened, as above. | Sound. |
-| Three tests of the index's room, `awaitArchive`, two tests of history, and `TestAnEmptyValidatorChecksOldMessagesFromTheArchive` | Their set-up keeps within one budget, and history is not done while its head is unread. | As strict. They caught six planted defects. |
+| Three tests of the index's room, `awaitArchive`, two tests of history, and `TestArchive_AnEmptyValidatorChecksOldMessagesFromTheArchive` | Their set-up keeps within one budget, and history is not done while its head is unread. | As strict. They caught six planted defects. |
 
 ## The changes since de916af3
 
@@ -231,12 +231,12 @@ Of the 1,805 tests, 77 names are gone, and the authors' lists covered each. No e
 
 | Where | It allowed | Now |
 |---|---|---|
-| The simulation, widened after seed 11 failed | An abandon could fell a consumer whose source's batch lay behind a misnumbered one that nobody could read. | Taken back. That source is posted, so the notice was false. The core now spares such a block, and `TestABlockWaitsForAnAbandonedChainsBatchBehindAMisnumberedOne` failed without that. |
+| The simulation, widened after seed 11 failed | An abandon could fell a consumer whose source's batch lay behind a misnumbered one that nobody could read. | Taken back. That source is posted, so the notice was false. The core now spares such a block, and `TestAbandon_ABlockWaitsForAnAbandonedChainsBatchBehindAMisnumberedOne` failed without that. |
 | All four judges | A late consumer's clock waited for a further block, even if its source had already built a rival. | It starts at the consumer's publication. |
 | The simulation and the strict check | A return to an *invalid* branch stopped the clock, as one to a rolled-back branch does. | It does not. |
-| `TestALowHeadUnderAMisnumberedBatch…` | It demanded that a real rollback go untold for 12 s. | It demands the notice in 10 s, and is marked C-dead-rival. |
+| `TestLowHeadUnderAMisnumberedBatch…` | It demanded that a real rollback go untold for 12 s. | It demands the notice in 10 s, and is marked C-dead-rival. |
 | Two forgeries that a cure leaves standing | They had no known issue. | C-lost-logs and C-old-header, with marked tests |
-| A deleted test of lost retirements | Its case of a chain that is added before the confirmation had no replacement. | `TestSyncStatusDoesNotGoBackThoughAChainIsAddedBeforeTheConfirmation` |
+| A deleted test of lost retirements | Its case of a chain that is added before the confirmation had no replacement. | `TestOPStack_SyncStatusDoesNotGoBackThoughAChainIsAddedBeforeTheConfirmation` |
 | `docs/promises.md` | A disk held a notice only once it held the seal, and a forced abandon could need settlement. The contract says neither. | Both sentences are gone. The second is the known issue C-abandon-after-restart. |
 
 The reviewer made these changes. The judges' author read the core's cure, and nobody else has read the rest.

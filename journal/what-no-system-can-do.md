@@ -9,21 +9,21 @@ In one world every voter restarts after notice 1. The next notice must be 2, as 
 In the other, notice 2 was told, and every machine then went back whole to just after notice 1. A client with the cursor 2 has missed the new notice 2, and must get an error.
 Every file, and the request, are the same. Both of Belay's clients keep more than the number, and are safe.
 
-Tests: `TestAMachineThatWentBackWithNoArchiveKeepsItsLaterNoticesWithNoGap`; with a store, `TestABareCursorGetsNoGapThoughTheWholeMachineWentBack`.
+Tests: `TestNotice_AMachineThatWentBackWithNoArchiveKeepsItsLaterNoticesWithNoGap`; with a store, `TestNotice_ABareCursorGetsNoGapThoughTheWholeMachineWentBack`.
 
 ## A block whose source's logs nobody has (A21)
 
 A backup is older than A1 and its consumer B1. Chain A is dead, and the disks are lost. In one world B1 consumed a real log, and was finalized. In the other it consumed a forgery.
 Only A1's hash is left, and nothing can be learned of a log from that. So B1 waits for an operator.
 
-Tests: `TestARestoreWithNoArchiveLeavesTheConsumerOfLostLogsToTheOperator`; with a store, `TestARestoreFromBeforeADeadChainsLastBlocksFinalizesTheirConsumer`.
+Tests: `TestRestoreWithNoArchiveLeavesTheConsumerOfLostLogsToTheOperator`; with a store, `TestRestoreFromBeforeADeadChainsLastBlocksFinalizesTheirConsumer`.
 
 ## A final consumer of a log that reappeared (B13-restore)
 
 A backup has B1 cross-unsafe on A1. A rival with the same log replaces A1, and it and B1 are in final batches. If no cluster ran meanwhile, B1 must fall.
 If an older backup was restored meanwhile, that cluster never saw A1, and finalized B1. The backup and the chains are the same. B1 stands, as its log is canonical and finality cannot be taken back.
 
-Tests: `TestWithNoArchiveAConsumerInTheBackupStandsIfItIsFinalWithItsSourcesRival`; with a store, `TestAConsumerInTheBackupFallsThoughItIsFinalWithItsSourcesRival`.
+Tests: `TestRestore_WithNoArchiveAConsumerInTheBackupStandsIfItIsFinalWithItsSourcesRival`; with a store, `TestRestore_AConsumerInTheBackupFallsThoughItIsFinalWithItsSourcesRival`.
 
 ## One moment for every block of a notice (B13-held-notice)
 
@@ -37,7 +37,7 @@ Test: `TestANoticeThatWasHeldUpNamesANewerBlockOnlyIfBuiltOnOneThatItReplaces`.
 
 A block's receipts may never be served. It consumed one message in one world, and two in the other. Its notice is due within 10 s in both. So a notice counts the blocks that were read, and says how many were not.
 
-Tests: `TestANoticeCountsTheMessagesOfEveryBlockThatWasRead` and `TestANoticeSaysHowManyBlocksItsCountLeavesOut`.
+Tests: `TestNoticeCountsTheMessagesOfEveryBlockThatWasRead` and `TestNoticeSaysHowManyBlocksItsCountLeavesOut`.
 
 ## Old voters that no takeover reaches
 

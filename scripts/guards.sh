@@ -35,7 +35,7 @@ guard 'A confirmation may be older than the question' cluster/tally.go 't.began.
 guard 'A validator need not catch up with the voters' cluster/tally.go '!t.reaches(q.first.mark)' 't.secured == nil' internal/cluster .
 guard 'A restarted voter counts before it has recovered' cluster/barrier.go 'serving.RosterAt, index)' '0*serving.RosterAt, index)' internal/cluster .
 guard 'A halt is acknowledged unconfirmed' validator/halt.go $'if snapshot, err = v.read(ctx); err != nil {\n\t\treturn nil, errOutcomeUnknown' \
-	$'if snapshot = v.replica.Load(); false {\n\t\treturn nil, errOutcomeUnknown' test/stories AHaltIsNotAcknowledged
+	$'if snapshot = v.replica.Load(); false {\n\t\treturn nil, errOutcomeUnknown' test/stories HaltIsNotAcknowledged
 guard 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error) {\n\tsnapshot, err := v.read(ctx)' \
 	$'([]api.Notice, error) {\n\tsnapshot, err := v.replica.Load(), error(nil)' test/stories CutOffFromTheQuorum
 guard 'A notice needs no seal' safety/seal.go 'before.Rules() >= Rules2' 'false' test/stories APlainStartKeepsNoRollback
@@ -384,7 +384,7 @@ guard 'Digester: a validator that hears no node keeps its block' ingest/digest/b
 guard 'Digester: no peer is told of a node that lied' cluster/health.go 'p.Caught != nil' 'false' test/stories OneValidatorCaughtLying
 
 # After a restore.
-guard 'A block falls with what a backup had' ingest/digest/task.go 'state.AnyStale()' 'false' test/stories 'AReplayFromABackup|ARestore'
+guard 'A block falls with what a backup had' ingest/digest/task.go 'state.AnyStale()' 'false' test/stories 'AReplayFromABackup|ARestore|TestRestore[^_]'
 guard 'A conflict is taken on trust' verdict/rule.go ' && l.placed(posted)' '' internal/verdict .
 
 # What the validators recollect after a restore.
@@ -405,7 +405,7 @@ guard 'Restore: a finalized log needs no settlement' verdict/check.go '!e.ReadsS
 guard 'Restore: a gate needs no settlement' validator/taken_over.go 'q.ReadsSettlement()' 'true' test/stories RunsUnseen/cut_off
 guard 'Restore: a halt is acknowledged at once' validator/halt.go 'snapshot.AwaitsTakeover()' 'false' test/stories RecoverGaveUp
 guard 'Restore: the confirmation needs no takeover' validator/decree.go 'snapshot.AwaitsTakeover()' 'false' test/stories AppliesAHalt
-guard 'Restore: frozen nodes get no time' verdict/takeover.go 'frozenAfterBlocks*settlementBlockTime' '0' test/stories ATakeoverOutwaits
+guard 'Restore: frozen nodes get no time' verdict/takeover.go 'frozenAfterBlocks*settlementBlockTime' '0' test/stories TakeoverOutwaits
 guard 'Restore: the notices are dropped' validator/restore.go ', KeepThrough: state.LatestNotice()' '' test/stories KeepsItsBackupsNotices
 
 # A replacement that is repeated.

@@ -1,10 +1,7 @@
 package stories
 
 import (
-	"cmp"
-	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -15,34 +12,6 @@ import (
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/s3test"
 )
-
-// copyOf starts a lone validator of this network from a backup of v, and with v's bucket, as a drill would.
-func (n *network) copyOf(v *node) *node {
-	backup, err := os.Create(filepath.Join(n.t.TempDir(), "backup"))
-	must(n.t, err)
-	must(n.t, errors.Join(v.admin.Backup(n.t.Context(), backup), backup.Close()))
-	drill := n.configure(v.config.Name)
-	drill.config.Archive = v.config.Archive
-	drill.writeConfig()
-	restore := exec.Command(cmp.Or(os.Getenv("BELAY_BIN"), os.Args[0]), "restore", backup.Name(), "--config", drill.configPath)
-	restore.Env = []string{restoreVariable + "=1"}
-	if said, err := restore.CombinedOutput(); err != nil {
-		n.t.Fatalf("%v: %s", err, said)
-	}
-	if drill.start().status().AwaitsConfirmation {
-		must(n.t, drill.admin.ConfirmChains(n.t.Context(), votersStopped))
-	}
-	return drill
-}
-
-// finalize publishes blocks of A with one log each, and settles them for good.
-func (n *network) finalize(count int, log chaintest.Log) (blocks []*block) {
-	for range count {
-		blocks = append(blocks, n.A.Add(log))
-	}
-	n.S.Finalize(n.S.Add(post(blocks...)))
-	return blocks
-}
 
 // archivingAlone begins a story with one validator, which has a bucket.
 func archivingAlone(t *testing.T) (*network, *node, *s3test.Server) {
@@ -55,7 +24,7 @@ func archivingAlone(t *testing.T) (*network, *node, *s3test.Server) {
 
 // Nobody means harm: a copy that was restored from a backup, and so has the cluster's secret, follows
 // a fork of the chains and writes to the same bucket. It does so before the real cluster, and again after it.
-func TestObjectsFromARestoredCopyOfTheClusterProveNothing(t *testing.T) {
+func TestArchive_ObjectsFromARestoredCopyOfTheClusterProveNothing(t *testing.T) {
 	n, v, store := archivingAlone(t)
 	fork := newNetwork(struct{ testing.TB }{t})
 	drill := fork.copyOf(v)
@@ -98,7 +67,7 @@ func TestObjectsFromARestoredCopyOfTheClusterProveNothing(t *testing.T) {
 	v.shows("invalid", consumer)
 }
 
-func TestAStrangerIsNotToldWhereTheStoreIs(t *testing.T) {
+func TestArchive_AStrangerIsNotToldWhereTheStoreIs(t *testing.T) {
 	n, v, store := archivingAlone(t)
 	store.Kill()
 	n.finalize(300, hello)
@@ -115,7 +84,7 @@ func TestAStrangerIsNotToldWhereTheStoreIs(t *testing.T) {
 	}
 }
 
-func TestARetiredChainsObjectsExpire(t *testing.T) {
+func TestArchive_ARetiredChainsObjectsExpire(t *testing.T) {
 	n, v, store := archivingAlone(t)
 	v.shows("finalized", n.finalize(300, hello)[299])
 	waitFor(t, "the object", func() bool { return len(store.Objects()) == 1 })
@@ -133,7 +102,7 @@ func TestARetiredChainsObjectsExpire(t *testing.T) {
 }
 
 // The blocks have expired, so no validator holds them. But whoever asks chooses the executing time.
-func TestChecksWithAKeyReachANodeAtASetRate(t *testing.T) {
+func TestArchive_ChecksWithAKeyReachANodeAtASetRate(t *testing.T) {
 	const perSecond = 20 // the default, of which a second's worth may come at once
 	n := newNetwork(t)
 	past := grow(n.A, 50)

@@ -1,4 +1,15 @@
 // Package stories holds no code, only stories. In each, real validators run as
 // processes of their own against a few chains that the test moves block by block.
 // docs/cases.md says which story covers which case.
+//
+// A story is filed in SUBJECT_aspect_test.go, and its name begins with its subject, so
+// `make stories RUN=^TestRestore` plays those of restores. The subject either begins the sentence, as in
+// TestRestoreKeepsItsBackupsNoticesAsHistory, or stands before an underscore. The subjects are:
+//
+//	Abandon, Access, Anchor, Announcement, Archive, Batch, Cascade, Check, Conflict, Declaration,
+//	Diagnosis, Digest, Disk, Forgery, Halt, Isolation, LowHead, Member, Node, Notice, OPStack, Report,
+//	Restore, Rollback, Settlement, Takeover, Upgrade
+//
+// The files harness_*_test.go hold what several files use. Stories in *_timed_test.go run with `make attacks`,
+// and those of Isolation with `make floods`.
 package stories

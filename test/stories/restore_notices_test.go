@@ -1,13 +1,15 @@
 package stories
 
 import (
+	"errors"
 	"reflect"
+	"sync/atomic"
 	"testing"
 
 	"github.com/meridian-network/belay/api"
 )
 
-func TestARestoreKeepsItsBackupsNoticesAsHistory(t *testing.T) {
+func TestRestoreKeepsItsBackupsNoticesAsHistory(t *testing.T) {
 	n, v := alone(t)
 	var want []api.Notice
 	for range 2 { // The second backup has notices from both sides of the first restore.
@@ -44,5 +46,63 @@ func TestARestoreKeepsItsBackupsNoticesAsHistory(t *testing.T) {
 		if gate, err := v.client.Gate(t.Context(), n.B.ID); err != nil || gate.Rebuild != nil {
 			t.Errorf("the gate is %+v (%v)", gate, err)
 		}
+	}
+}
+
+func TestRestore_FollowRebuildsMissesNothingAfterARestore(t *testing.T) {
+	n, v := alone(t)
+	restore := v.backUp()
+	var told atomic.Pointer[api.Rebuild]
+	sequencer := v.withKey("")
+	go func() { _ = sequencer.FollowRebuilds(t.Context(), n.B.ID, func(r api.Rebuild) { told.Store(&r) }) }()
+	cascade := func() (cursor uint64) {
+		source, consumer := n.pair()
+		v.shows("cross-unsafe", consumer)
+		replace(source)
+		waitFor(t, "B to be told", func() bool { r := told.Load(); return r != nil && r.FirstReplaced == consumer.Block })
+		v.shows("cross-unsafe", replace(consumer))
+		return uint64(v.status().Notice)
+	}
+	cascade()
+	cursor := cascade()
+
+	for range 2 { // The second time, the lost notices are those that followed the first restore.
+		restore()
+		v.confirm()
+		next := cascade()
+		for _, lost := range []uint64{cursor, next + 1} {
+			notices, err := v.client.Notices(t.Context(), lost)
+			if refusal, _ := errors.AsType[*api.Error](err); refusal == nil || refusal.Code != api.CodeCursorTooOld {
+				t.Fatalf("the latest notice is %d, and the cursor %d gives %v and %v", next, lost, notices, err)
+			}
+		}
+		cursor = next
+	}
+}
+
+// B1 was posted after the backup, and fell. The restore voids it, and that gives a notice like any other.
+func TestRestore_TheNoticeOfABlockThatARestoreVoidsHasATimeAndNamesTheBlock(t *testing.T) {
+	n, v := alone(t)
+	restore := v.backUp()
+	a1, b1 := n.pair()
+	n.S.Add(post(b1))
+	v.shows("cross-unsafe", b1)
+	replace(a1)
+	v.shows("invalid", b1)
+	rebuilt := replace(b1)
+	n.S.Finalize(n.S.Add(post(rebuilt)))
+	v.shows("finalized", rebuilt)
+
+	restore(b1)
+	var notices []api.Notice
+	waitFor(t, "the void's notice", func() bool {
+		notices, _ = v.client.Notices(t.Context(), uint64(v.status().OldestNotice)-1)
+		return len(notices) > 0
+	})
+	if notices[0].Time.IsZero() {
+		t.Errorf("the notice has no time: %+v", notices[0])
+	}
+	if notices[0].Fault.Block != b1.Block {
+		t.Errorf("the notice blames %v, and not %v", notices[0].Fault.Block, b1.Block)
 	}
 }

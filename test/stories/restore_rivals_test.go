@@ -10,8 +10,37 @@ import (
 	"github.com/meridian-network/belay/api"
 )
 
+// finalWithItsSourcesRival demands a standing of B1, which is cross-unsafe in a backup. Its source is then replaced by one
+// with the same log, and both batches are final by the time that the restore is confirmed.
+func finalWithItsSourcesRival(t *testing.T, want string, options ...func(*node)) {
+	n, v := alone(t, options...)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	v.backUp()()
+	rival := n.A.Move(a1.Parent.Child(hello))
+	n.S.Finalize(n.S.Add(post(rival), post(b1)))
+	v.confirm()
+	v.shows("finalized", rival)
+	var got string
+	waitFor(t, "B1 to be judged", func() bool { got = v.standing(b1); return got == "invalid" || got == "finalized" })
+	if got != want {
+		t.Errorf("B1 is %s, and not %s", got, want)
+	}
+}
+
+// The archive shows that no other restore came between.
+func TestRestore_AConsumerInTheBackupFallsThoughItIsFinalWithItsSourcesRival(t *testing.T) {
+	finalWithItsSourcesRival(t, "invalid", withStore)
+}
+
+// Had another restore finalized B1 meanwhile, as in TestRestore_ASecondRestoreUndoesNothingThatTheFirstFinalized,
+// the backup and the chains would be just the same.
+func TestRestore_WithNoArchiveAConsumerInTheBackupStandsIfItIsFinalWithItsSourcesRival(t *testing.T) {
+	finalWithItsSourcesRival(t, "finalized")
+}
+
 // B1 fell with A1, whose log has reappeared. Its rival and C1 were finalized. The restore sees none of that, as settlement's node is behind.
-func TestNoAbandonChoosesBetweenRivalsThatARestoreMissed(t *testing.T) {
+func TestRestore_NoAbandonChoosesBetweenRivalsThatARestoreMissed(t *testing.T) {
 	n, v := alone(t)
 	backup, atBackup := filepath.Join(t.TempDir(), "backup"), n.S.Head()
 	v.saveBackup(backup)
@@ -42,7 +71,7 @@ func TestNoAbandonChoosesBetweenRivalsThatARestoreMissed(t *testing.T) {
 }
 
 // A stray batch has a real block's hash in B3's place. The cluster ignores it, and so must one that is restored.
-func TestARestoreNeedsNoOperatorForAMisplacedBatch(t *testing.T) {
+func TestRestoreNeedsNoOperatorForAMisplacedBatch(t *testing.T) {
 	n, v := alone(t)
 	backup, old := filepath.Join(t.TempDir(), "backup"), grow(n.B, 2)
 	n.S.Finalize(n.S.Add(post(old...)))
@@ -62,7 +91,7 @@ func TestARestoreNeedsNoOperatorForAMisplacedBatch(t *testing.T) {
 }
 
 // B2 has a forged message, and B builds its rival after the restore has run. The backup is older than their parent.
-func TestAForgedRivalNeedsNoOperatorThoughTheBackupLacksItsParent(t *testing.T) {
+func TestRestore_AForgedRivalNeedsNoOperatorThoughTheBackupLacksItsParent(t *testing.T) {
 	n, v := alone(t)
 	backup := filepath.Join(t.TempDir(), "backup")
 	v.saveBackup(backup)
@@ -78,4 +107,45 @@ func TestAForgedRivalNeedsNoOperatorThoughTheBackupLacksItsParent(t *testing.T) 
 	defer n.keepProducing(n.S, time.Second)()
 	v.start().confirm()
 	v.shows("finalized", rebuilt)
+}
+
+// askedAboutRivals returns a restored cluster that waits to be told whether A1 fell. A1 is cross-safe in the backup. It was voided, and its rival was finalized.
+func askedAboutRivals(t *testing.T) (v *node, a1, rival *block, void func()) {
+	n, v := alone(t)
+	a1, backup := n.A.Add(hello), filepath.Join(t.TempDir(), "backup")
+	n.S.Add(post(a1))
+	v.shows("cross-safe", a1)
+	v.saveBackup(backup)
+	void = func() {
+		_, err := v.admin.VoidBlock(t.Context(), api.VoidRequest{ChainID: n.A.ID, Hash: a1.Hash, Reason: "a story"})
+		must(t, err)
+	}
+	void()
+	rival = replace(a1)
+	n.S.Finalize(n.S.Add(post(rival)))
+	v.shows("finalized", rival)
+
+	v.restoreWithoutA(backup)
+	v.endpoints[n.A].Heal()
+	waitFor(t, "the question", func() bool {
+		status := v.status()
+		if head := status.Chains[0].Heads.Finalized; head != nil {
+			t.Fatalf("%v was finalized, and now the finalized head is %s", rival, n.A.NameOf(*head))
+		}
+		return slices.ContainsFunc(status.Diagnosis, func(trouble api.Trouble) bool { return strings.Contains(trouble.Text, rival.Hash.Hex()) })
+	})
+	return v, a1, rival, void
+}
+
+func TestRestoreThatSkipsAChainAsksWhichOfTwoPostedBlocksItKept(t *testing.T) {
+	v, _, rival, void := askedAboutRivals(t)
+	void()
+	v.neverShowsLess(rival)
+}
+
+func TestRestore_ASecondRestoreFinalizesNeitherRivalBeforeItHasComparedThem(t *testing.T) {
+	v, a1, rival, _ := askedAboutRivals(t)
+	v.backUp()(a1)
+	v.confirm()
+	v.neverShowsLess(rival)
 }

@@ -4,10 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"errors"
-	"fmt"
 	"io"
-	"io/fs"
-	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,19 +17,6 @@ import (
 	"github.com/meridian-network/belay/test/s3test"
 )
 
-func filesIn(t testing.TB, dir string) map[string]string {
-	files := map[string]string{}
-	must(t, fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
-			var content []byte
-			content, err = os.ReadFile(filepath.Join(dir, path))
-			files[path] = string(content)
-		}
-		return err
-	}))
-	return files
-}
-
 // The two others would make a cluster with it. The earlier version must still be able to take the backup.
 func TestUpgradeRefusesAFolderFromBeforeDe916af3Untouched(t *testing.T) {
 	voters := newNetwork(t).found(3)
@@ -42,29 +26,6 @@ func TestUpgradeRefusesAFolderFromBeforeDe916af3Untouched(t *testing.T) {
 	must(t, os.RemoveAll(v.config.DataDir))
 	must(t, os.CopyFS(filepath.Join(v.config.DataDir, "log"), os.DirFS("testdata/baa0000.folder")))
 	v.refuses("move the cluster to release de916af3 first", v.serveUntilExit)
-}
-
-const laterRelease = "a later release of Belay wrote this"
-
-// refuses demands that something fails, says why, and changes none of a validator's files.
-func (v *node) refuses(why string, attempt func() (said string, err error)) {
-	v.t.Helper()
-	v.writeConfig()
-	before := filesIn(v.t, v.home())
-	if said, err := attempt(); err == nil || !strings.Contains(said, why) {
-		v.t.Errorf("it gave %v, and said: %s", err, said)
-	}
-	if !maps.Equal(filesIn(v.t, v.home()), before) {
-		v.t.Error("its files have changed")
-	}
-}
-
-func (v *node) serveUntilExit() (said string, err error) {
-	v.launch()
-	if code := v.exitCode(); code != 0 {
-		err = fmt.Errorf("exit code %d", code)
-	}
-	return v.said.String(), err
 }
 
 func (v *node) tryToRestore(backup string) (said string, err error) {

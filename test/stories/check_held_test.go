@@ -1,0 +1,101 @@
+package stories
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+// Two checks are held in one batch. One names a block that A has not built, and becomes invalid as soon as A passes
+// its timestamp. The other stays in doubt, as B is not heard.
+func TestCheck_AHeldCheckIsAnsweredThoughAnotherOfItsBatchIsInDoubt(t *testing.T) {
+	for name, count := range map[string]int{"alone": 1, "beside one in doubt": 2} {
+		t.Run(name, func(t *testing.T) {
+			n, v := alone(t)
+			a1, b1 := n.A.Add(hello), n.B.Add(hello)
+			v.shows("cross-unsafe", a1, b1)
+			v.endpoints[n.B].Hold(chaintest.Everything)
+			waitFor(t, "doubt of B", func() bool { return v.ask(checkOf(b1.Message(0), api.CrossUnsafe)) == "retry unconfirmed" })
+			unbuilt := a1.Message(0)
+			unbuilt.Identifier.BlockNumber = 100
+			v.says(unbuilt, "retry not-seen")
+
+			var calls []any
+			for id, check := range []api.Check{checkOf(unbuilt, api.CrossUnsafe), checkOf(b1.Message(0), api.CrossUnsafe)}[:count] {
+				check.WaitMS = 15_000
+				calls = append(calls, map[string]any{"jsonrpc": "2.0", "id": id, "method": "belay_check", "params": []any{check}})
+			}
+			batch, err := json.Marshal(calls)
+			must(t, err)
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			socket, _, err := websocket.Dial(ctx, "ws://"+v.config.Listen.RPC, &websocket.DialOptions{Subprotocols: []string{api.StreamProtocol}}) //nolint:bodyclose // Dial closes it.
+			must(t, err)
+			defer socket.CloseNow() //nolint:errcheck // The test is over.
+			must(t, socket.Write(ctx, websocket.MessageText, batch))
+			time.Sleep(2 * time.Second)
+
+			n.A.Add()
+			v.says(unbuilt, "invalid no-such-log")
+			definite := time.Now()
+			_, text, err := socket.Read(ctx)
+			must(t, err)
+			var replies []struct{ Result api.Answer }
+			must(t, json.Unmarshal(text, &replies))
+			if got := inWords(replies[0].Result); got != "invalid no-such-log" {
+				t.Errorf("%v after a new check was told invalid, the held one is told %s", time.Since(definite).Round(time.Second), got)
+			}
+		})
+	}
+}
+
+func TestCheckThatWaitsIsAnsweredWhenItsBlockComes(t *testing.T) {
+	n, v := alone(t)
+	coming := n.A.Head().Child(hello)
+	real, forgery := checkOf(coming.Message(0), api.CrossUnsafe), checkOf(forged(coming.Message(0)), api.CrossUnsafe)
+	real.WaitMS, forgery.WaitMS = 60_000, 60_000
+	refused := make(chan struct{}, 100)
+	waiting, err := client.New([]string{"http://" + v.config.Listen.RPC}, client.Options{Timeout: patience, Observe: func(client.Attempt) { refused <- struct{}{} }})
+	must(t, err)
+	defer waiting.Close()
+	go func() { <-refused; <-refused; n.A.Move(coming) }()
+	answers, err := waiting.CheckAll(t.Context(), []api.Check{real, forgery})
+	if must(t, err); inWords(answers[0]) != "valid cross-unsafe" || inWords(answers[1]) != "invalid no-such-log" {
+		t.Errorf("got %+v", answers)
+	}
+}
+
+func TestCheck_AFlappingChainKeepsNoUnrelatedChainFromSealing(t *testing.T) {
+	n, v := alone(t)
+	source, base := n.C.Add(hello), n.A.Add(hello)
+	v.shows("cross-unsafe", source, n.A.Add(hello))
+	// sealing checks a message of C, lets something happen, and asks whether B may seal it.
+	sealing := func(meanwhile func()) client.Action {
+		var answer api.Answer
+		v.shows("cross-unsafe", n.A.Head()) // A rival that was never agreed falls with no notice.
+		waitFor(t, "a valid answer", func() bool {
+			answer, _ = v.client.Check(t.Context(), checkOf(source.Message(0), api.CrossUnsafe))
+			return answer.Verdict == api.Valid
+		})
+		meanwhile()
+		waitFor(t, "a notice", func() bool { return v.status().Notice > answer.Notice })
+		return v.client.BeforeSeal(t.Context(), client.Draft{ChainID: n.B.ID, Sources: []message.ChainID{n.C.ID}, Notice: uint64(answer.Notice)}).Action
+	}
+	for k := range 3 {
+		if action := sealing(func() { n.A.Move(base.Child(emit(fmt.Sprint(k)))) }); action != client.Seal {
+			t.Fatalf("after a rollback of an unrelated chain, B is told to %v", action)
+		}
+	}
+	if action := sealing(func() { n.C.Move(source.Parent.Child(emit("rival"))) }); action != client.Recheck {
+		t.Errorf("after a rollback of its source, B is told to %v", action)
+	}
+}

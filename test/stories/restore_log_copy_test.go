@@ -1,0 +1,195 @@
+package stories
+
+import (
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/validator"
+)
+
+func TestRestoreTakesWhatTheArchiveHadASecondBeforeEveryDiskWasLost(t *testing.T) {
+	voters, backup := newNetwork(t).found(3), filepath.Join(t.TempDir(), "backup")
+	shareStore(voters...)
+	start(voters...)
+	v := voters[0]
+	v.saveBackup(backup)
+	killAll(voters...) // The copy is then of a later history than the backup.
+	start(voters...)
+	var keys []string
+	for _, key := range []string{"before a restore", "between two restores"} {
+		v.halt(key)
+		keys = append(keys, key)
+		time.Sleep(copyTime)
+		killAll(voters...)
+		for _, other := range voters[1:] {
+			must(t, os.RemoveAll(other.config.DataDir))
+		}
+		_, err := v.tryRestore(backup, "")
+		must(t, err)
+		start(voters...)
+		v.confirm()
+		if lost := slices.DeleteFunc(slices.Clone(keys), v.hasHalt); len(lost) > 0 {
+			t.Fatalf("the halts %q are lost", lost)
+		}
+	}
+}
+
+func TestRestore_ARecoveryFromAnOldDiskTakesTheArchivesCopy(t *testing.T) {
+	voters := newNetwork(t).found(3)
+	shareStore(voters...)
+	start(voters...)
+	survivor := voters[2]
+	survivor.status()
+	survivor.stop()
+	voters[0].halt("held by the lost voters")
+	time.Sleep(copyTime)
+	killAll(voters[:2]...)
+	survivor.recoverAsOnlyVoter()
+	if !survivor.start().hasHalt("held by the lost voters") {
+		t.Error("the halt is lost")
+	}
+}
+
+func TestRestore_ABackupThatIsLaterThanTheArchivesCopyIsTaken(t *testing.T) {
+	v, store, backup := backedUpWithStore(t)
+	time.Sleep(copyTime)
+	store.Kill()
+	v.halt("only in the backup")
+	v.saveBackup(backup)
+	v.kill()
+	store.Restart()
+	_, err := v.tryRestore(backup, "")
+	if must(t, err); !v.start().hasHalt("only in the backup") {
+		t.Error("the halt is lost")
+	}
+}
+
+func TestRestore_OnlyAConfirmationWaitsForAnArchiveThatIsDown(t *testing.T) {
+	v, store, backup := backedUpWithStore(t)
+	store.Kill()
+	v.cascadeOnB()
+	v.resume(v.halt("an incident"))
+	v.logs("cannot copy the agreed log")
+	v.stop()
+	v.start().cascadeOnB()
+	v.stop()
+
+	if said, err := v.tryRestore(backup, ""); err == nil || !strings.Contains(said, "--copy none") {
+		t.Fatalf("a restore that cannot look for a later copy ends with %v, having said: %s", err, said)
+	}
+	_, err := v.tryRestore(backup, validator.NoCopy)
+	must(t, err)
+	v.start().status()
+	wantCode(t, v.admin.Call(t.Context(), nil, "admin_confirmChains", api.ConfirmRequest{VotersStopped: true}), api.CodeRetry)
+	store.Restart()
+	v.confirm()
+}
+
+// The operator has not said that it is a drill, and it has the real cluster's prefix.
+func TestRestore_ADrillSpoilsNothingOfTheRealClustersCopy(t *testing.T) {
+	v, store, backup := backedUpWithStore(t)
+	drill := v.configure("validator-0")
+	drill.config.Archive = &store.Archive
+	_, err := drill.tryRestore(backup, "")
+	must(t, err)
+	drill.start().confirm()
+	v.halt("real")
+	time.Sleep(copyTime)
+	v.kill()
+	for range 2 {
+		drill.stop()
+		drill.start().halt("rehearsed")
+	}
+	drill.stop()
+
+	said, err := v.tryRestore(backup, "")
+	offered := regexp.MustCompile(`--copy (\w+), .* by ` + regexp.QuoteMeta(v.config.Listen.Peer)).FindStringSubmatch(said)
+	if err == nil || offered == nil {
+		t.Fatalf("the restore ends with %v, having said: %s", err, said)
+	}
+	_, err = v.tryRestore(backup, offered[1])
+	if must(t, err); !v.start().hasHalt("real") || v.hasHalt("rehearsed") {
+		t.Errorf("the halts are %+v", v.status().Halts)
+	}
+}
+
+// The real cluster has no archive until its restore, so the drill's copy is the only one.
+func TestRestore_ADrillsCopyIsNotTakenInPlaceOfALaterBackup(t *testing.T) {
+	n, v := alone(t)
+	drill, backup := n.configure("validator-0"), filepath.Join(t.TempDir(), "backup")
+	v.saveBackup(backup)
+	shareStore(v, drill)
+	_, err := drill.tryRestore(backup, "")
+	must(t, err)
+	drill.start().confirm()
+	v.halt("real")
+	v.saveBackup(backup)
+	v.kill()
+	if said, err := v.tryRestore(backup, ""); err == nil || !strings.Contains(said, "side by side") {
+		t.Errorf("the restore ends with %v, having said: %s", err, said)
+	}
+}
+
+func TestRestore_ADrillThatSaysSoWritesNoCopy(t *testing.T) {
+	v, store, backup := backedUpWithStore(t)
+	v.stop()
+	before := store.LogCopy()
+	_, err := v.tryRestore(backup, "", drillVariable+"=1")
+	must(t, err)
+	v.start().confirm()
+	v.cascadeOnB()
+	if v.stop(); !slices.Equal(store.LogCopy(), before) {
+		t.Errorf("the objects were %v, and are %v", before, store.LogCopy())
+	}
+}
+
+func TestRestore_AClusterThatWasTakenOverIsNoRivalThoughItWroteLast(t *testing.T) {
+	old, store, backup := backedUpWithStore(t)
+	fresh := old.elsewhere()
+	fresh.config.Archive = &store.Archive
+	takeover := takeoverIn(t, fresh.takeOver(backup))
+	fresh.start().confirm()
+	fresh.halt("real")
+	fresh.stop()
+	old.halt("given up")
+	old.S.Add(takeover)
+	old.awaitTakenOver()
+	time.Sleep(copyTime)
+	old.kill()
+
+	if said, err := fresh.tryRestore(backup, ""); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+	if !fresh.start().hasHalt("real") || fresh.hasHalt("given up") {
+		t.Errorf("the halts are %+v", fresh.status().Halts)
+	}
+}
+
+func TestRestore_AValidatorStartsTellsAndStopsThoughItsArchiveHangs(t *testing.T) {
+	v := newNetwork(t).configure("validator-0")
+	hanging, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer hanging.Close()
+	shareStore(v).Archive.Endpoint = "http://" + hanging.Addr().String()
+	v.start().cascadeOnB()
+	v.told("rollback A1: A0 B0")
+	v.halt("an incident")
+	v.logs("cannot copy the agreed log")
+	v.stop()
+}
+
+func TestRestore_AnArchiveMakesNoGapAtARestartThatLosesNothing(t *testing.T) {
+	_, v := alone(t, withStore)
+	v.cascadeOnB()
+	time.Sleep(copyTime)
+	v.kill()
+	v.start().cascadeOnB()
+	v.readOn(0, 2)
+}

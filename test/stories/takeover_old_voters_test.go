@@ -1,0 +1,273 @@
+package stories
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+// finalizeAndBackUp returns a finalized block, whose check needs no chain's node, and a backup.
+func (v *node) finalizeAndBackUp() (final *block, backup string) {
+	final, backup = v.finalize(1, hello)[0], filepath.Join(v.t.TempDir(), "backup")
+	v.says(final.Message(0), "valid finalized")
+	v.saveBackup(backup)
+	return final, backup
+}
+
+// confirmByTakeover confirms a restored cluster without vouching for the old voters.
+func (v *node) confirmByTakeover() {
+	v.t.Helper()
+	waitFor(v.t, "the old voters' time to be up", func() bool { return !v.status().AwaitsTakeover })
+	must(v.t, v.admin.ConfirmChains(v.t.Context(), api.ConfirmRequest{}))
+}
+
+// appendsNothing demands that a new block adds no entry to the agreed log.
+func (v *node) appendsNothing() {
+	v.t.Helper()
+	before, err := v.client.Node(v.t.Context())
+	must(v.t, err)
+	v.B.Add(hello)
+	time.Sleep(time.Second)
+	if after, err := v.client.Node(v.t.Context()); err != nil || after.Applied != before.Applied {
+		v.t.Errorf("the log has grown from %d to %d entries (%v)", before.Applied, after.Applied, err)
+	}
+}
+
+func (v *node) opensGate() bool {
+	draft := client.Draft{ChainID: v.B.ID, Sources: []message.ChainID{v.C.ID}, OnBranch: func(api.Block) bool { return false }}
+	return v.client.BeforeSeal(v.t.Context(), draft).Action == client.Seal
+}
+
+// outlives demands that the validator reads some logs on settlement, and still calls a finalized block's log valid.
+func (v *node) outlives(final *block, logs ...chaintest.Log) {
+	v.t.Helper()
+	head := v.S.Add(logs...)
+	waitFor(v.t, "settlement to be read", func() bool {
+		status, err := v.client.Status(v.t.Context())
+		if err != nil && strings.Contains(err.Error(), "has taken over") {
+			v.t.Fatal(err)
+		}
+		return err == nil && status.Settlement.Head != nil && *status.Settlement.Head == head.Block
+	})
+	v.says(final.Message(0), "valid finalized")
+}
+
+func (v *node) resumeEveryHalt() {
+	for _, halt := range v.status().Halts {
+		must(v.t, v.admin.Resume(v.t.Context(), api.ResumeRequest{Halt: halt.Number}))
+	}
+}
+
+// All three voters, and a reader, go on running where the restore cannot see them.
+func TestTakeoverStopsAWholeClusterThatRunsUnseen(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"hears settlement", "hears it only through its reader", "is cut off from it"} {
+		t.Run(how, func(t *testing.T) {
+			n, old := threeVoters(heavy(t)) // Each case has seven validators, so they take turns.
+			reader := n.configure("reader-0")
+			must(t, os.Remove(reader.config.JWTSecretFile))
+			old = append(old, reader.start())
+			final, backup := old[0].finalizeAndBackUp()
+			waitFor(t, "an open gate", old[0].opensGate)
+			n.voters = nil
+			fresh := n.found(3)
+			for _, v := range fresh {
+				must(t, os.RemoveAll(v.config.DataDir))
+			}
+			takeover := takeoverIn(t, fresh[0].takeOver(backup))
+			deaf := map[string]int{"hears it only through its reader": 3, "is cut off from it": 4}[how]
+			for _, v := range old[:deaf] {
+				v.endpoints[n.S].Hold(chaintest.Everything)
+			}
+			start(fresh...)
+			n.S.Add(takeover)
+			fresh[1].confirmByTakeover()
+			fresh[2].halt("held by the new cluster")
+			for _, v := range old {
+				if v.opensGate() {
+					t.Errorf("%s opens a gate", v.config.Name)
+				}
+			}
+			old[0].neverValid(final)
+			reader.neverValid(final)
+			if deaf < len(old) {
+				old[0].awaitTakenOver()
+				old[0].appendsNothing()
+			}
+		})
+	}
+}
+
+func TestTakeoverOutwaitsAClusterWhoseSettlementNodeHasFrozen(t *testing.T) {
+	const blockTime = 3 * time.Second
+	n := newNetwork(t)
+	old, fresh := n.configure("validator-0"), n.elsewhere()
+	old.follows(n.S).BlockTime = blockTime
+	final, backup := old.start().finalizeAndBackUp()
+	takeover := takeoverIn(t, fresh.takeOver(backup))
+	fresh.follows(n.S).BlockTime = blockTime
+	fresh.start()
+	old.outlives(final)
+	frozenAt := n.S.Head()
+	old.endpoints[n.S].Lag(frozenAt)
+	n.S.Add(takeover)
+	posted := time.Now()
+	fresh.halt("held by the new cluster")
+	if waited := time.Since(posted); waited < 4*blockTime+2*time.Second {
+		t.Errorf("the halt is acknowledged %v after the takeover", waited)
+	}
+	old.neverValid(final)
+	old.endpoints[n.S].Lag(frozenAt.Parent) // The node restarts behind, and freezes where it did.
+	time.Sleep(time.Second)
+	old.endpoints[n.S].Lag(frozenAt)
+	old.neverValid(final)
+}
+
+func TestTakeover_ARestoredClusterAppliesAHaltButAcknowledgesNoneUntilTheOldVotersHaveStopped(t *testing.T) {
+	n, old := alone(t)
+	_, backup := old.finalizeAndBackUp()
+	v := n.elsewhere()
+	takeover := takeoverIn(t, v.takeOver(backup))
+	v.start()
+	halt := func() error {
+		return v.admin.Call(t.Context(), nil, "admin_halt", api.HaltRequest{Key: "theft", Reason: "a theft"})
+	}
+	advises := func(text string) {
+		t.Helper()
+		waitFor(t, "the advice "+text, func() bool { return strings.Contains(fmt.Sprint(v.status().Diagnosis), text) })
+		wantCode(t, halt(), api.CodeRetry)
+	}
+	advises("Post the takeover")
+	if status := v.status(); status.Halt.Key != "theft" || strings.Contains(fmt.Sprint(status), common.Bytes2Hex(takeover.Data)) {
+		t.Errorf("the status lacks the halt, or gives the takeover away: %+v", status)
+	}
+	err := v.admin.ConfirmChains(t.Context(), api.ConfirmRequest{})
+	if wantCode(t, err, api.CodeRefused); !strings.Contains(err.Error(), common.Bytes2Hex(takeover.Data)) {
+		t.Errorf("the refusal lacks the takeover: %v", err)
+	}
+
+	// A takeover that settlement drops again counts for nothing.
+	dropped := n.S.Add(takeover)
+	advises("Wait another")
+	wantCode(t, v.admin.ConfirmChains(t.Context(), api.ConfirmRequest{}), api.CodeRetry)
+	replace(dropped)
+	time.Sleep(11 * time.Second)
+	advises("Post the takeover")
+
+	v.confirm()
+	must(t, halt())
+}
+
+func TestTakeover_OnlyTheTakeoverOfALaterRestoreStopsACluster(t *testing.T) {
+	n, first := alone(t)
+	final, backup := first.finalizeAndBackUp()
+
+	drill := n.elsewhere()
+	rehearsed := takeoverIn(t, drill.takeOver(backup, drillVariable+"=1"))
+	unused, spoiled := takeoverIn(t, n.elsewhere().takeOver(backup)), takeoverIn(t, n.elsewhere().takeOver(backup))
+	spoiled.Data[8]++
+	first.outlives(final, rehearsed, spoiled)
+	drill.start().confirmByTakeover()
+	drill.stop()
+
+	var earlier []chaintest.Log
+	for live := first; len(earlier) < 2; {
+		next := n.elsewhere()
+		takeover := takeoverIn(t, next.takeOver(backup))
+		n.S.Add(takeover)
+		live.awaitTakenOver()
+		live.kill()
+		live.launch()
+		live.awaitTakenOver()
+		live.kill()
+
+		live, earlier = next.start(), append(earlier, takeover)
+		live.confirm()
+		live.resumeEveryHalt()
+		live.outlives(final, append([]chaintest.Log{unused, rehearsed}, earlier...)...)
+	}
+}
+
+func TestTakeover_OfTwoRestoresAtOnceTheOneThatIsPostedFirstStays(t *testing.T) {
+	n, old := alone(t)
+	final, backup := old.finalizeAndBackUp()
+	old.stop()
+	winner, loser := n.elsewhere(), n.elsewhere()
+	n.S.Add(takeoverIn(t, winner.takeOver(backup)), takeoverIn(t, loser.takeOver(backup)))
+	start(winner, loser)
+	winner.confirmByTakeover()
+	winner.resumeEveryHalt()
+	winner.outlives(final)
+	loser.awaitTakenOver()
+}
+
+// A reader has all that is in a backup, and no admin secret.
+func TestTakeover_NoTakeoverIsMadeWithoutTheVotersSecret(t *testing.T) {
+	n, old := alone(t)
+	final, backup := old.finalizeAndBackUp()
+	v := n.elsewhere()
+	must(t, os.WriteFile(v.config.JWTSecretFile, []byte(strings.Repeat("77", 32)), 0o600))
+	if said := v.takeOver(backup); !strings.Contains(said, "takeover=\n") {
+		t.Errorf("the restore offers a takeover that the old voters would ignore: %s", said)
+	}
+
+	// It founds a cluster with its own secret, and restores that.
+	secret, err := client.ReadSecret(v.config.JWTSecretFile)
+	must(t, err)
+	v.admin, err = client.NewAdmin([]string{"http://" + v.config.Listen.Admin}, secret)
+	must(t, err)
+	defer v.admin.Close()
+	v.start().confirm()
+	v.saveBackup(backup)
+	v.stop()
+	old.outlives(final, takeoverIn(t, v.takeOver(backup)))
+}
+
+func TestTakeover_WithoutSettlementTheGateIsClosedButGivesTheRebuild(t *testing.T) {
+	n, v := alone(t)
+	final, _ := v.finalizeAndBackUp()
+	source := n.A.Add(hello)
+	grow(n.B, 1)
+	consumer := n.B.Add(consume(source.Message(0)))
+	v.shows("cross-unsafe", consumer)
+	v.endpoints[n.S].Hold(chaintest.Everything)
+	replace(source)
+	waitFor(t, "the gate to close", func() bool { return !v.opensGate() })
+	v.neverValid(final)
+	if code := v.opStackCode(nil, n.B); code != 0 {
+		t.Errorf("an empty access list gives %d", code)
+	}
+	v.owes(n.B, "B1")
+	if v.opensGate() {
+		t.Error("a sequencer that has rebuilt may seal")
+	}
+	v.endpoints[n.S].Heal()
+	waitFor(t, "the gate to open", v.opensGate)
+	v.says(final.Message(0), "valid finalized")
+}
+
+// Their folders have no key for it, but only the admin secret.
+func TestTakeoverStopsAClusterThatWasUpgradedInPlace(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, c *savedCluster) {
+		backup := filepath.Join(t.TempDir(), "backup")
+		c.install(c.nodes...)
+		defer c.keepProducing(c.S, 300*time.Millisecond)()
+		start(c.nodes...)
+		c.nodes[0].saveBackup(backup)
+		c.voters = nil
+		successor := c.found(3)[0]
+		successor.config.Cluster, successor.config.Network = c.nodes[0].config.Cluster, c.nodes[0].config.Network
+		c.S.Add(takeoverIn(t, successor.takeOver(backup)))
+		c.nodes[0].awaitTakenOver()
+	})
+}
