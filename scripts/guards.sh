@@ -168,7 +168,7 @@ guard 'Gate: once is enough for settlement to count as read' verdict/unposted.go
 
 # The gate: asking late.
 guard 'Gate: a node that trails can undo a rollback' verdict/rule.go 'if held && !older {' 'if true {' internal/verdict .
-guard 'Doubt: a sibling of the block to rebuild on is proof' verdict/doubt.go 'return a.Owed != nil &&' 'return false &&' internal/verdict .
+guard 'Doubt: a sibling of the block to rebuild on is proof' verdict/doubt.go 'if head != rival ||' 'if true || head != rival ||' internal/verdict .
 guard 'Doubt: a chain is sent back from such a sibling' verdict/astray.go ' && !l.agreed.mayBeObeying(shown.Head(), rival)' '' internal/verdict .
 guard 'Doubt: an old branch is proof' verdict/doubt.go 'agreed.dropped(r.Tip) || ' '' internal/verdict .
 guard 'Doubt: an announced branch is proof' verdict/doubt.go 'return r.Has(a.First) &&' 'return false &&' internal/verdict .

@@ -31,7 +31,13 @@ func (r *Reading) onOldBranch(agreed Agreed) bool {
 // mayBeObeying reports whether a head, whose branch leaves the agreed one at rival, is a sibling of the block that the
 // chain must rebuild on. An OP Stack node rewinds by way of such a sibling, and can stay on it for minutes.
 func (a Agreed) mayBeObeying(head, rival api.Block) bool {
-	return a.Owed != nil && head == rival && head.Number == a.Owed.RebuildOn.Number && head != a.Owed.FirstReplaced
+	if head != rival || rival == (api.Block{}) {
+		return false
+	}
+	if a.Owed != nil && head.Number == a.Owed.RebuildOn.Number {
+		return head != a.Owed.FirstReplaced
+	}
+	return a.settlement == nil && head.Number == a.Top && a.chain.MustRebuildOn(a.At(a.Top))
 }
 
 // Doubt is why blocks get retry with no notice on its way. It is only for an operator.

@@ -236,3 +236,28 @@ func TestARebuildStaysOwedWhileReplicasAreOnTheSibling(t *testing.T) {
 	s.allShow(MaxLag, target)
 	s.want(target, 1)
 }
+
+// The nodes froze before they showed the block that the notice replaces. Belay knows it only from its batch.
+func TestASiblingIsOnlyADoubtAfterANoticeOfBlocksThatNoNodeShowed(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	unseen := s.child(s.blocks[3], s.now)
+	s.post(append(s.blocks[1:], unseen)...)
+	s.apply(&safety.Digest{Block: unseen.Block(), Parent: unseen.Parent, Time: unseen.Time})
+	dropped, _, revision := s.state.SettlementHeads()
+	s.settlementHead = new(treeBlock)
+	s.settlementHead.Hash = s.state.SettlementAt(0).Hash
+	s.settlementHead = s.child(s.settlementHead, s.now)
+	s.apply(&safety.Settlement{
+		Revision: revision, Base: s.state.SettlementAt(0), Replaces: dropped,
+		Blocks: []safety.SettlementBlock{{Hash: s.settlementHead.Hash}},
+	})
+	s.apply(&safety.Void{ChainID: s.state.Network().Chains[0].ID, Hash: unseen.Hash})
+
+	s.head = s.rival(3)
+	s.givesNothing(3*dipLasts, "while the chain may be obeying")
+	s.head = s.child(s.head, s.now)
+	s.apply(s.gives(3 * MaxLag))
+	if s.state.Chain(0).Has(s.blocks[3].Block()) {
+		t.Error("the block stands though its sibling has a child")
+	}
+}
