@@ -293,3 +293,23 @@ func TestCheckOnAnUnknownChainIsNeverValid(t *testing.T) {
 	check.Executing.ChainID = chaintest.New("D", 9020, genesisTime).ID
 	v.answers(check, "invalid unknown-chain")
 }
+
+// Nobody has read the voided block, so Belay cannot tell that a log is from it.
+func TestCheck_ARebuiltBlocksLogIsNotInvalidForAnUnreadBlockThatWasVoided(t *testing.T) {
+	n, v, nodes := replicated(t)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	for _, node := range nodes {
+		node.Hold(chaintest.Receipts)
+	}
+	a2 := n.A.Add(hello)
+	waitFor(t, "the void", func() bool {
+		request := api.VoidRequest{ChainID: n.A.ID, Hash: a2.Hash, Reason: "a story"}
+		_, err := v.admin.VoidBlock(t.Context(), request)
+		return err == nil
+	})
+	v.owes(n.A, "A1")
+	rewind(nodes, a2, a1)
+	rebuilt := n.A.Move(a1.ChildAt(a2.Time, emit("other")))
+	v.withholds(rebuilt.Message(0))
+}
