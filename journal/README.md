@@ -7,7 +7,7 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 
 Each file named `bug-…` is one bug: how it showed, its cause, its cure, its test, and what the cure cost. [The failures at baa0000](failures-at-baa0000.md) are where many began.
 [The bugs that were found before that](bugs-found.md) are in one list. So are [the tests that were replaced](tests-replaced.md), with [the reviews of them](tests-reviewed.md).
-[The test runs up to de916af3](test-runs-to-de916af3.md) are in one file too.
+[The test runs up to de916af3](test-runs-to-de916af3.md) are in one file too, and [the promise check after it](promise-check-after-de916af3.md) in another.
 
 ## The core
 
