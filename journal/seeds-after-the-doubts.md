@@ -4,11 +4,39 @@ The gate's [new rules](doubts.md) came with five new faults in [the simulation](
 
 ## The runs
 
-They began at seed 7100000.
+**The aim was missed.** Only 9,130 seeds ran, as they shared a machine with timed tests. Six had a violation: two were wrong answers of Belay's, and four were the judge's mistakes. All six were traced, with `-seed N -v`.
+None lost data. No new seeds have run on b6c71768, which has both cures.
 
-## The violations
+| Seeds | Commit | Violations |
+|---|---|---|
+| 7100000 to 7101999 | 01c9a150 | 7100243, 7100662 |
+| 7102000 to 7104479 | f7f2b8c4 | 7103380 |
+| 7104480 to 7104879 | 4e8bc7af, with the judge's change of 06f89336 | 7104676 |
+| 7104880 to 7105009 | 06f89336 | |
+| 7105010 to 7105299 | b39000ef | |
+| 7105300 to 7108759 | 4b466197 | 7107049, 7108134 |
+| 7107980 to 7109129, of which 780 had run before | cf0aaa39 | 7108134 again |
 
-Each was traced with `-seed N -v`, and each was the judge's mistake. The seed passes that point now.
+54 seeds had a late notice that is a known issue, and some had two: C-dead-rival 27, C-slow-settlement 15, C-restart 13, C13-waits-in-a-row 4, and C-slow-chain 1. The judge classed those, and they were not traced.
+
+`chrt -i 0` did not keep the workers out of the timed tests' way. They had a session of their own, and Linux shares the processors between sessions first. Pin them to other cores.
+
+## Belay's bugs
+
+**7107049: a sound block fell while its chain obeyed by way of a sibling.** The chain's nodes had frozen, so Belay knew its newer blocks only from a batch, which settlement then dropped. A notice replaced some of them.
+The core records a rebuild only for a block that nodes have shown, so none was owed, and the sibling felled `rebuildOn` in 1.1 s. Its consumers would have been invalid for ever.
+
+A sibling of an unposted top block is now a doubt too, if a notice made an unshown child of that block invalid. `TestASiblingIsOnlyADoubtAfterANoticeOfBlocksThatNoNodeShowed` failed without that.
+The first cure covered posted blocks as well. A chain that stood on a rival of such a block was then not sent back, which a story showed. Sending a chain back makes no posted block fall, so that does not wait.
+The cost is that a real rollback onto such a sibling waits for its child, as in C-old-branch.
+
+**7108134: a rebuilt block's log was called invalid.** A void felled a block that nobody had read. Since its logs may never be read, every claim with its height and timestamp counted as one of them.
+The sequencer rebuilt with the same timestamp, while its replicas kept the old block for 300 ms. Such a check is now retry while the rebuild is owed, until the voided block has been read.
+`TestCheck_ARebuiltBlocksLogIsNotInvalidForAnUnreadBlockThatWasVoided` failed without that.
+
+## The judge's mistakes
+
+A second reader checked each change.
 
 | Seed | The judge said | What happened | The judge now |
 |---|---|---|---|
