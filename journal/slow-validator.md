@@ -41,6 +41,27 @@ On three cores of a busy machine, one run each. All were valid, with no violatio
 
 In the earlier run with the slow link, each rollback's first notice came in 1.2 s. The worst figures are second notices, for a block that the source chain built after its rollback, on a doomed message. Why its sequencer did so only in those runs was not traced.
 
+### At full size, with and without
+
+500bb4cc took turns with a build of it in which no validator overtakes or rests. The machine had 32 virtual cores of an AMD EPYC of family 25, with no AVX-512. The two workloads ran side by side:
+the first on 24 cores with `--validator-cores 2`, and the second on 8. The host was busy, and took 4 to 6 cores throughout. Every run was valid. Each cell has three runs.
+
+| | `one-slow-link-at-peak.yaml`, without | With | `one-slow-link-forgery.yaml`, without | With |
+|---|---|---|---|---|
+| Violations of `no-retry-for-a-slow-validator` | 350,348; 141,609; 204,797 | **61,533; 87,174; 52,306** | 7,398; 18,166; 18,540 | none |
+| Violations of *cascade* and *recovery* | 252, 152, 360 | none | 31, 41, 28 | none |
+| Worst cascade of a rollback, s | 1.3, 18.3, 1.9 | 1.3, 1.2, 1.2 | 1.2, 22.5, 6.4 | 3.4, 3.4, 3.3 |
+| Worst of a forgery, s | | | 28.2, 25.1, 20.2 | 2.6, 2.5, 2.4 |
+| Freshness p99, s | 21.1, 23.8, 15.5 | 6.3, 8.6, 6.7 | 17.5, 19.7, 22.2 | 1.2, 1.4, 1.1 |
+| Check p99 while the link is slow, s | 10.6, 9.7, 10.2 | 5.2, 5.9, 6.9 | 10.7, 10.5, 10.3 | 1.2, 1.2, 1.1 |
+| Check p99 at other times, s | 6.4, 2.3, 2.9 | 0.9, 4.0, 2.1 | 1.2, 1.1, 1.1 | 1.3, 1.2, 1.1 |
+| Checks within 1 s, % | 66, 74, 73 | 85, 81, 87 | 60, 60, 66 | 95, 95, 96 |
+| Validators' cores | 3.2, 3.2, 3.1 | 3.1, 3.1, 3.1 | 1.7, 1.5, 1.5 | 1.6, 1.6, 1.5 |
+| The simulator was late | yes, yes, no | yes, yes, no | no | no, yes, no |
+
+**At peak the promise is still broken,** in all three runs, and in the one where the simulator was on time. There the first retries came at 66 s, 6 s after the link slowed to 50 ms, and before the rollback.
+In the other two they came at 35 s, with 10 ms. The cause was not traced. No run with that validator dead was made, to show whether two validators of 2 cores carry this load on this machine.
+
 ## Limits
 
 - A block that takes a healthy validator over 670 ms to fetch is overtaken more than a second late, until the slow validator has lost one race. The alternative asks a slow node for every such block twice.
