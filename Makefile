@@ -14,12 +14,13 @@ demo: build
 	bin/meridian up
 
 TEST_INPUTS := needs examples/viem/node_modules contracts/node_modules clients/typescript/dist
-# Kinds of test run side by side, if there are cores for that. They use `nice` to give way to the heavy stories.
+# Kinds of test run side by side, if there are cores for that.
 SIDE_BY_SIDE = $(MAKE) --keep-going --output-sync=target --jobs=$(shell echo $$((($$(nproc) + 7) / 8)))
 
-# All that CI runs.
+# All that CI runs. Under the race detector the heavy stories need the machine to themselves.
 test: $(TEST_INPUTS)
-	$(SIDE_BY_SIDE) untimed short-audit quick-model RACE=-race
+	$(SIDE_BY_SIDE) untimed short-audit quick-model RACE=-race ONLY=light
+	$(MAKE) stories RACE=-race ONLY=heavy
 	$(MAKE) timed
 
 # The answer for a developer: every untimed test, without the race detector.
@@ -31,11 +32,11 @@ untimed: packages stories core lint other-modules
 # These packages start no goroutine, so the race detector would only slow them, eightfold.
 CORE := ./internal/safety ./internal/raftlog/protocol
 core:
-	nice go test -tags $(TAGS) -timeout 30m $(CORE)
+	go test -tags $(TAGS) -timeout 30m $(CORE)
 
 SLOWEST := ./test/e2e ./cmd/belay ./meridian ./test/simulation ./internal/raftlog ./internal/cluster ./internal/ethrpc
 packages:
-	@nice go test $(RACE) -tags $(TAGS) -p $(PACKAGES_AT_ONCE) -timeout 30m $(SLOWEST) \
+	@go test $(RACE) -tags $(TAGS) -p $(PACKAGES_AT_ONCE) -timeout 30m $(SLOWEST) \
 		$(filter-out $(shell go list $(CORE) ./test/stories),$(shell go list ./...))
 
 # RUN=^TestRestore selects the stories of one subject.
@@ -48,7 +49,7 @@ other-modules:
 	go -C audit test ./rules
 
 short-audit:
-	nice $(MAKE) audit AUDIT=-short
+	$(MAKE) audit AUDIT=-short
 
 quick-model:
 	nice spec/check.sh --quick
