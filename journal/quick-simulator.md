@@ -83,6 +83,24 @@ The old simulator's run lost much time to the host, so it overstates the differe
 At the target de916af3 collapses before the first rollback, also on a quiet host. Over the whole run it answered 66,000 checks a second, and chains consumed 21,000 messages.
 The simulator had 12 cores, and offered 89% of the checks and 10% of the messages in time: a sequencer that stays behind for 20 s no longer counts. In a quiet run of 20 s it offered all of both, on 11.1 cores.
 
+## Looking for the two violations again
+
+1f2f044d, as both Belay and simulator, ran the first 110 s of `real-peak.yaml` six times, with `--validator-cores 4`. It had 16 of 32 virtual cores of an AMD EPYC of family 25, with no AVX-512.
+[Another workload](slow-validator.md#at-peak-with-2-cores-and-with-4) ran on the others. The host was busy, and the simulator was late in every run.
+
+| | The first three runs | The last three |
+|---|---|---|
+| Stolen from all 32 cores, core-seconds | 397, 246, 660 | 2,269, 1,694, 1,811 |
+| Valid | all | **none**: 46.4, 98.8 and 78.3% of the messages were offered in time |
+| Answers, millions | 5.8, 5.9, 5.9 | 5.7, 5.9, 6.0 |
+| Violations of `verdict/invalid-only-if-false` | none | none |
+| Other violations | none | 11,142; 5,304; 9,163, all of `no-retry-for-a-spare-node`, from 36 to 40 s on, with a replica dead |
+| Freshness p99, ms | 1,056, 1,078, 1,099 | 2,562, 1,958, 2,639 |
+
+So no wrong `invalid` came in 35 million answers, of which 18 million were in valid runs. **That neither explains the two violations nor shows that their cause is gone.**
+They came in only one run of three, at an unknown time. These runs also left out the last two deep rollbacks, and the leader's kill at 110.05 s, which coincides with one of them.
+The retries came only in the invalid runs, where the host took a third of the cores or more. They were not traced.
+
 ## The simulator at the target
 
 No validator carries the target, so the simulator was measured against [one that bluffs](experiments/bluffing-validator.patch), added to the throw-away build, with `head_polls_per_second: 30`.

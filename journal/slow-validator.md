@@ -62,6 +62,43 @@ the first on 24 cores with `--validator-cores 2`, and the second on 8. The host 
 **At peak the promise is still broken,** in all three runs, and in the one where the simulator was on time. There the first retries came at 66 s, 6 s after the link slowed to 50 ms, and before the rollback.
 In the other two they came at 35 s, with 10 ms. The cause was not traced. No run with that validator dead was made, to show whether two validators of 2 cores carry this load on this machine.
 
+### At peak, with 2 cores and with 4
+
+The question was whether two healthy validators of 2 cores can carry this load at all. 1f2f044d ran `one-slow-link-at-peak.yaml` six times, with `--validator-cores` 4 and 2 in turn.
+It had 16 of 32 virtual cores of an AMD EPYC of family 25, with no AVX-512. [A shortened `real-peak.yaml`](quick-simulator.md#looking-for-the-two-violations-again) ran on the others.
+Every run was valid. **The host was busy, and only the first column's simulator was on time.** *Stolen* is the mean number of the 32 cores that waited for the host's.
+A wait is the worst second's `wait_p99`, and cores are means over 5 s.
+
+| Cores a validator | 2 | 2 | 2 | 4 | 4 | 4 |
+|---|---|---|---|---|---|---|
+| Stolen cores | 1.6 | 11.5 | 13.6 | 2.5 | 4.2 | 10.8 |
+| Violations of `no-retry-for-a-slow-validator` | **22,119** | **198,782** | **329,005** | none | none | **6,723** |
+| The first one listed, s | 71 | 35 | 35 | | | 40 |
+| Other violations | none | **1 `chain-told`, 2 `fall-reported`, 2 `agrees-with-truth`** | **1,404 `keeps-up`, 2 `agrees-with-truth`** | none | none | none |
+| Freshness p50; p99, s | 1.0; 4.3 | 3.0; 18.0 | 4.7; 49.2 | 0.4; 1.0 | 0.5; 1.1 | 0.6; 2.9 |
+| Wait from 10 to 20 s: a rollback, with validator-2 dead, s | 3.0 | 11.6 | 12.1 | 1.2 | 1.3 | 1.2 |
+| From 65 to 75 s: as deep a rollback, with it slow | 4.4 | 11.7 | 12.1 | 1.2 | 1.2 | 1.3 |
+| From 95 to 105 s: a deeper one, with it slow | 5.4 | 11.9 | 12.0 | 1.4 | 1.4 | 4.3 |
+| The most cores that a healthy validator used in those three spans | 1.5, 1.7, 1.7 | 1.2, 1.3, 1.5 | 1.2, 1.2, 1.3 | 1.8, 1.8, 2.3 | 1.8, 2.1, 2.2 | 2.0, 2.1, 2.1 |
+
+What this shows:
+
+- **The slow validator rests promptly.** In the three quieter runs, validator-2 logged that it was slow 0.6 to 0.9 s after each slowing, at 30 and 60 s. Through the 50 ms delay it never
+  called itself recovered, and used about 0.4 core. Nobody logged a hand-over of the leadership during those workloads.
+- **The other two need about 2 cores each after a rollback, or more.** Given 4, they used up to 2.3, and kept the promise in both quieter runs. Given 2, the first violation came 2 s after a rollback,
+  10 s into validator-2's rest. With that validator dead, waits also rose, to 3.0 s. So a shortage of cores is the likely main cause. **With the stated 2 cores the workload still fails.**
+- **In a starved cluster, healthy validators call themselves slow.** With 11 to 14 cores stolen, validators of 2 cores were far behind by 15 s, before any link was slow, and stayed so for 100 s or more.
+  Validators 0 and 1 each logged that they were slow three to six times, while validator-2 did not from 60 s until 94 s in one run, and 113 s in the other.
+  One healthy validator did so once in the quiet run with 2 cores, at 111 s, and once in the busy run with 4.
+
+What it does not show:
+
+- That a slow validator costs no more than a dead one. The wait was 4.4 s against 3.0, in one run, at different moments. Blocks that were read twice were not counted, and no profile was taken.
+- Whether resting the wrong validator prolongs a collapse, or only follows from it.
+- Why *cascade* broke in one starved run. Chain 0 was not told to rebuild for 29 s after its block fell at 70 s, and at 91 s validator-2 reported a fallen block as live, at level `none`.
+  That was not traced, and the runs' folders were not kept.
+- What happens on a quiet host, or with AVX-512. The next run should be on a quiet host, with 2 cores, and take turns with a copy of the workload that kills validator-2 wherever this one slows it.
+
 ## Limits
 
 - A block that takes a healthy validator over 670 ms to fetch is overtaken more than a second late, until the slow validator has lost one race. The alternative asks a slow node for every such block twice.
