@@ -50,6 +50,8 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [Numbered announcements](numbered-announcements.md): why a client numbers from what Belay has recorded; and `nextNotice`.
 - [Sharing the work](sharing-the-work.md): who digests which block, and keeping bursts away from checks.
 - [Stepping in](stepping-in.md): evidence in place of timers, second readings, and one notice for late consumers.
+- [One slow validator](slow-validator.md): overtaking, resting, and a leader that hands over.
+- [Quicker tests](quicker-tests.md): what runs side by side, and what cannot.
 - [Simpler digesting](simpler-digesting.md): which mechanisms and timers went, and why the rest stayed.
 - [Declared links](declared-links.md): naming a block's dependents before its receipts are read.
 - [Bursts of receipts, and 1,200 chains](bursts.md): how a full link made more work, and each bottleneck after that.

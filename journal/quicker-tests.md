@@ -24,3 +24,13 @@ To run the heavy stories without the race detector would save three minutes, and
 
 One run on 32 virtual cores of an AMD EPYC, with Go's build cache warm. A cold cache adds at least a minute.
 
+| Stage | Minutes |
+|---|---|
+| Side by side | 5.9 |
+| Heavy stories | 3.0 |
+| Backlog | 1.8 |
+| Attacks | 5.0 |
+| Scenes | 4.4 |
+| `make test` | 20.2 |
+
+`make quick` had not ended after 5.5 minutes with 17 light stories at a time, as they mostly wait.
