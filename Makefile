@@ -25,7 +25,7 @@ test: $(TEST_INPUTS)
 
 # The answer for a developer: every untimed test, without the race detector.
 quick: $(TEST_INPUTS)
-	$(SIDE_BY_SIDE) untimed
+	$(SIDE_BY_SIDE) untimed AT_ONCE=$$(($$(nproc) * 3 / 2))
 
 untimed: packages stories core lint other-modules
 

@@ -33,4 +33,4 @@ One run on 32 virtual cores of an AMD EPYC, with Go's build cache warm. A cold c
 | Scenes | 4.4 |
 | `make test` | 20.2 |
 
-`make quick` had not ended after 5.5 minutes with 17 light stories at a time, as they mostly wait.
+`make quick` had not ended after 5.5 minutes with 17 light stories at a time, as they mostly wait. With 48 it passed in 4.7 minutes, with no cached result.
