@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/config/provision"
+	"github.com/meridian-network/belay/internal/provision"
 	"github.com/meridian-network/belay/internal/validator"
 	"github.com/meridian-network/belay/message"
 )

@@ -12,7 +12,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/config/provision"
+	"github.com/meridian-network/belay/internal/provision"
 )
 
 // namedVoids is the flag --void: posted blocks that their chains have left, and that the operator has agreed to void.

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/config/provision"
+	"github.com/meridian-network/belay/internal/provision"
 )
 
 // nodeChange removes one of a chain's nodes, adds one, or does both.

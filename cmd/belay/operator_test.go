@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/config/provision"
+	"github.com/meridian-network/belay/internal/provision"
 	"github.com/meridian-network/belay/test/chaintest"
 )
 

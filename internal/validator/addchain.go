@@ -13,8 +13,8 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/config/provision"
 	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/provision"
 	"github.com/meridian-network/belay/internal/safety"
 )
 

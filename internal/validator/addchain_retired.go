@@ -11,9 +11,9 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/config/provision"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/provision"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/config/provision"
+	"github.com/meridian-network/belay/internal/provision"
 	"github.com/meridian-network/belay/internal/validator"
 	"github.com/meridian-network/belay/test/simulation/sched"
 )

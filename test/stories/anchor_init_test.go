@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/config/provision"
+	"github.com/meridian-network/belay/internal/provision"
 )
 
 // anchored configures a validator as `belay init` would.
