@@ -56,3 +56,12 @@ A run with 120 chains did not fit those cores: the simulator took 2.2 of them, t
 - With no backup and no disk, nobody has the key.
 - A cluster that is cloned from the voters' disks, with no restore, looks like their restart. Its copy would be taken for the later.
 - `relink.go`, `reprieve.go` and `redigest.go` stay, as a store is optional.
+
+## A series with only an empty tail
+
+A writer's first tail has no entries, and its whole log follows. A restore passed over a series that had nothing else, on the guess that its
+writer had died before it agreed anything. But a halt just after a start is in the whole log alone. With that object missing, the restore
+took the copy from before the start, and lost the halt with no word. `TestRestoreOffersTheCopyBeforeOneThatCannotBeRead` met this once, when its halt came before the first tail.
+
+The guess is deleted. Any series without a sound whole log now makes the restore ask for a name. A voter that dies between its first tail and
+its whole log costs the operator that one question.

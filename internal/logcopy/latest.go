@@ -69,7 +69,6 @@ func (s *Store) Latest(ctx context.Context, key [32]byte) ([]Found, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.series = slices.DeleteFunc(l.series, series.isEmpty)
 	current, err := f.currentRestores(ctx, l)
 	if err != nil {
 		return nil, err

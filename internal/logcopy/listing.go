@@ -32,11 +32,6 @@ func (s series) end() string {
 	return part{restore: s[0].restore, history: s[0].history, last: s[0].last}.String()
 }
 
-// isEmpty reports whether a series ended as it began: a writer's first tail has no entries.
-func (s series) isEmpty() bool {
-	return !slices.ContainsFunc(s, func(p part) bool { return p.last > p.after })
-}
-
 func (s series) wholes() []part {
 	return slices.DeleteFunc(slices.Clone(s), func(p part) bool { return !p.isWhole() })
 }

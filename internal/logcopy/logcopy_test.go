@@ -145,6 +145,18 @@ func TestOneVotersObjectsStandInForAnothersThatAreDamaged(t *testing.T) {
 	}
 }
 
+// A halt that comes just after a start is in the whole log alone, as the first tail has no entries.
+func TestAMissingWholeLogIsNoticedThoughItsOnlyTailIsEmpty(t *testing.T) {
+	server := s3test.Start(t)
+	newVoter(t, server, 0, 1).agrees(1).writesTail().writesWhole()
+	v := newVoter(t, server, 0, 2, 1).agrees(3).writesTail().writesWhole()
+	v.check(os.Remove(fileOf(t, server, "/0-4")))
+	found, err := v.store.Latest(t.Context(), key)
+	if unreadable, is := errors.AsType[*UnreadableError](err); !is || len(unreadable.Others) != 1 {
+		t.Errorf("it finds %v, and ends with %v", found, err)
+	}
+}
+
 func TestOldCopiesAreDeletedButNoneOfAClusterThatMayStillNeedIt(t *testing.T) {
 	server := s3test.Start(t)
 	newVoter(t, server, 0, 1).agrees(1).writesTail().writesWhole()
