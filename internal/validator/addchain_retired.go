@@ -110,7 +110,7 @@ func (f *finalLogs) have(ctx context.Context, chain int, claim message.Claim) (b
 	if chain >= len(f.chains()) {
 		return false, errors.New("that chain has only just been added; try again")
 	}
-	nodes, at := f.chains()[chain].Source, sourceHeight{chain, claim.BlockNumber}
+	nodes, at := f.chains()[chain].RPC, sourceHeight{chain, claim.BlockNumber}
 	b, kept := f.read.Get(at)
 	if !kept {
 		header, err := nodes.FinalHeader(ctx, claim.BlockNumber, final)

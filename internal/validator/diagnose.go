@@ -81,7 +81,7 @@ func (v *Validator) diagnose(state *safety.State, status *api.Status) {
 func (v *Validator) nameChains(status *api.Status) {
 	chains := v.following.Load().chains()
 	for i := range min(len(chains), len(status.Chains)) {
-		status.Chains[i].Name = chains[i].Source.Nodes().Config.Name
+		status.Chains[i].Name = chains[i].RPC.Nodes().Config.Name
 	}
 }
 
@@ -99,7 +99,7 @@ func (v *Validator) caught() (lies []cluster.Lie) {
 	}
 	note(f.settlement, f.settlementSource)
 	for _, chain := range f.chains() {
-		note(chain.Watcher, chain.Source)
+		note(chain.Watcher, chain.RPC)
 	}
 	return lies
 }

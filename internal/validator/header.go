@@ -29,7 +29,7 @@ func (v *Validator) Header(ctx context.Context, chain message.ChainID, b api.Blo
 		if i >= len(chains) {
 			return rpc.Header{}, errNoQuorum
 		}
-		source = chains[i].Source
+		source = chains[i].RPC
 	}
 	header, err := lookUp(ctx, source, b.Hash)
 	if err != nil {

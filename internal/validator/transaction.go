@@ -59,7 +59,7 @@ func lookupError(chain message.ChainID, err error) error {
 // nodesOf returns the reader of a chain that a snapshot knows.
 func (v *Validator) nodesOf(i int) (*ethrpc.Chain, error) {
 	if chains := v.following.Load().chains(); i < len(chains) {
-		return chains[i].Source, nil
+		return chains[i].RPC, nil
 	}
 	return nil, errNoQuorum
 }

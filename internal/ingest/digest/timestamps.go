@@ -17,7 +17,7 @@ func fits(claim message.Claim, number, time uint64) bool {
 // provenTime returns the timestamp that a block's hash commits to. A bit may have flipped in any other copy of it.
 func (d *Digester) provenTime(ctx context.Context, chain int, b api.Block) (time uint64, err error) {
 	if time = d.Replica.Load().Chain(chain).TimeOf(b); time == 0 {
-		_, time, err = d.Chains()[chain].Source.RawHeader(ctx, b)
+		_, time, err = d.Chains()[chain].RPC.RawHeader(ctx, b)
 	}
 	return time, err
 }
@@ -25,7 +25,7 @@ func (d *Digester) provenTime(ctx context.Context, chain int, b api.Block) (time
 // addHeader gives a digest its block's header, if the core knows that block only from a batch.
 func (d *Digester) addHeader(ctx context.Context, digest *safety.Digest) (err error) {
 	if c := d.Replica.Load().Chain(int(digest.Chain)); c.Has(digest.Block) && c.TimeOf(digest.Block) == 0 {
-		digest.Header, _, err = d.Chains()[digest.Chain].Source.RawHeader(ctx, digest.Block)
+		digest.Header, _, err = d.Chains()[digest.Chain].RPC.RawHeader(ctx, digest.Block)
 	}
 	return err
 }
@@ -40,7 +40,7 @@ func (m *matching) confirmOldest(ctx context.Context, g grounds) error {
 	oldest, _ := m.Logs.Filler.Lowest(c.ID())
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	header, err := m.Chains()[g.source].Source.FinalHeader(ctx, max(oldest, claim.BlockNumber), c.At(c.Height(api.Finalized)).Block)
+	header, err := m.Chains()[g.source].RPC.FinalHeader(ctx, max(oldest, claim.BlockNumber), c.At(c.Height(api.Finalized)).Block)
 	if err == nil {
 		header.Time, err = m.provenTime(ctx, g.source, header.Block())
 	}
