@@ -9,7 +9,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
-	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/rpc/rpctest"
 	"github.com/meridian-network/belay/message"
 )
@@ -52,7 +52,7 @@ func (v *validator) asked() []int {
 	return v.batches
 }
 
-func (v *validator) Check(ctx context.Context, questions []rpc.Question, answers []api.Answer) {
+func (v *validator) Check(ctx context.Context, questions []check.Question, answers []api.Answer) {
 	v.mu.Lock()
 	v.batches = append(v.batches, len(questions))
 	v.mu.Unlock()
@@ -67,7 +67,7 @@ func (v *validator) Check(ctx context.Context, questions []rpc.Question, answers
 	}
 }
 
-func (v *validator) Await(ctx context.Context, questions []rpc.Question, last []api.Answer) []int {
+func (v *validator) Await(ctx context.Context, questions []check.Question, last []api.Answer) []int {
 	v.holding.Add(1)
 	defer v.holding.Add(-1)
 	return v.Backend.Await(ctx, questions, last)

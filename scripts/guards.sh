@@ -30,7 +30,7 @@ echo '| Guard disabled | The test that notices |'
 echo '|---|---|'
 
 # Confirming the agreed log.
-guard 'A check is answered from an unconfirmed state' validator/inquiry.go 'confirmed.State != q.State' 'false && confirmed != nil' test/stories AWokenValidator
+guard 'A check is answered from an unconfirmed state' check/inquiry.go 'confirmed.State != q.State' 'false && confirmed != nil' test/stories AWokenValidator
 guard 'A confirmation may be older than the question' cluster/tally.go 't.began.Before(q.Arrived)' 't.began.Before(q.Arrived.Add(-500 * time.Millisecond))' internal/cluster .
 guard 'A validator need not catch up with the voters' cluster/tally.go '!t.reaches(q.first.mark)' 't.secured == nil' internal/cluster .
 guard 'A restarted voter counts before it has recovered' cluster/barrier.go 'serving.RosterAt, index)' '0*serving.RosterAt, index)' internal/cluster .
@@ -127,11 +127,11 @@ guard 'Room: a refused block with a digest counts as copied' logindex/onlycopy.g
 guard 'Room: a refused block is waited for though it is listed' logindex/onlycopy.go 'return f.index.archived(id.segment()) || ' 'return ' internal/logindex ARefusedBlockIsLeft
 
 # Deciding a check.
-guard 'Support is reused for another state' verdict/support.go 's.state == state && ' '' internal/verdict .
-guard 'Invalid ignores settlement' verdict/proof.go 'f.Outcome == Found || settlement.recorded(w)' 'true' internal/verdict .
-guard 'Cross-safe ignores settlement' verdict/check.go 'e.SettlementStands() || e.restsOnWhatStands(i, b)' 'true' test/stories SilentSettlementStops
+guard 'Support is reused for another state' check/support.go 's.state == state && ' '' internal/check .
+guard 'Invalid ignores settlement' verdict/proof.go 'f.Outcome == Found || settlement.IsRecorded(w)' 'true' internal/verdict .
+guard 'Cross-safe ignores settlement' check/evidence.go 'e.SettlementStands() || e.restsOnWhatStands(i, b)' 'true' test/stories SilentSettlementStops
 guard 'A posted block proves a log absent before it is sound' verdict/proof.go 'min(c.Posted(), c.Height(api.CrossUnsafe))' 'c.Posted()' test/stories MayBeInvalidProves
-guard 'A check may execute on an unknown chain' verdict/check.go 'e.State.IndexOf(on); !known' 'e.State.IndexOf(on); false && known' test/stories OnAnUnknownChain
+guard 'A check may execute on an unknown chain' check/evidence.go 'e.State.IndexOf(on); !known' 'e.State.IndexOf(on); false && known' test/stories OnAnUnknownChain
 
 # The gate: asking again.
 guard 'Gate: replies from before the suspicion count' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 'now.Add(-MaxLag)' internal/verdict .
@@ -177,7 +177,7 @@ guard 'Doubt: a low head after a break is proof' verdict/reading.go 'if d.rewoun
 guard 'Doubt: a low head under an unread batch is proof' verdict/drops.go 'd.dip && l.agreed.chain.MayBeSettledAt' 'false && l.agreed.chain.MayBeSettledAt' internal/verdict .
 guard "Doubt: replicas vouch while the sequencer's node is unheard" verdict/nodes.go 'awaited || n.mayHaveRewoundUnheard(agreed, now)' 'awaited' internal/verdict .
 guard 'Doubt: replicas that trail a rebuild refute' verdict/proof.go 'if f.Block.Number > agreed.Live &&' 'if false &&' internal/verdict .
-guard 'Doubt: replicas that trail a rebuild make a log invalid' verdict/check.go 'return c.Owed() != nil &&' 'return false &&' test/stories ARebuiltBlocksLog
+guard 'Doubt: replicas that trail a rebuild make a log invalid' check/evidence.go 'return c.Owed() != nil &&' 'return false &&' test/stories ARebuiltBlocksLog
 guard 'Doubt: time ends the wait of a late consumer' verdict/proof.go 'if f.AfterNotice {' 'if false {' internal/verdict .
 guard 'Doubt: a node that says slow down is unreached' validator/word.go 'f.settlement.CountsAsReached(' 'f.settlement.Reaches(' test/stories WhileSettlementSaysSlowDown
 guard 'Doubt: a chain that says slow down is silent' ingest/watch/poller.go ' || p.throttled()' '' test/stories SaysSlowDownIsNotAbandoned
@@ -250,7 +250,7 @@ guard 'Gate: a peer whose clock stood still puts a low head off' verdict/loan.go
 guard 'Gate: a loan has replies from before its question' verdict/loan.go '!r.Asked.Before(since) && ' '' internal/verdict .
 guard "Gate: a peer's low head is added up across a break" verdict/loan.go ' && !d.since.After(asked)' '' internal/verdict .
 guard 'Gate: a batch need not still be posted' verdict/astray.go '!l.settlement.Stands(l.batchOf(posted), l.settlementLive(&l.displaced))' 'l.settlement.Stands(l.batchOf(posted), l.settlementLive(&l.displaced)) && false' internal/verdict .
-guard 'Gate: a refutation does not wait for settlement' verdict/proof.go ' || !f.Unposted && !settlement.recorded(before)' ' || before.Now.IsZero()' internal/verdict .
+guard 'Gate: a refutation does not wait for settlement' verdict/proof.go ' || !f.Unposted && !settlement.IsRecorded(before)' ' || before.Now.IsZero()' internal/verdict .
 guard "Gate: a refutation waits for settlement's latest block" verdict/proof.go 'now.Add(MaxLag-momentAge)' 'now.Add(-MaxLag)' internal/verdict .
 guard 'Gate: a refutation does not wait for a conflict' verdict/proof.go 'c.InDoubt(max(b.Number, f.Unbuilt)) || c.Pending() || ' '' internal/verdict .
 guard 'Gate: an announced block refutes' verdict/proof.go 'c.InDoubt(max(b.Number, f.Unbuilt)) || ' '' internal/verdict .
@@ -282,7 +282,7 @@ guard 'Gate: a false declaration is never refuted' ingest/digest/declared.go 'if
 guard 'Gate: a link is declared to an announced block' safety/declaration.go ' && !source.announced(n)' '' internal/ingest/digest Announce
 
 # The gate: an absent log.
-guard 'Absent: a posted block refutes though settlement is silent' verdict/proof.go 'settled || settlement.stands(w) && ' 'settled || ' internal/verdict .
+guard 'Absent: a posted block refutes though settlement is silent' verdict/proof.go 'settled || settlement.HeadStands(w) && ' 'settled || ' internal/verdict .
 guard 'Absent: a posted block refutes though its chain is off it' verdict/proof.go ' && nodes.Stands(b, moving(nodes))' '' internal/verdict .
 guard "Absent: settlement's next block is not enough" verdict/proof.go 'return settled || ' 'return ' internal/verdict .
 guard 'Absent: a posted block speaks for the height above it' verdict/proof.go 'f.Unbuilt == 0 && b.Number' 'b.Number' internal/verdict .
@@ -401,7 +401,7 @@ guard 'Recollections: a checkpoint loses that floor' safety/checkpoint.go ' lost
 # The takeover, and what else a restore keeps.
 guard 'Restore: a takeover is not read' safety/settlement.go 't.readTakeovers(b.Takeovers, in)' '' test/stories RunsUnseen/hears_settlement
 guard 'Restore: the old cluster goes on reporting' validator/follow.go 'snapshot.TakenOver()' 'false' test/stories RunsUnseen/hears_settlement
-guard 'Restore: a finalized log needs no settlement' verdict/check.go '!e.ReadsSettlement()' 'false' test/stories RunsUnseen/cut_off
+guard 'Restore: a finalized log needs no settlement' check/evidence.go '!e.ReadsSettlement()' 'false' test/stories RunsUnseen/cut_off
 guard 'Restore: a gate needs no settlement' validator/taken_over.go 'q.ReadsSettlement()' 'true' test/stories RunsUnseen/cut_off
 guard 'Restore: a halt is acknowledged at once' validator/halt.go 'snapshot.AwaitsTakeover()' 'false' test/stories RecoverGaveUp
 guard 'Restore: the confirmation needs no takeover' validator/decree.go 'snapshot.AwaitsTakeover()' 'false' test/stories AppliesAHalt

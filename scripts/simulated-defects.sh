@@ -73,20 +73,20 @@ echo '| Defect | What finds it |'
 echo '|---|---|'
 
 # Guards, disabled.
-defect 'A check is answered from an unconfirmed state' validator/inquiry.go 'confirmed.State != q.State' 'false && confirmed != nil'
+defect 'A check is answered from an unconfirmed state' check/inquiry.go 'confirmed.State != q.State' 'false && confirmed != nil'
 defect 'A confirmation may be older than the question' cluster/tally.go 't.began.Before(q.Arrived)' 't.began.Before(q.Arrived.Add(-500 * time.Millisecond))'
 defect 'A validator need not catch up with the voters' cluster/tally.go '!t.reaches(q.first.mark)' 't.secured == nil'
 defect 'A halt is acknowledged unconfirmed' validator/halt.go $'if snapshot, err = v.read(ctx); err != nil {\n\t\treturn nil, errOutcomeUnknown' \
 	$'if snapshot = v.replica.Load(); false {\n\t\treturn nil, errOutcomeUnknown' '^halt$'
 defect 'A diverged validator answers' validator/validator.go ' && !v.health.Diverged()' ''
-defect 'Cross-safe ignores settlement' verdict/check.go $'api.CrossSafe:\n\t\treturn e.SettlementStands()' $'api.CrossSafe:\n\t\treturn true'
+defect 'Cross-safe ignores settlement' check/evidence.go $'api.CrossSafe:\n\t\treturn e.SettlementStands()' $'api.CrossSafe:\n\t\treturn true'
 defect 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error) {\n\tsnapshot, err := v.read(ctx)' \
 	$'([]api.Notice, error) {\n\tsnapshot, err := v.replica.Load(), error(nil)'
 
 # The gate, with one of its steps left out.
 defect 'Nothing waits for a sign of life' verdict/nodes.go 'w.MovedSince = since' '_ = since'
 defect 'A rollback does not ask settlement' verdict/drops.go 'l.unposted(&d.Suspicion) && ' '' 'under a batch'
-defect 'A chain is sent back without asking settlement' verdict/astray.go 'l.settlement.stands(l.settlementLive(&s.Suspicion)) && ' ''
+defect 'A chain is sent back without asking settlement' verdict/astray.go 'l.settlement.HeadStands(l.settlementLive(&s.Suspicion)) && ' ''
 defect 'Finality is not asked for again' verdict/rule.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))' 'about finality'
 
 # Wrong answers and stalls that an earlier version had, put back.
@@ -99,7 +99,7 @@ defect 'A match with a forgotten block counts as final' ingest/digest/matching.g
 
 # What the simulation does not find. journal/simulation.md says why.
 tested 'A restarted voter counts before it has recovered' cluster/barrier.go 'serving.RosterAt, index)' '0*serving.RosterAt, index)' internal/cluster TestNothingOlderIsShownAfterwards
-tested 'Support is reused for another state' verdict/support.go 's.state == state && ' '' internal/verdict TestSupportIsNotReusedForAnotherStateOrForLong
+tested 'Support is reused for another state' check/support.go 's.state == state && ' '' internal/check TestSupportIsNotReusedForAnotherStateOrForLong
 tested 'A fall is applied on another basis' safety/fall.go ' || f.Settlement != t.settlement.revision' '' \
 	internal/verdict TestARecordThatIsHeldUpAcrossAReorganizationIsRefused
 tested 'A refutation is applied on another basis' safety/refutation.go 'r.Basis != nil && (r' 'false && (r' \

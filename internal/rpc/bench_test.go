@@ -9,14 +9,14 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/rpc/rpctest"
 )
 
 // agreeable costs nothing, so that only the front door is measured.
 type agreeable struct{ rpctest.Backend }
 
-func (*agreeable) Check(_ context.Context, _ []rpc.Question, answers []api.Answer) {
+func (*agreeable) Check(_ context.Context, _ []check.Question, answers []api.Answer) {
 	for i := range answers {
 		answers[i] = api.Answer{Verdict: api.Valid, Level: api.CrossUnsafe}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -174,15 +175,15 @@ func (h *wholeHash) UnmarshalJSON(text []byte) error {
 
 // decodeCheck ignores unknown fields. A check changes nothing, and OP Stack clients may send more than Belay needs.
 func (x *exchange) decodeCheck(id []byte, dialect dialect, params Params) error {
-	var check checkJSON
-	var q Question
+	var asked checkJSON
+	var q check.Question
 	var err error
 	if dialect == belayCheck {
-		err = params.decodeBy(json.Unmarshal, 1, &check)
-		q.MinLevel, q.Wait = check.MinLevel, waitOf(uint64(check.Wait))
+		err = params.decodeBy(json.Unmarshal, 1, &asked)
+		q.MinLevel, q.Wait = asked.MinLevel, waitOf(uint64(asked.Wait))
 	} else {
 		var safety string
-		err = params.decodeBy(json.Unmarshal, 3, &check.AccessList, &safety, &check.Executing)
+		err = params.decodeBy(json.Unmarshal, 3, &asked.AccessList, &safety, &asked.Executing)
 		q.MinLevel, q.Posted = opStackLevel(safety)
 	}
 	switch {
@@ -190,22 +191,22 @@ func (x *exchange) decodeCheck(id []byte, dialect dialect, params Params) error 
 		return err
 	case q.MinLevel == 0:
 		return malformed("a check needs a known minimum level")
-	case check.Executing.Timestamp == nil:
+	case asked.Executing.Timestamp == nil:
 		return malformed("a check needs an executing timestamp")
-	case check.Executing.ChainID == nil:
-	case *check.Executing.ChainID == message.ChainID{}:
+	case asked.Executing.ChainID == nil:
+	case *asked.Executing.ChainID == message.ChainID{}:
 		x.calls = append(x.calls, call{id: id, dialect: dialect, malformed: true, onChainZero: true})
 		return nil
 	default:
-		q.Executing.ChainID = *check.Executing.ChainID
+		q.Executing.ChainID = *asked.Executing.ChainID
 	}
-	q.Executing.Timestamp, q.Executing.Timeout = *check.Executing.Timestamp, check.Executing.Timeout
+	q.Executing.Timestamp, q.Executing.Timeout = *asked.Executing.Timestamp, asked.Executing.Timeout
 	firstClaim := len(x.claims)
-	for _, m := range check.Messages {
+	for _, m := range asked.Messages {
 		x.claims = append(x.claims, message.Message(m).Claim())
 	}
 	x.entries = x.entries[:0]
-	for _, entry := range check.AccessList {
+	for _, entry := range asked.AccessList {
 		x.entries = append(x.entries, common.Hash(entry))
 	}
 	x.addCheck(id, dialect, q, firstClaim)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/rpc/admit"
 )
 
@@ -52,7 +53,7 @@ func (s *Server) Answer(reply, body []byte) []byte {
 type Parsed struct {
 	Batch     bool
 	Calls     []call
-	Questions []Question
+	Questions []check.Question
 }
 
 // Scan reads a body by the shortcut, if that will have it.

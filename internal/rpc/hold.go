@@ -7,6 +7,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/message"
 )
@@ -26,7 +27,7 @@ func waitOf(milliseconds uint64) time.Duration {
 type held struct {
 	// The three go together. calls indexes the exchange's.
 	calls     []int
-	questions []Question
+	questions []check.Question
 	last      []api.Answer
 }
 
@@ -57,7 +58,7 @@ func (x *exchange) hold(ctx context.Context, arrived time.Time) {
 			x.shrink(&h)
 			loan.Resize(max(x.bytes, leastHeldBytes))
 		}
-		soonest := slices.MinFunc(h.questions, func(a, b Question) int { return int(a.Wait - b.Wait) }).Wait
+		soonest := slices.MinFunc(h.questions, func(a, b check.Question) int { return int(a.Wait - b.Wait) }).Wait
 		waiting, cancel := context.WithDeadline(ctx, arrived.Add(soonest))
 		if ripe := x.await(waiting, &h); len(ripe) > 0 && !x.checkAgain(ctx, &h, ripe) {
 			turn := admit.Pause(ctx)
@@ -91,7 +92,7 @@ func worthHolding(answer api.Answer) bool {
 
 // checkAgain checks some of the held questions, and reports whether it released any.
 func (x *exchange) checkAgain(ctx context.Context, h *held, ripe []int) (released bool) {
-	questions, answers := make([]Question, len(ripe)), make([]api.Answer, len(ripe))
+	questions, answers := make([]check.Question, len(ripe)), make([]api.Answer, len(ripe))
 	for n, k := range ripe {
 		questions[n] = h.questions[k]
 	}

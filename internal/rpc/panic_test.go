@@ -12,6 +12,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/rpc/rpctest"
@@ -26,15 +27,15 @@ func (*buggy) Exposure(ctx context.Context, _ message.ChainID, _ uint64) (api.Ex
 	panic("a bug")
 }
 
-func (*buggy) Check(_ context.Context, questions []rpc.Question, answers []api.Answer) {
+func (*buggy) Check(_ context.Context, questions []check.Question, answers []api.Answer) {
 	if answers[0] = (api.Answer{Verdict: api.Valid, Level: api.Finalized}); questions[0].Wait == 0 {
 		panic("a bug")
 	}
 	answers[0] = api.Answer{Verdict: api.Retry, Reason: api.ReasonNotSeen}
 }
 
-func (*buggy) Await(context.Context, []rpc.Question, []api.Answer) []int { panic("a bug") }
-func (*buggy) Node() api.Node                                            { panic("a bug") }
+func (*buggy) Await(context.Context, []check.Question, []api.Answer) []int { panic("a bug") }
+func (*buggy) Node() api.Node                                              { panic("a bug") }
 
 func (*buggy) AwaitNotices(context.Context, uint64) ([]api.Notice, error) { panic("a bug") }
 

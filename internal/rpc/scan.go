@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -37,7 +38,7 @@ func (x *exchange) scanCall(s *scanner) {
 		seen       fields
 		id         []byte
 		dialect    dialect
-		q          Question
+		q          check.Question
 		firstClaim = len(x.claims)
 	)
 	x.entries = x.entries[:0]
@@ -63,7 +64,7 @@ func (x *exchange) scanCall(s *scanner) {
 	x.addCheck(id, dialect, q, firstClaim)
 }
 
-func (x *exchange) scanParams(s *scanner, dialect dialect, q *Question) {
+func (x *exchange) scanParams(s *scanner, dialect dialect, q *check.Question) {
 	s.expect('[')
 	switch dialect {
 	case belayCheck:
@@ -80,7 +81,7 @@ func (x *exchange) scanParams(s *scanner, dialect dialect, q *Question) {
 	s.expect(']')
 }
 
-func (x *exchange) scanCheck(s *scanner, q *Question) {
+func (x *exchange) scanCheck(s *scanner, q *check.Question) {
 	var seen fields
 	for more := s.open('{', '}'); more; more = s.next('}') {
 		switch string(s.key()) {

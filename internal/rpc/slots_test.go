@@ -20,6 +20,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/rpc/rpctest"
@@ -39,7 +40,7 @@ func (w *toil) work() {
 }
 
 // Check toils over a check that asks for finality, as if it read the disk.
-func (w *toil) Check(ctx context.Context, questions []rpc.Question, answers []api.Answer) {
+func (w *toil) Check(ctx context.Context, questions []check.Question, answers []api.Answer) {
 	if questions[0].MinLevel == api.Finalized {
 		w.work()
 	}

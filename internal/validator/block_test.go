@@ -7,13 +7,14 @@ import (
 	"testing"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
 
 // withSiblings gives a chain more rolled-back blocks 1 than the core lists at once. They fell in the order of their hashes.
 func withSiblings(t *testing.T) (q *inquiry, siblings []api.Block) {
-	q = new(inquiry)
+	q = &inquiry{Inquiry: new(check.Inquiry)}
 	q.State = new(safety.State)
 	apply := func(record safety.Record) {
 		var err error
@@ -52,7 +53,7 @@ func TestABlockIsReportedAmongAnyNumberOfSiblings(t *testing.T) {
 // Block 2 is voided, with block 3. A second notice then voids block 1, and lists only that. At last the chain obeys.
 func TestAnInvalidBlocksReportNamesTheNoticeThatListsIt(t *testing.T) {
 	t.Parallel()
-	q, id := new(inquiry), message.ChainIDFromUint64(1)
+	q, id := &inquiry{Inquiry: new(check.Inquiry)}, message.ChainIDFromUint64(1)
 	q.State = new(safety.State)
 	apply := func(record safety.Record) {
 		var err error

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/safety"
 )
@@ -32,15 +33,16 @@ func (v *Validator) errUnconfirmed() error {
 // Rollbacks go on without settlement, and the sequencer must still learn what it owes. So the gate is closed by a halt
 // that has no number, which every sequencer heeds. With nothing owed, it is rather sent to a peer that hears settlement.
 func (v *Validator) closedWithoutSettlement(ctx context.Context, state *safety.State, gate api.Gate) (api.Gate, error) {
-	q := v.newInquiry()
-	if q.State = state; q.ReadsSettlement() || state.Confirmation() != nil { // Until the confirmation, a real halt is in force.
+	f := v.following.Load()
+	q := check.Evidence{State: state, Readings: f, Arrived: time.Now()}
+	if q.ReadsSettlement() || state.Confirmation() != nil { // Until the confirmation, a real halt is in force.
 		return gate, nil
 	}
 	if gate.Rebuild == nil { // An order waits for nothing.
 		if v.readsSettlementAnew(ctx) {
 			return gate, nil
 		}
-		if q.following.settlement.HeardElsewhere(time.Now()) {
+		if f.settlement.HeardElsewhere(time.Now()) {
 			return api.Gate{}, rpc.ErrSettlementUnread
 		}
 	}

@@ -13,8 +13,8 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/ethrpc"
-	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
@@ -248,7 +248,7 @@ func explainSent(m message.Message, in *api.BlockReport) api.MessageReport {
 // explainConsumed checks a message as of the block that consumed it, and adds what is known of its source.
 func (q *inquiry) explainConsumed(m message.Message, by *api.BlockReport) api.MessageReport {
 	claim := m.Claim()
-	answer := q.check(&rpc.Question{Claims: []message.Claim{claim}, MinLevel: api.LocalUnsafe, Executing: api.Executing{ChainID: by.ChainID, Timestamp: by.Timestamp}})
+	answer := q.Answer(&check.Question{Claims: []message.Claim{claim}, MinLevel: api.LocalUnsafe, Executing: api.Executing{ChainID: by.ChainID, Timestamp: by.Timestamp}})
 	report := api.MessageReport{Role: api.Consumed, Message: &m, Standing: api.Unknown, Level: answer.Level, Reason: answer.Reason}
 	i, _ := q.State.IndexOf(claim.ChainID)
 	switch source := q.State.Chain(i); {

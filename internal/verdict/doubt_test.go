@@ -12,7 +12,7 @@ import (
 // doubts demands that the blocks from a height up support no answer, and that the operator is told why.
 func (s *scene) doubts(why Doubt, first uint64) {
 	s.Helper()
-	if through := observe(s.state.Chain(0), &s.nodes, true, Lately(s.now)).Through; through != first-1 {
+	if through := Observe(s.state.Chain(0), &s.nodes, true, Lately(s.now)).Through; through != first-1 {
 		s.Errorf("the blocks through %d support an answer, and not those through %d", through, first-1)
 	}
 	if said, from := s.nodes.Doubt(s.agreed(), s.now); said != why || from != first {

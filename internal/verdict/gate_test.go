@@ -5,9 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/message"
 )
 
 // In these a record is judged, and held up while a batch is agreed. It must not then be applied as something else.
@@ -86,42 +84,6 @@ func TestTwoLiarsThatTakeTurnsDecideNothing(t *testing.T) {
 				t.Error("it gives nothing though both say so again")
 			}
 		})
-	}
-}
-
-type readingsOf map[int]*Nodes
-
-func (r readingsOf) Nodes(chain int) *Nodes { return r[chain] }
-
-// A block waits for a source block that was rolled back before Belay saw it, and no record can be agreed.
-func TestABlockIsVouchedForOnlyBrieflyWhileItWaits(t *testing.T) {
-	s := &scene{T: t, now: epoch, state: new(safety.State)}
-	genesis := []*treeBlock{s.child(nil, epoch), s.child(nil, epoch)}
-	network := &safety.Network{Settlement: safety.ChainSpec{ID: message.ChainIDFromUint64(900), Anchor: api.Block{Hash: s.child(nil, epoch).Hash}}}
-	for k, b := range genesis {
-		network.Chains = append(network.Chains, safety.ChainSpec{ID: message.ChainIDFromUint64(uint64(1 + k)), Anchor: b.Block(), AnchorTime: b.Time})
-	}
-	s.apply(network)
-	before := read(new(Reading), genesis[1], AgreedChain(s.state.Chain(1)), epoch)
-	consumer := s.child(genesis[1], epoch)
-	s.apply(&safety.Head{Chain: 1, Base: genesis[1].Block(), Headers: []safety.Header{{Hash: consumer.Hash, Time: consumer.Time}}})
-	s.apply(&safety.Digest{Chain: 1, Block: consumer.Block(), Parent: consumer.Parent, Time: consumer.Time, Messages: 1, Waits: []safety.Wait{{Number: 1}}})
-
-	vouched := func(last *Reading, after time.Duration) bool {
-		now := epoch.Add(after)
-		readings := readingsOf{
-			OfSettlement: quietSettlement(s.state, now).Nodes,
-			0:            {Agree: 1, Readings: []*Reading{read(new(Reading), genesis[0], AgreedChain(s.state.Chain(0)), now)}},
-			1:            {Agree: 1, Readings: []*Reading{read(last, consumer, AgreedChain(s.state.Chain(1)), now)}},
-		}
-		e := &Evidence{State: s.state, Readings: readings, Arrived: now, Supports: new(Supports)}
-		return e.Vouches(1, s.state.Chain(1).At(1))
-	}
-	if !vouched(before, SupportAllowance-time.Second) {
-		t.Error("it is not valid though it is new")
-	}
-	if vouched(before, SupportAllowance) || vouched(new(Reading), time.Second) {
-		t.Error("it is valid though it is old, or of unknown age")
 	}
 }
 

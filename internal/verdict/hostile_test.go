@@ -83,7 +83,7 @@ func TestTheSequencersNodeAloneCannotDenyBlocksThatHaveReturned(t *testing.T) {
 	absent := func() bool {
 		c := s.state.Chain(0)
 		lost := Finding{Outcome: Absent, Block: c.At(1), Lost: s.blocks[2].Block(), Unbuilt: 2}
-		return lost.confirmed(c, &s.nodes, quietSettlement(s.state, s.now), Window{Since: s.now, Now: s.now})
+		return lost.Confirmed(c, &s.nodes, quietSettlement(s.state, s.now), Window{Since: s.now, Now: s.now})
 	}
 	if s.poll(tick, s.blocks[1], s.blocks[3], s.blocks[3]); !absent() {
 		t.Error("replicas that merely keep a fallen block leave its log in doubt")
@@ -99,7 +99,7 @@ func TestBlocksAboveALowHeadOfUnknownAgeAreInDoubt(t *testing.T) {
 	s := newSceneOfThree(t, 1)
 	next := s.child(s.blocks[1], s.now)
 	s.eachShows(tick, next, next, next)
-	through := func() uint64 { return observe(s.state.Chain(0), &s.nodes, true, Lately(s.now)).Through }
+	through := func() uint64 { return Observe(s.state.Chain(0), &s.nodes, true, Lately(s.now)).Through }
 	if s.eachShows(dipLasts/2, s.blocks[1], next, next); through() != 2 {
 		t.Error("a node that has only just restarted behind causes a retry")
 	}
@@ -154,7 +154,7 @@ func TestASequencersNodeThatStaysBehindCastsNoDoubtWhileTheReplicasRise(t *testi
 	s := newSceneOfThree(t, 2)
 	for _, head := range s.grow(s.blocks[2], 12)[1:] {
 		s.eachShows(MaxLag, s.blocks[1], head, head)
-		if through := observe(s.state.Chain(0), &s.nodes, true, Lately(s.now)).Through; through != head.Number {
+		if through := Observe(s.state.Chain(0), &s.nodes, true, Lately(s.now)).Through; through != head.Number {
 			t.Fatalf("with block %d agreed, only %d is vouched for", head.Number, through)
 		}
 	}
@@ -194,7 +194,7 @@ func TestBlocksReturnWithoutAFurtherOneUnlessTheSequencerIsKnownToBeOffThem(t *t
 func TestBlocksAboveALowHeadAreInDoubtUnlessEnoughReplicasRise(t *testing.T) {
 	s := newSceneOfThree(t, 2)
 	low, top := s.blocks[1], s.blocks[2]
-	through := func() uint64 { return observe(s.state.Chain(0), &s.nodes, true, Lately(s.now)).Through }
+	through := func() uint64 { return Observe(s.state.Chain(0), &s.nodes, true, Lately(s.now)).Through }
 	s.poll(tick, low, top, top)
 	if s.poll(dipLasts, low, top, top); through() != low.Number {
 		t.Error("replicas that stand still lift the doubt")

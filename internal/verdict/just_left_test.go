@@ -26,7 +26,7 @@ func TestNoLogIsAbsentFromABlockThatHasJustReplacedOneThatWasNeverAgreed(t *test
 		absent := func() bool {
 			chain := s.state.Chain(0)
 			f := Finding{Outcome: Absent, Block: chain.At(3), Reason: api.ReasonNoSuchLog}
-			return f.confirmed(chain, &s.nodes, quietSettlement(s.state, s.now), Window{Since: s.now, Now: s.now, ForAnswer: true})
+			return f.Confirmed(chain, &s.nodes, quietSettlement(s.state, s.now), Window{Since: s.now, Now: s.now, ForAnswer: true})
 		}
 		if s.poll(tick, y, y, y); absent() && !c.absentAt {
 			t.Errorf("%s: the log is absent at once", name)

@@ -77,7 +77,7 @@ func TestAnAbandonedLogIsInvalidOnlyOnceSettlementIsKnownAsOfTheAbandon(t *testi
 	invalid := func(after time.Duration) bool {
 		s.givesNothing(after, "after the abandon")
 		lost := Finding{Outcome: Absent, Lost: s.blocks[3].Block(), Unbuilt: 3, Abandoned: true}
-		return lost.confirmed(s.state.Chain(0), &s.nodes, s.settlement, Window{Since: s.now, Now: s.now, ForAnswer: true})
+		return lost.Confirmed(s.state.Chain(0), &s.nodes, s.settlement, Window{Since: s.now, Now: s.now, ForAnswer: true})
 	}
 	if invalid(MaxLag / 2) {
 		t.Error("it is invalid while settlement's node may trail")

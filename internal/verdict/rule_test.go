@@ -299,17 +299,6 @@ func TestARefutationWaitsUntilNoHealthyNodeCanTrail(t *testing.T) {
 	}
 }
 
-func TestSupportIsNotReusedForAnotherStateOrForLong(t *testing.T) {
-	s := newScene(t, 1)
-	support := &Support{state: s.state, at: s.now}
-	if !support.Serves(s.state, s.now) || support.Serves(s.state, s.now.Add(supportLife)) {
-		t.Error("it is not reused just for its life")
-	}
-	if s.apply(&safety.Rewind{First: s.blocks[1].Block(), Last: s.blocks[1].Block()}); support.Serves(s.state, s.now) {
-		t.Error("it is reused after a rollback")
-	}
-}
-
 func TestANodeThatNeverShowedABlockCannotRollItBack(t *testing.T) {
 	s := newScene(t, 1)
 	next := s.child(s.blocks[1], s.now)

@@ -297,8 +297,8 @@ func TestAnnouncedBlocksSupportNoAnswerWhileTheyWait(t *testing.T) {
 	}
 	unpostedFalls["an announcement"](s)
 	s.look()
-	e := &Evidence{State: s.state, Readings: readingsOf{0: &s.nodes, OfSettlement: s.settlement.Nodes}, Arrived: s.now, Supports: new(Supports)}
-	if c := s.state.Chain(0); e.Vouches(0, c.At(3)) || !e.Vouches(0, c.At(2)) {
+	heard := Observe(s.state.Chain(0), &s.nodes, true, Lately(s.now))
+	if s.state.VouchCrossUnsafe([]safety.Observation{heard})[0] != 2 {
 		t.Error("the doubt does not begin just at the announced block")
 	}
 	if s.refutes(Finding{Block: s.state.Chain(0).At(3)}, s.now) {

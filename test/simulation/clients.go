@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/simulation/sched"
@@ -75,13 +76,13 @@ func (m *machine) check(b *block) {
 	m.client(func(m *machine) { m.ask(q) })
 }
 
-func (w *world) wire(q question) []rpc.Question {
+func (w *world) wire(q question) []check.Question {
 	claim := q.block.claim(q.log)
 	if q.forged && !q.block.madeUp {
 		claim.Checksum[31]++
 	}
 	executing := api.Executing{ChainID: w.chains[0].id, Timestamp: hexutil.Uint64(q.block.Time + 1)}
-	return []rpc.Question{{Claims: []message.Claim{claim}, MinLevel: q.minLevel, Executing: executing}}
+	return []check.Question{{Claims: []message.Claim{claim}, MinLevel: q.minLevel, Executing: executing}}
 }
 
 // ask makes one check, and judges its answer.

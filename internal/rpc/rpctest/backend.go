@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/message"
@@ -99,7 +100,7 @@ func (b *Backend) Owe(rebuild *api.Rebuild) {
 }
 
 // Check implements [rpc.Backend].
-func (b *Backend) Check(_ context.Context, questions []rpc.Question, answers []api.Answer) {
+func (b *Backend) Check(_ context.Context, questions []check.Question, answers []api.Answer) {
 	gate, _ := b.Gate(context.Background(), Chain)
 	for i, q := range questions {
 		if answers[i] = b.decide(q); len(gate.Halts) > 0 {
@@ -114,7 +115,7 @@ func (b *Backend) Check(_ context.Context, questions []rpc.Question, answers []a
 }
 
 // Await implements [rpc.Backend].
-func (b *Backend) Await(ctx context.Context, questions []rpc.Question, last []api.Answer) (ripe []int) {
+func (b *Backend) Await(ctx context.Context, questions []check.Question, last []api.Answer) (ripe []int) {
 	answers := make([]api.Answer, len(questions))
 	for ctx.Err() == nil {
 		_, changed, _ := b.noticesAfter(math.MaxUint64)
@@ -137,7 +138,7 @@ func (b *Backend) Await(ctx context.Context, questions []rpc.Question, last []ap
 	return nil
 }
 
-func (b *Backend) decide(q rpc.Question) api.Answer {
+func (b *Backend) decide(q check.Question) api.Answer {
 	level := api.Finalized
 	for _, claim := range q.Claims {
 		if _, arrived := b.arrived.Load(claim.BlockNumber); arrived {

@@ -15,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/meridian/internal/control"
 	"github.com/meridian-network/belay/meridian/internal/history"
@@ -68,7 +69,7 @@ func (b *scriptedBelay) notify(chain int, replaced, rebuildOn api.Block) {
 	b.notices = append(b.notices, api.Notice{Number: b.gate.Notice + 1, Cause: api.CauseRollback, Chains: []api.Fall{fall}})
 }
 
-func (b *scriptedBelay) Check(_ context.Context, _ []rpc.Question, answers []api.Answer) {
+func (b *scriptedBelay) Check(_ context.Context, _ []check.Question, answers []api.Answer) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for i := range answers {

@@ -1,19 +1,18 @@
-package validator
+package check
 
 import (
 	"context"
 	"time"
 
 	"github.com/meridian-network/belay/internal/cluster"
-	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
-// inquiry gathers the evidence for the questions of one request.
-type inquiry struct {
-	verdict.Evidence
-	following *following
+// Inquiry gathers the evidence for the questions of one request.
+type Inquiry struct {
+	Evidence
+	sources *Sources
 	// fresh is the time since which a reading is as good as any: it is recent enough
 	// for every allowance, and no older than the state.
 	fresh time.Time
@@ -21,42 +20,42 @@ type inquiry struct {
 	keyless bool
 }
 
-// inquire calls decide until it has been given all that it rests on, or that cannot
+// Inquire calls decide until it has been given all that it rests on, or that cannot
 // be had. The first call is on a guess of the state, so that the quorum and the
 // nodes are asked at once, and the guess is nearly always right. anew tells
-// decide to drop all its earlier results. If inquire returns false, none may go out.
-func (v *Validator) inquire(ctx context.Context, decide func(q *inquiry, anew bool)) bool {
-	q := v.newInquiry()
+// decide to drop all its earlier results. If Inquire returns false, none may go out.
+func (c *Checker) Inquire(ctx context.Context, keyless bool, decide func(q *Inquiry, anew bool)) bool {
+	q := c.NewInquiry()
 	if q == nil {
 		return false
 	}
-	q.keyless = rpc.Keyless(ctx)
-	v.confirmer.Demand()
-	if !q.use(v.replica.Load()) {
+	q.keyless = keyless
+	c.Demand()
+	if !q.use(c.Replica.Load()) {
 		return false
 	}
 	decide(q, true)
 	q.poll()
-	if !v.confirm(ctx, q, q.Arrived, decide) {
+	if !c.confirm(ctx, q, q.Arrived, decide) {
 		return false
 	}
 	// Each settlement block takes a moment to be agreed, and until then nothing can be called invalid.
 	if q.LacksSettlement() && q.awaitSettlement(ctx) {
 		again := time.Now()
-		v.confirmer.Demand()
-		return v.confirm(ctx, q, again, decide)
+		c.Demand()
+		return c.confirm(ctx, q, again, decide)
 	}
 	return true
 }
 
-func (q *inquiry) awaitSettlement(ctx context.Context) (news bool) {
+func (q *Inquiry) awaitSettlement(ctx context.Context) (news bool) {
 	defer admit.Pause(ctx).Resume()
-	return q.following.settlement.AwaitNews(ctx, q.State)
+	return q.sources.Watcher(verdict.OfSettlement).AwaitNews(ctx, q.State)
 }
 
 // confirm decides on a state that the quorum has confirmed since a time, and on fresh readings.
-func (v *Validator) confirm(ctx context.Context, q *inquiry, since time.Time, decide func(q *inquiry, anew bool)) bool {
-	confirmed, ok := v.confirmed(ctx, since)
+func (c *Checker) confirm(ctx context.Context, q *Inquiry, since time.Time, decide func(q *Inquiry, anew bool)) bool {
+	confirmed, ok := c.Confirmed(ctx, since)
 	if !ok {
 		return false
 	}
@@ -75,7 +74,7 @@ func (v *Validator) confirm(ctx context.Context, q *inquiry, since time.Time, de
 		}
 		turn := admit.Pause(ctx)
 		for _, chain := range q.Wanted {
-			q.following.watcher(chain).Await(ctx, q.fresh, all)
+			q.sources.Watcher(chain).Await(ctx, q.fresh, all)
 		}
 		turn.Resume()
 		q.Wanted = q.Wanted[:0]
@@ -85,31 +84,31 @@ func (v *Validator) confirm(ctx context.Context, q *inquiry, since time.Time, de
 	return true
 }
 
-// newInquiry returns nil until the validator follows the chains.
-func (v *Validator) newInquiry() *inquiry {
-	f := v.following.Load()
+// NewInquiry returns nil until the validator follows the chains.
+func (c *Checker) NewInquiry() *Inquiry {
+	f := c.sources.Load()
 	if f == nil {
 		return nil
 	}
-	q := &inquiry{following: f}
-	q.Evidence = verdict.Evidence{
-		Logs: f.logs, Readings: f, Arrived: time.Now(), Supports: &v.supports,
+	q := &Inquiry{sources: f}
+	q.Evidence = Evidence{
+		Logs: f.Logs, Readings: f, Arrived: time.Now(), Supports: &c.supports,
 	}
 	return q
 }
 
 // use reports whether every chain of a snapshot is being followed.
-func (q *inquiry) use(snapshot *cluster.Snapshot) bool {
+func (q *Inquiry) use(snapshot *cluster.Snapshot) bool {
 	if q.State, q.fresh = snapshot.State, q.Arrived; snapshot.Applied.After(q.Arrived) {
 		q.fresh = snapshot.Applied
 	}
-	return len(q.following.chains()) >= len(snapshot.Network().Chains)
+	return q.sources.Chains() >= len(snapshot.Network().Chains)
 }
 
 // poll asks for the readings that the last decision wanted, unless a new one would say the same.
-func (q *inquiry) poll() {
+func (q *Inquiry) poll() {
 	for _, chain := range q.Wanted {
-		switch watcher := q.following.watcher(chain); {
+		switch watcher := q.sources.Watcher(chain); {
 		case watcher.Fresh(q.fresh):
 		case q.keyless:
 			watcher.PollForAnyone()

@@ -1,4 +1,4 @@
-package validator
+package check
 
 import (
 	"context"
@@ -11,7 +11,6 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/latest"
-	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
@@ -28,14 +27,14 @@ const (
 )
 
 // Await returns those of the held questions that are worth checking again, once there are any.
-func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []api.Answer) (ripe []int) {
+func (c *Checker) Await(ctx context.Context, questions []Question, last []api.Answer) (ripe []int) {
 	wake := latest.NewPrompt()
-	defer v.waiting.subscribe(wake, topicsOf(v.replica.Load().State, questions, last))()
-	state := v.replica.Load().State
+	defer c.waiting.subscribe(wake, topicsOf(c.Replica.Load().State, questions, last))()
+	state := c.Replica.Load().State
 	var doubtOver <-chan time.Time
 	if doubted := int64(len(indexesOf(last, api.Reason.Unsure))); doubted > 0 {
-		doubtOver = time.After(v.waiting.doubt(questions[0].Account, doubted))
-		defer v.waiting.doubt(questions[0].Account, -doubted)
+		doubtOver = time.After(c.waiting.doubt(questions[0].Account, doubted))
+		defer c.waiting.doubt(questions[0].Account, -doubted)
 	}
 	unindexed := indexesOf(last, func(r api.Reason) bool { return r == api.ReasonNotIndexed || r == api.ReasonFetching })
 	sure := indexesOf(last, func(r api.Reason) bool { return !r.Unsure() })
@@ -45,10 +44,10 @@ func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []
 			candidates = sure
 		}
 		var indexed <-chan struct{}
-		if f := v.following.Load(); f != nil && len(unindexed) > 0 {
-			indexed = f.logs.Index.Changed()
+		if f := c.sources.Load(); f != nil && len(unindexed) > 0 {
+			indexed = f.Logs.Index.Changed()
 		}
-		if ripe = v.changed(admit.TurnOf(ctx), questions, last, candidates); len(ripe) > 0 {
+		if ripe = c.changed(admit.TurnOf(ctx), questions, last, candidates); len(ripe) > 0 {
 			return ripe
 		}
 		turn, woken := admit.Pause(ctx), false
@@ -66,7 +65,7 @@ func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []
 			return ripe
 		}
 		if before := state; woken {
-			if state, candidates = v.replica.Load().State, sure; state.LatestNotice() == before.LatestNotice() {
+			if state, candidates = c.Replica.Load().State, sure; state.LatestNotice() == before.LatestNotice() {
 				candidates = unblocked(state, questions, last, sure)
 			}
 		}
@@ -75,7 +74,7 @@ func (v *Validator) Await(ctx context.Context, questions []rpc.Question, last []
 
 // lookIsDue reports whether to look at all the held checks of a request, and then notes when to look next. The
 // questions keep that time, since Await begins anew every few milliseconds while any one of them is in doubt.
-func lookIsDue(questions []rpc.Question, now time.Time) bool {
+func lookIsDue(questions []Question, now time.Time) bool {
 	next := questions[0].NextLook
 	if now.Before(next) {
 		return false
@@ -88,7 +87,7 @@ func lookIsDue(questions []rpc.Question, now time.Time) bool {
 
 // awaitedLevel returns the level that every block of a held check must reach before it can be valid, or its
 // messages all be known. It is zero if the check waits for something else.
-func awaitedLevel(question *rpc.Question, last api.Answer) api.Level {
+func awaitedLevel(question *Question, last api.Answer) api.Level {
 	switch last.Reason {
 	case api.ReasonBelowLevel:
 		return question.MinLevel
@@ -100,7 +99,7 @@ func awaitedLevel(question *rpc.Question, last api.Answer) api.Level {
 
 // unblocked leaves out the candidates with a block that is still below its awaited level. Those
 // can turn invalid meanwhile, but nearly always by a notice, after which all are looked at.
-func unblocked(state *safety.State, questions []rpc.Question, last []api.Answer, candidates []int) (left []int) {
+func unblocked(state *safety.State, questions []Question, last []api.Answer, candidates []int) (left []int) {
 	for _, k := range candidates {
 		level := awaitedLevel(&questions[k], last[k])
 		if level == 0 || !slices.ContainsFunc(questions[k].Claims, func(claim message.Claim) bool {
@@ -123,17 +122,17 @@ func indexesOf(answers []api.Answer, picks func(api.Reason) bool) (indexes []int
 }
 
 // changed returns those of some questions that would get another answer now. It asks no quorum and no node.
-func (v *Validator) changed(turn *admit.Turn, questions []rpc.Question, last []api.Answer, candidates []int) (changed []int) {
+func (c *Checker) changed(turn *admit.Turn, questions []Question, last []api.Answer, candidates []int) (changed []int) {
 	if len(candidates) == 0 {
 		return nil
 	}
-	q := v.newInquiry()
-	if q == nil || !q.use(v.replica.Load()) {
+	q := c.NewInquiry()
+	if q == nil || !q.use(c.Replica.Load()) {
 		return nil
 	}
 	q.Logs.Yield = turn.Yield
 	for _, k := range candidates {
-		if q.check(&questions[k]).Reason != last[k].Reason {
+		if q.Answer(&questions[k]).Reason != last[k].Reason {
 			changed = append(changed, k)
 		}
 	}
@@ -146,7 +145,7 @@ type topic struct {
 	level api.Level
 }
 
-func topicsOf(state *safety.State, questions []rpc.Question, last []api.Answer) map[topic]struct{} {
+func topicsOf(state *safety.State, questions []Question, last []api.Answer) map[topic]struct{} {
 	topics := map[topic]struct{}{}
 	for k := range questions {
 		level := awaitedLevel(&questions[k], last[k])
@@ -208,6 +207,9 @@ func (w *waiting) subscribe(wake latest.Prompt, topics map[topic]struct{}) (unsu
 		}
 	}
 }
+
+// Notify tells the held checks that the agreed state has changed.
+func (c *Checker) Notify(before, after *safety.State) { c.waiting.notify(before, after) }
 
 // notify wakes the checks for which something has changed between two states, the longest waiting first.
 func (w *waiting) notify(before, after *safety.State) {

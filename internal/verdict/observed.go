@@ -1,0 +1,46 @@
+package verdict
+
+import (
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// OfSettlement stands for settlement where a chain's index is expected.
+const OfSettlement = -1
+
+// Readings gives the latest that the nodes of a chain, or [OfSettlement], have shown.
+type Readings interface{ Nodes(chain int) *Nodes }
+
+// SettlementOf returns settlement as a state has it, and as its nodes have shown it.
+func SettlementOf(state *safety.State, readings Readings) Settlement {
+	return Settlement{Nodes: readings.Nodes(OfSettlement), Agreed: AgreedSettlement(state)}
+}
+
+// Observed returns what has been heard of each chain within the allowance for support. That is nothing unless
+// settlement's batches are recorded: one may have displaced any block, and its chain need not show it.
+func Observed(state *safety.State, readings Readings, now time.Time) (observed []safety.Observation, recorded bool) {
+	w, settlement := Window{Since: now.Add(-SupportAllowance), Now: now, ForAnswer: true}, SettlementOf(state, readings)
+	observed = make([]safety.Observation, len(state.Network().Chains))
+	if recorded = settlement.IsRecorded(w); recorded {
+		posted := settlement.HeadStands(w)
+		for i := range observed {
+			observed[i] = Observe(state.Chain(i), readings.Nodes(i), posted, w)
+		}
+	}
+	return observed, recorded
+}
+
+// Observe returns what has been heard of one chain. postedStand says that settlement's agreed head stands.
+func Observe(c safety.Chain, nodes *Nodes, postedStand bool, w Window) (o safety.Observation) {
+	o.Through, _ = nodes.StandsThrough(AgreedChain(c), w)
+	o.Through = min(o.Through, nodes.undipped(AgreedChain(c), w.Now))
+	if c.Matched() < c.Height(api.LocalUnsafe) {
+		o.Young = nodes.young(w)
+	}
+	if postedStand {
+		o.Through = max(o.Through, c.Posted())
+	}
+	return o
+}
