@@ -24,6 +24,10 @@ type ChainRequest struct {
 	Sequencer   string         `json:"sequencer,omitempty"`
 	Agree       hexutil.Uint64 `json:"agree,omitempty"`
 	BlockTimeMS hexutil.Uint64 `json:"blockTimeMS,omitempty"`
+	// Derived, RollupNodes and Activation are as in a configuration too. A derived chain needs no SettledBy.
+	Derived     bool           `json:"derived,omitempty"`
+	RollupNodes []string       `json:"rollupNodes,omitempty"`
+	Activation  hexutil.Uint64 `json:"activation,omitempty"`
 	// Anchor is a final block, earlier than admin_finalizedTime, or the one in admin_lostChains. All that is above
 	// it was posted after settlement block SettledBy, which is final too.
 	Anchor          Block          `json:"anchor"`

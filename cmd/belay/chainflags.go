@@ -17,11 +17,12 @@ import (
 
 // chainSettings is what init and "chains add" can be told about chains, besides their nodes.
 type chainSettings struct {
-	sequencers        []string
-	blockTimes, names map[string]string
-	trusted           uint64
-	newAnchor         bool
-	voids             namedVoids
+	sequencers, derived []string
+	activations         map[string]string
+	blockTimes, names   map[string]string
+	trusted             uint64
+	newAnchor           bool
+	voids               namedVoids
 	// leftBelow is what findAnchors found that the operator must yet be asked about.
 	leftBelow []provision.Left
 }
@@ -31,6 +32,11 @@ func (s *chainSettings) addFlags(cmd *cobra.Command) {
 	flags.StringSliceVar(&s.sequencers, "sequencer", nil, "the `URL` of a sequencer's own node: one more node, or one already given")
 	flags.StringToStringVar(&s.blockTimes, "block-time", nil, "a chain's time between blocks, as `ID=2s`, or ID=0 for no steady pace (default: measured)")
 	flags.StringToStringVar(&s.names, "name", nil, "what to call a chain, as `ID=NAME`")
+	flags.StringSliceVar(&s.derived, "derived", nil,
+		"the `ID` of a chain whose posted blocks are those that its nodes call safe (default: each that has an op-node)")
+	flags.StringToStringVar(&s.activations, "activation", nil,
+		"the time from which a chain's logs are messages, as `ID=UNIX_SECONDS`")
+	flags.Lookup("activation").DefValue = ""
 	// --trust-through saves reading settlement from when the chains began. That should take hours for each year, but was not timed. It
 	// is off by default, as a gap or a left block before NUMBER would be finalized. Give it if you know that all up to there was
 	// sound, as when an earlier cluster finalized it. See journal/bug-a3-whole-history.md.
@@ -58,6 +64,32 @@ func (s *chainSettings) apply(ctx context.Context, chains []*config.Chain, logge
 			}
 		} else if chain.BlockTime, err = provision.MeasureBlockTime(ctx, *chain, logger); err != nil {
 			return fmt.Errorf("measuring the block time of chain %v, which --block-time can give instead: %w", chain.ID, err)
+		}
+	}
+	return nil
+}
+
+// markDerived marks the chains that are derived, and sets the activation times that were given.
+func (s *chainSettings) markDerived(ctx context.Context, chains []*config.Chain) error {
+	named := map[string]string{}
+	for _, id := range s.derived {
+		named[id] = ""
+	}
+	derived, err := byChain(chains, "derived", named)
+	if err != nil {
+		return err
+	}
+	activations, err := byChain(chains, "activation", s.activations)
+	if err != nil {
+		return err
+	}
+	for _, chain := range chains {
+		_, flagged := derived[chain]
+		chain.Derived = chain.Derived || flagged || provision.OffersSyncStatus(ctx, *chain)
+		if text, given := activations[chain]; given {
+			if chain.Activation, err = parseNumber("Unix time, for --activation", text); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -101,6 +133,12 @@ func (o *output) chainSetups(chains []*config.Chain) {
 			blockTime = c.BlockTime.String()
 		}
 		o.row(api.Label(c.ID, c.Name), len(c.URLs()), c.MustAgree(), sequencer, blockTime, api.Block{Number: c.Anchor.Number, Hash: c.Anchor.Hash})
+	}
+	for _, c := range chains {
+		if c.Derived {
+			o.line("Chain %s is derived: a block is posted once %d of %d nodes call it safe.",
+				api.Label(c.ID, c.Name), c.MustAgreeOnSafe(), len(c.SafeURLs()))
+		}
 	}
 	if slices.ContainsFunc(chains, func(c *config.Chain) bool { return c.BlockTime == 0 }) {
 		o.line("\nWith no block time, a frozen node is believed. A chain gets none if it is too young to measure, or keeps")

@@ -145,12 +145,33 @@ func networkProbes(network *config.Network) []probe {
 				return detail, err
 			}})
 		}
+		if i > 0 {
+			all = append(all, derivationProbes(subject, network, *chain)...)
+		}
 		all = append(all, probe{subject + " block time", func(ctx context.Context) (string, error) { return provision.ProbeBlockTime(ctx, *chain) }})
 	}
 	if len(exposed) > 0 {
 		all = append(all, probe{"nodes", func(context.Context) (string, error) {
 			return "", provision.Warnf("these chains have no node to spare, which takes three: %s", strings.Join(exposed, ", "))
 		}})
+	}
+	return all
+}
+
+// derivationProbes try a derived chain's safe heads. Of any other chain, they ask whether it should be derived.
+func derivationProbes(subject string, network *config.Network, chain config.Chain) (all []probe) {
+	if !chain.Derived {
+		return []probe{{subject + " batches", func(ctx context.Context) (string, error) {
+			if provision.OffersSyncStatus(ctx, chain) {
+				return "", provision.Warnf("its nodes are a stock rollup's, but it is not derived. " +
+					"Unless it emits BatchPosted, it will stop at cross-unsafe")
+			}
+			return "they are read from the inbox", nil
+		}}}
+	}
+	for _, url := range chain.SafeURLs() {
+		run := func(ctx context.Context) (string, error) { return provision.ProbeSafeHead(ctx, network, chain, url) }
+		all = append(all, probe{"safe head of " + subject + " at " + config.NodeName(url), run})
 	}
 	return all
 }

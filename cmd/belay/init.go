@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -21,7 +22,7 @@ import (
 
 type initFlags struct {
 	chainSettings
-	cluster                             string
+	cluster, dependencySet              string
 	inbox                               common.Address
 	settlement, chains, voters, readers []string
 }
@@ -29,7 +30,7 @@ type initFlags struct {
 func initCommand() *cobra.Command {
 	var f initFlags
 	cmd := &cobra.Command{
-		Use:   "init DIR --settlement URL... --inbox ADDRESS --chain URL...",
+		Use:   "init DIR --settlement URL... [--inbox ADDRESS] --chain URL... [--derived ID...]",
 		Short: "Write a new cluster's configurations, certificates and secret",
 		Long: `Write a new cluster's configurations, certificates and secret, in the new folder DIR.
 
@@ -37,25 +38,33 @@ Give the URL of each node, by repeating a flag or with commas between. Nodes wit
 same chain ID serve one chain, and Belay believes what a majority of them show. With
 three to a chain, one may die or lie. Anchors and block times are found from the nodes.
 
+A stock rollup emits no BatchPosted, so it is derived: its posted blocks are those that its
+nodes call safe. Give its op-nodes with --chain too, or name it with --derived. If every
+chain is derived, no inbox is needed.
+
 Each member gets a folder to move to its machine. The voters' are founded, so never start
 one from a second copy. Keep the rest, ca-key.pem above all, for later members.`,
 		Example: `  belay init cluster --voter 10.0.0.1,10.0.0.2,10.0.0.3 \
     --settlement ws://l1-a:8546,ws://l1-b:8546,ws://l1-c:8546 --inbox 0x00000000000000000000000000000000000000b0 \
     --chain ws://one-a:8546,ws://one-b:8546 --sequencer ws://one:8546 --name 901=one \
-    --chain ws://two:8546 --block-time 902=2s`,
+    --chain ws://two:8546 --block-time 902=2s
+  belay init cluster --settlement ws://l1:8546 --dependency-set depset.json \
+    --chain ws://one:8546,http://one:9545 --chain ws://two:8546,http://two:9545`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&f.settlement, "settlement", nil, "the `URL` of each of settlement's nodes")
-	flags.TextVar(&f.inbox, "inbox", common.Address{}, "the `ADDRESS` that emits BatchPosted")
+	flags.TextVar(&f.inbox, "inbox", common.Address{}, "the `ADDRESS` that emits BatchPosted, unless every chain is derived")
 	flags.Lookup("inbox").DefValue = ""
 	flags.StringSliceVar(&f.chains, "chain", nil, "the `URL` of each node of each chain")
+	flags.StringVar(&f.dependencySet, "dependency-set", "",
+		"the OP Stack's dependency-set `FILE`, all of whose chains are derived")
 	f.addFlags(cmd)
 	flags.StringSliceVar(&f.voters, "voter", []string{"127.0.0.1"}, "each voter's `HOST`: 1, 3 or 5 of them, which may repeat")
 	flags.StringSliceVar(&f.readers, "reader", nil, "each reader's `HOST`")
 	flags.StringVar(&f.cluster, "cluster", "", "the cluster's `NAME` (default: a random one)")
-	for _, name := range []string{"settlement", "inbox", "chain"} {
+	for _, name := range []string{"settlement", "chain"} {
 		_ = cmd.MarkFlagRequired(name)
 	}
 	cmd.AddCommand(initMemberCommand())
@@ -106,13 +115,25 @@ func (f *initFlags) discover(ctx context.Context, logger *slog.Logger) (network 
 	if network.Chains, err = provision.Group(ctx, f.chains, f.sequencers); err != nil {
 		return network, err
 	}
+	if f.dependencySet != "" {
+		if err := provision.ApplyDependencySet(f.dependencySet, &network); err != nil {
+			return network, fmt.Errorf("--dependency-set: %w", err)
+		}
+	}
+	if err := f.markDerived(ctx, network.All()[1:]); err != nil {
+		return network, err
+	}
+	if network.NeedsInbox() && f.inbox == (common.Address{}) {
+		return network, misuse("give --inbox, or name with --derived each chain that emits no BatchPosted")
+	}
 	if err := f.apply(ctx, network.All(), logger); err != nil {
 		return network, err
 	}
 	if _, err := provision.ProbeInbox(ctx, &network); err != nil && !errors.As(err, new(provision.Warning)) {
 		return network, fmt.Errorf("--inbox: %w", err)
 	}
-	for _, found := range examine(ctx, historyProbes(network.Chains, message.DefaultExpiryWindowSeconds*time.Second)) {
+	window := cmp.Or(network.ExpiryWindow, message.DefaultExpiryWindowSeconds*time.Second)
+	for _, found := range examine(ctx, historyProbes(network.Chains, window)) {
 		if found.Result != "ok" {
 			logger.Warn(found.Subject + ": " + found.Detail)
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 // Chain is a chain to follow, and the nodes through which to follow it. A running
-// validator picks up changes to all but its ID and its anchor.
+// validator picks up changes to all but its ID, its anchor, Derived and Activation.
 type Chain struct {
 	// ID is the chain's ID, as eth_chainId gives it.
 	ID message.ChainID `yaml:"id"`
@@ -38,6 +38,15 @@ type Chain struct {
 	// Without a block_time, a frozen node is believed: one kept a log valid 31 s after it was rolled back. There is no default, as one
 	// that is too short stops the chain, and a chain that builds on demand would seem frozen when idle. Set it for every chain with a
 	// steady pace, as `belay init` does. See journal/nodes.md and journal/diagnosis.md.
+
+	// Derived says that the chain emits no BatchPosted, as no stock rollup does. Its posted blocks are then those that
+	// Agree of its nodes call safe.
+	Derived bool `yaml:"derived,omitempty"`
+	// RollupNodes are the URLs of a derived chain's op-nodes, at least Agree of them, which are asked for
+	// optimism_syncStatus. Without any, its Nodes are asked for that, or else for the safe tag.
+	RollupNodes []string `yaml:"rollup_nodes,omitempty"`
+	// Activation is a Unix time. The logs of the chain's earlier blocks are not messages.
+	Activation uint64 `yaml:"activation,omitempty"`
 
 	Anchor Anchor `yaml:"anchor"`
 	// Voided lists blocks above the anchor that the chain had posted and left before Belay followed it. Their batches are

@@ -139,7 +139,10 @@ func IsLoopback(host string) bool {
 
 func (p *problems) network(n Network) {
 	p.require(n.ExpiryWindow > 0 && n.ExpiryWindow%time.Second == 0, "network.expiry_window", "want whole seconds above zero, not %v", n.ExpiryWindow)
-	p.require(n.Settlement.Inbox != common.Address{}, "network.settlement.inbox", "give the address that emits BatchPosted")
+	p.require(n.Settlement.Inbox != common.Address{} || !n.NeedsInbox(), "network.settlement.inbox",
+		"give the address that emits BatchPosted, or mark every chain as derived")
+	p.require(!n.Settlement.Derived && n.Settlement.Activation == 0, "network.settlement",
+		"derived and activation are for the chains")
 	p.require(len(n.Chains) > 0, "network.chains", "give at least one")
 	ids := map[message.ChainID]bool{}
 	p.chain("network.settlement", n.Settlement.Chain, ids)
@@ -168,6 +171,7 @@ func (p *problems) chain(field string, chain Chain, ids map[message.ChainID]bool
 	p.require(nodes > 0 && nodes <= maxNodes, field+".nodes", "give the URLs of 1 to %d nodes", maxNodes)
 	p.require(chain.Agree == 0 || chain.Agree >= chain.majority() && chain.Agree <= nodes, field+".agree",
 		"with %d different nodes it must be %d to %d, not %d", nodes, chain.majority(), nodes, chain.Agree)
+	p.rollupNodes(field+".rollup_nodes", chain)
 	p.require(chain.BlockTime >= 0, field+".block_time", "it cannot be negative")
 	dated := chain.Anchor.Timestamp > 0 || chain.Anchor.Number == 0 // Every older log would seem to be later than the anchor, and so forged.
 	p.require(chain.Anchor.Hash != common.Hash{} && dated, field+".anchor", "give a final block's number, hash and timestamp; `belay init` finds them")

@@ -73,6 +73,8 @@ type Chain struct {
 type NodeSet struct {
 	Config config.Chain
 	Nodes  []*Node
+	// Safe has a node for each of [config.Chain.SafeURLs]. Some may be among Nodes too.
+	Safe []*Node
 }
 
 // New returns a reader of the chain, with the default limits to itself. Close releases its connections.
@@ -107,12 +109,14 @@ func (c *Chain) Reconfigure(chain config.Chain) {
 		if k := slices.IndexFunc(old, func(n *Node) bool { return n.heads.url == url }); k >= 0 {
 			next.Nodes = append(next.Nodes, old[k])
 		} else {
-			next.Nodes = append(next.Nodes, c.newNode(chain.ID, url))
+			next.Nodes = append(next.Nodes, c.newNode(dialer{url: url, chainID: chain.ID}))
 		}
 	}
+	oldSafe := c.Nodes().Safe
+	next.Safe = c.safeNodes(chain, next.Nodes, oldSafe)
 	c.nodes.Store(next)
-	for _, n := range old {
-		if !slices.Contains(next.Nodes, n) {
+	for _, n := range slices.Concat(old, oldSafe) {
+		if !slices.Contains(next.Nodes, n) && !slices.Contains(next.Safe, n) {
 			n.close()
 		}
 	}

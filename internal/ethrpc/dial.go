@@ -44,6 +44,8 @@ var errNoWebSocket = errors.New("no WebSocket on offer")
 type dialer struct {
 	url     string
 	chainID message.ChainID
+	// rollup is set for a rollup node, such as op-node, which serves no eth_ method.
+	rollup bool
 	// tryWebSocket asks for a WebSocket even at an http URL.
 	tryWebSocket bool
 	// near is set once the endpoint has answered within nearRoundTrip. Its dialers share it.
@@ -111,7 +113,7 @@ func (d dialer) open(ctx, life context.Context, u *url.URL, speak protocol) (*co
 	}
 	var id message.ChainID
 	asked := time.Now()
-	err = c.during(ctx, func() error { return c.call(&id, "eth_chainId", `[]`) })
+	err = c.during(ctx, func() (err error) { id, err = d.askChainID(c); return err })
 	if err == nil && id != d.chainID {
 		err = fmt.Errorf("%w: the endpoint serves chain %v, not %v", ErrWrongChain, id, d.chainID)
 	}

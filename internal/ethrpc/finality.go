@@ -8,7 +8,8 @@ import (
 // codeUnknownBlock is the standard error for a tag that names no block yet.
 const codeUnknownBlock = -39001
 
-// NothingFinal reports whether an error of [Node.Finalized] says that the node has no finalized block. Any other, such as a rate limit, says nothing.
+// NothingFinal reports whether an error says that the node has no block with the finalized tag, or the safe one.
+// Any other, such as a rate limit, says nothing.
 func NothingFinal(err error) bool {
 	if errors.Is(err, ErrThrottled) {
 		return false

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"hash/crc32"
 	"sync/atomic"
+	"time"
 
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/message"
 )
 
 // Node is one of a chain's nodes.
@@ -29,12 +29,15 @@ type Node struct {
 	headerBatch   batchSize
 	receiptBatch  batchSize
 	conduct
+
+	offersSyncStatus  atomic.Bool
+	syncStatusRefused atomic.Pointer[time.Time]
 }
 
-func (c *Chain) newNode(id message.ChainID, url string) *Node {
-	n := &Node{chain: c, id: crc32.ChecksumIEEE([]byte(url)) | 1}
+func (c *Chain) newNode(d dialer) *Node {
+	n := &Node{chain: c, id: crc32.ChecksumIEEE([]byte(d.url)) | 1}
 	n.life, n.close = context.WithCancel(c.life)
-	d := dialer{url: url, chainID: id, near: new(atomic.Bool), headerMethods: &n.headerMethods, rawHeaders: &c.rawHeaders}
+	d.near, d.headerMethods, d.rawHeaders = new(atomic.Bool), &n.headerMethods, &c.rawHeaders
 	d.throttle, d.upgrades = new(throttle), new(throttle)
 	ration, memory := rations{c.limits.newRation(), c.limits.newRation()}, c.limits.replies
 	n.headers, n.receipts = newPool(n.life, d, ration, memory), newPool(n.life, d, ration, memory)

@@ -51,12 +51,12 @@ func FindAnchors(ctx context.Context, network *config.Network, before, trusted u
 	if err != nil {
 		return err
 	}
-	left, err := chains.checkHistory(ctx, settlement, trusted, settledBy)
+	left, err := chains.posting().checkHistory(ctx, settlement, trusted, settledBy)
 	if err != nil {
 		return err
 	}
 	for i, c := range chains {
-		if network.Chains[i].Anchor = anchorAt(c.anchor); len(c.batches) == 0 {
+		if network.Chains[i].Anchor = anchorAt(c.anchor); len(c.batches) == 0 && !c.derived() {
 			logger.Warn("this chain has posted no batch, so it is new or the inbox is wrong; it is anchored at its own finalized block",
 				"chain", network.Chains[i].ID.String(), "inbox", network.Settlement.Inbox)
 		}
@@ -113,6 +113,9 @@ func SettledBy(ctx context.Context, from config.Settlement, chain config.Chain, 
 		return 0, err
 	}
 	defer settlement.Close()
+	if chain.Derived {
+		return settlement.final.Number, nil
+	}
 	p, anchor := newPoster(chain, settlement, logger), api.Block{Number: chain.Anchor.Number, Hash: chain.Anchor.Hash}
 	defer p.Close()
 	childTime, err := p.timeOfChild(ctx, anchor.Number, AnyTime)
@@ -133,7 +136,7 @@ func SettledByUnasked(ctx context.Context, from config.Settlement, chain config.
 	}
 	defer settlement.Close()
 	since = settlement.final.Number
-	for enough := false; !enough && err == nil; {
+	for enough := chain.Derived; !enough && err == nil; {
 		for _, b := range settlement.batches[chain.ID] {
 			if b.last() > chain.Anchor.Number {
 				since = min(since, b.in-1)
@@ -174,6 +177,10 @@ func (all candidates) each(do func(*candidate) error) error {
 // The oldest batch that is read may itself have settled nothing. A chain then seems stuck at it, and its anchor comes
 // out near the end of what was read. So this goes on until it has read far below every batch that the anchors rest on.
 func (all candidates) search(ctx context.Context, settlement *settlementReader, before uint64) (cut, settledBy uint64, err error) {
+	if len(all.posting()) == 0 {
+		cut, err = all.choose(ctx, before)
+		return cut, settlement.final.Number, err
+	}
 	_, err = settlement.readEnough(ctx, settlement.final.Number, AnyTime)
 	for enough := false; !enough && err == nil; {
 		if cut, err = all.choose(ctx, before); err != nil {
@@ -221,6 +228,9 @@ func (all candidates) choose(ctx context.Context, cut uint64) (uint64, error) {
 }
 
 func (c *candidate) findLastFinal(ctx context.Context) (err error) {
+	if c.derived() {
+		return c.findTaggedFinal(ctx)
+	}
 	if err := c.replay(ctx); err != nil {
 		return err
 	}

@@ -53,6 +53,9 @@ type way struct {
 
 // checkHistory fails unless all the batches after a settlement block settle just what the recent ones seem to.
 func (all candidates) checkHistory(ctx context.Context, settlement *settlementReader, trusted, settledBy uint64) (left []Left, err error) {
+	if len(all) == 0 {
+		return nil, nil
+	}
 	ledgers := map[*candidate]*ledger{}
 	for _, c := range all {
 		ledgers[c] = &ledger{candidate: c, trusted: trusted, settledBy: settledBy}

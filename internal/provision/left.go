@@ -52,7 +52,8 @@ func (s *settlementReader) findLeft(ctx context.Context, network config.Network,
 	if final := network.Settlement.Anchor.Number; s.oldest.Number < final {
 		return nil, fmt.Errorf("settlement's nodes are below its finalized block %d; try again once they have caught up", final)
 	}
-	for lowest := network.Settlement.Anchor.Number + 1; s.oldest.Number > lowest; {
+	network.Chains = slices.DeleteFunc(slices.Clone(network.Chains), func(c config.Chain) bool { return c.Derived })
+	for lowest := network.Settlement.Anchor.Number + 1; len(network.Chains) > 0 && s.oldest.Number > lowest; {
 		if err := s.readOlder(ctx, lowest); err != nil {
 			return nil, err
 		}

@@ -11,17 +11,17 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/message"
 )
 
 const callTimeout = 10 * time.Second
 
 // Group asks each node for its chain ID, and makes one chain of the nodes that give the same.
 // A sequencer's URL may be among the nodes, or be one more. A URL that is given twice counts once.
+// A chain that has a rollup node among them is derived.
 func Group(ctx context.Context, nodes, sequencers []string) (chains []config.Chain, err error) {
 	for i, node := range slices.Concat(nodes, sequencers) {
-		var id message.ChainID
-		if err := Call(ctx, node, &id, "eth_chainId"); err != nil {
+		id, rollup, err := Identify(ctx, node)
+		if err != nil {
 			return nil, fmt.Errorf("asking %s for its chain ID: %w", config.NodeName(node), err)
 		}
 		k := slices.IndexFunc(chains, func(c config.Chain) bool { return c.ID == id })
@@ -29,16 +29,28 @@ func Group(ctx context.Context, nodes, sequencers []string) (chains []config.Cha
 			k, chains = len(chains), append(chains, config.Chain{ID: id})
 		}
 		chain := &chains[k]
-		if !slices.ContainsFunc(chain.Nodes, func(listed string) bool { return config.SameNode(listed, node) }) {
-			chain.Nodes = append(chain.Nodes, node)
+		list := &chain.Nodes
+		if rollup {
+			list, chain.Derived = &chain.RollupNodes, true
+		}
+		if !slices.ContainsFunc(*list, func(listed string) bool { return config.SameNode(listed, node) }) {
+			*list = append(*list, node)
 		}
 		if i < len(nodes) {
 			continue
+		} else if rollup {
+			return nil, fmt.Errorf("%s is a rollup node; give the sequencer's execution node", config.NodeName(node))
 		}
 		if chain.Sequencer != "" && !config.SameNode(chain.Sequencer, node) {
 			return nil, fmt.Errorf("chain %v has one sequencer, but both %s and %s are given", id, config.NodeName(chain.Sequencer), config.NodeName(node))
 		}
 		chain.Sequencer = node
+	}
+	for _, chain := range chains {
+		if len(chain.Nodes) == 0 {
+			return nil, fmt.Errorf("chain %v has only rollup nodes, which serve no blocks; give its execution nodes too",
+				chain.ID)
+		}
 	}
 	return chains, nil
 }

@@ -143,6 +143,9 @@ func probeReceipts(ctx context.Context, alone *ethrpc.Chain, url string, head et
 
 // ProbeInbox looks in settlement's recent blocks for a sign that the configured inbox is the right one.
 func ProbeInbox(ctx context.Context, network *config.Network) (string, error) {
+	if !network.NeedsInbox() {
+		return "none is needed, as every chain is derived", nil
+	}
 	inbox := network.Settlement.Inbox
 	found, blocks, err := findInbox(ctx, network)
 	switch {

@@ -356,6 +356,9 @@ methods:
             sequencer: { type: string, description: "the URL of the sequencer's own node" }
             agree: { $ref: "#/components/schemas/Quantity" }
             blockTimeMS: { $ref: "#/components/schemas/Quantity" }
+            derived: { type: boolean }
+            rollupNodes: { type: array, items: { type: string } }
+            activation: { $ref: "#/components/schemas/Quantity" }
             anchor: { $ref: "#/components/schemas/Block" }
             anchorTimestamp: { $ref: "#/components/schemas/Quantity" }
             settledBy: { $ref: "#/components/schemas/Quantity" }
@@ -522,7 +525,7 @@ components:
         level: { $ref: "#/components/schemas/Level" }
         notice: { $ref: "#/components/schemas/Quantity" }
         reason:
-          enum: [malformed, unknown-chain, expired, before-source, no-such-log, rolled-back, invalid-block,
+          enum: [malformed, unknown-chain, expired, before-source, not-activated, no-such-log, rolled-back, invalid-block,
                  not-seen, below-level, halted, fetching, no-quorum, unconfirmed, not-indexed, overloaded]
     Exposure: { type: object, properties: { chains: { $ref: "#/components/schemas/Falls" } } }
     Falls:

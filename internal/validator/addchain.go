@@ -83,6 +83,7 @@ func (v *Validator) verifyChain(ctx context.Context, request api.ChainRequest, s
 	spec := safety.ChainSpec{
 		ID: request.ChainID, Anchor: request.Anchor, AnchorTime: uint64(request.AnchorTimestamp), Endpoints: request.Endpoints, Voided: request.Voided,
 		Name: request.Name, Sequencer: request.Sequencer, Agree: uint64(request.Agree), BlockTimeMS: uint64(request.BlockTimeMS),
+		Derived: request.Derived, RollupNodes: request.RollupNodes, Activation: uint64(request.Activation),
 	}
 	if len(spec.Endpoints) == 0 {
 		return spec, errors.New("it needs a node")
@@ -118,6 +119,7 @@ func (v *Validator) verifyChain(ctx context.Context, request api.ChainRequest, s
 func specWithNodes(chain config.Chain) safety.ChainSpec {
 	spec := specOf(chain)
 	spec.Endpoints, spec.Name, spec.Sequencer = chain.Nodes, chain.Name, chain.Sequencer
+	spec.RollupNodes = chain.RollupNodes
 	spec.Agree, spec.BlockTimeMS = uint64(chain.Agree), uint64(chain.BlockTime.Milliseconds())
 	return spec
 }
@@ -126,6 +128,7 @@ func specWithNodes(chain config.Chain) safety.ChainSpec {
 func chainOf(spec safety.ChainSpec) config.Chain {
 	return config.Chain{
 		ID: spec.ID, Name: spec.Name, Nodes: spec.Endpoints, Sequencer: spec.Sequencer,
+		Derived: spec.Derived, RollupNodes: spec.RollupNodes, Activation: spec.Activation,
 		Agree: int(spec.Agree), BlockTime: time.Duration(spec.BlockTimeMS) * time.Millisecond,
 		Anchor: config.Anchor{Number: spec.Anchor.Number, Hash: spec.Anchor.Hash, Timestamp: spec.AnchorTime},
 	}
@@ -146,6 +149,9 @@ type searched struct {
 func (s batchSearch) record(ctx context.Context, settlement *ethrpc.Chain, state *safety.State, spec safety.ChainSpec) (_ *safety.AddChain, err error) {
 	head, final, _ := state.SettlementHeads()
 	record := &safety.AddChain{ChainSpec: spec, Through: head}
+	if spec.Derived {
+		return record, nil
+	}
 	// A backup's newest blocks may have been replaced long ago, and no node need have them. They are about to be dropped, with their batches.
 	for state.SettlementStale() && head != final {
 		if shown, err := settlement.AgreedAt(ctx, head.Number); err != nil || shown.Block() == head {

@@ -75,7 +75,10 @@ func newNetwork(configured config.Network) *safety.Network {
 
 func specOf(chain config.Chain) safety.ChainSpec {
 	anchor := api.Block{Number: chain.Anchor.Number, Hash: chain.Anchor.Hash}
-	return safety.ChainSpec{ID: chain.ID, Anchor: anchor, AnchorTime: chain.Anchor.Timestamp, Voided: chain.Voided}
+	return safety.ChainSpec{
+		ID: chain.ID, Anchor: anchor, AnchorTime: chain.Anchor.Timestamp, Voided: chain.Voided,
+		Derived: chain.Derived, Activation: chain.Activation,
+	}
 }
 
 // sameNetwork says how a configuration differs from what the cluster has agreed. It
@@ -102,6 +105,9 @@ func sameNetwork(configured config.Network, agreed *safety.Network) error {
 	for _, spec := range agreed.Chains {
 		if _, found := endpointsOf(configured, spec); !found {
 			differ("chain %s is missing here", spec.ID)
+		}
+		if c := configured.Find(spec.ID); c != nil && (c.Derived != spec.Derived || c.Activation != spec.Activation) {
+			differ("in the cluster, chain %s has derived: %t and activation: %d", spec.ID, spec.Derived, spec.Activation)
 		}
 	}
 	if len(differences) > 0 {
