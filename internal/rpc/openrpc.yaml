@@ -33,6 +33,10 @@ methods:
           lastAnnouncement:
             description: The highest number that the chain has given an announcement, or 0x0.
             $ref: "#/components/schemas/Quantity"
+          doubt:
+            description: The first block that a notice will probably replace soon, of this chain and of each source. It is only a warning.
+            type: array
+            items: { $ref: "#/components/schemas/ChainBlock" }
   - name: belay_announceRewind
     summary: A sequencer names the blocks that it has dropped. It needs that chain's key as a bearer token, and is safe to repeat.
     paramStructure: by-position
