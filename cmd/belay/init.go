@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -25,6 +27,7 @@ type initFlags struct {
 	cluster, dependencySet              string
 	inbox                               common.Address
 	settlement, chains, voters, readers []string
+	agents                              map[string]string
 }
 
 func initCommand() *cobra.Command {
@@ -63,11 +66,13 @@ one from a second copy. Keep the rest, ca-key.pem above all, for later members.`
 	f.addFlags(cmd)
 	flags.StringSliceVar(&f.voters, "voter", []string{"127.0.0.1"}, "each voter's `HOST`: 1, 3 or 5 of them, which may repeat")
 	flags.StringSliceVar(&f.readers, "reader", nil, "each reader's `HOST`")
+	flags.StringToStringVar(&f.agents, "agent", nil, "where a chain's agent is to run, as `ID=HOST` or ID=HOST:PORT")
+	flags.Lookup("agent").DefValue = ""
 	flags.StringVar(&f.cluster, "cluster", "", "the cluster's `NAME` (default: a random one)")
 	for _, name := range []string{"settlement", "chain"} {
 		_ = cmd.MarkFlagRequired(name)
 	}
-	cmd.AddCommand(initMemberCommand())
+	cmd.AddCommand(initMemberCommand(), initAgentCommand())
 	return cmd
 }
 
@@ -93,8 +98,17 @@ func (f *initFlags) run(cmd *cobra.Command, dir string) error {
 	if err := f.voidWhatWasLeft(cmd, &network, false, out.logger()); err != nil {
 		return err
 	}
+	agents, err := planAgents(&network, f.agents)
+	if err != nil {
+		return err
+	}
 	if err := provision.Cluster(dir, f.cluster, network, members, validator.Found); err != nil {
 		return err
+	}
+	for _, agent := range agents {
+		if err := agent.Write(dir); err != nil {
+			return errors.Join(err, os.RemoveAll(dir))
+		}
 	}
 	return out.show(nil, func() {
 		network.Settlement.Name = "settlement"
@@ -102,6 +116,10 @@ func (f *initFlags) run(cmd *cobra.Command, dir string) error {
 		out.line("\nCluster %s is ready. Move each folder to its host, and run:", f.cluster)
 		for _, m := range members {
 			out.row("  on "+m.Host, "belay serve --config "+provision.ConfigPath(dir, m.Name))
+		}
+		for _, agent := range agents {
+			host, _, _ := net.SplitHostPort(agent.Config.Validators.Listen)
+			out.row("  on "+host, "belay agent --config "+provision.AgentConfigPath(dir, agent.Config.Chain))
 		}
 	})
 }

@@ -50,16 +50,9 @@ With no voters in its configuration it is a cluster of one, needs
 no founding, and creates its admin secret if there is none.`,
 		Example: "  belay serve --config cluster/validator-0/belay.yaml",
 	}
-	var level slog.Level
-	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
-	asJSON := cmd.Flags().Bool("log-json", false, "log in JSON")
+	newLogger := logFlags(cmd)
 	return withConfig(cmd, func(cmd *cobra.Command, cfg *config.Config, _ []string) error {
-		options := &slog.HandlerOptions{Level: level}
-		logger := slog.New(slog.NewTextHandler(os.Stderr, options))
-		if *asJSON {
-			logger = slog.New(slog.NewJSONHandler(os.Stderr, options))
-		}
-		slog.SetDefault(logger)
+		logger := newLogger()
 		for _, warning := range cfg.Warnings() {
 			logger.Warn(warning)
 		}
@@ -68,6 +61,22 @@ no founding, and creates its admin secret if there is none.`,
 		}
 		return nil
 	})
+}
+
+// logFlags gives a command the flags for its log. The function that it returns makes that log, and sets it as the default.
+func logFlags(cmd *cobra.Command) func() *slog.Logger {
+	var level slog.Level
+	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	asJSON := cmd.Flags().Bool("log-json", false, "log in JSON")
+	return func() *slog.Logger {
+		options := &slog.HandlerOptions{Level: level}
+		logger := slog.New(slog.NewTextHandler(os.Stderr, options))
+		if *asJSON {
+			logger = slog.New(slog.NewJSONHandler(os.Stderr, options))
+		}
+		slog.SetDefault(logger)
+		return logger
+	}
 }
 
 func serve(ctx context.Context, cfg *config.Config, logger *slog.Logger) error {

@@ -48,6 +48,8 @@ type Chain struct {
 	// Activation is a Unix time. The logs of the chain's earlier blocks are not messages.
 	Activation uint64 `yaml:"activation,omitempty"`
 
+	Agent *ChainAgent `yaml:"agent,omitempty"`
+
 	Anchor Anchor `yaml:"anchor"`
 	// Voided lists blocks above the anchor that the chain had posted and left before Belay followed it. Their batches are
 	// skipped. `belay init` finds them. It counts only when the cluster first takes on the chain: later, use `belay void`.

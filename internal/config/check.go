@@ -147,6 +147,7 @@ func (p *problems) network(n Network) {
 	ids := map[message.ChainID]bool{}
 	p.chain("network.settlement", n.Settlement.Chain, ids)
 	p.require(n.Settlement.Sequencer == "", "network.settlement.sequencer", "settlement has no sequencer; list that URL under nodes")
+	p.require(n.Settlement.Agent == nil, "network.settlement.agent", "settlement has no agent")
 	for i, chain := range n.Chains {
 		p.chain(fmt.Sprintf("network.chains[%d]", i), chain, ids)
 	}
@@ -172,6 +173,7 @@ func (p *problems) chain(field string, chain Chain, ids map[message.ChainID]bool
 	p.require(chain.Agree == 0 || chain.Agree >= chain.majority() && chain.Agree <= nodes, field+".agree",
 		"with %d different nodes it must be %d to %d, not %d", nodes, chain.majority(), nodes, chain.Agree)
 	p.rollupNodes(field+".rollup_nodes", chain)
+	p.chainAgent(field+".agent", chain.Agent)
 	p.require(chain.BlockTime >= 0, field+".block_time", "it cannot be negative")
 	dated := chain.Anchor.Timestamp > 0 || chain.Anchor.Number == 0 // Every older log would seem to be later than the anchor, and so forged.
 	p.require(chain.Anchor.Hash != common.Hash{} && dated, field+".anchor", "give a final block's number, hash and timestamp; `belay init` finds them")

@@ -32,6 +32,14 @@ const (
 // Load reads a configuration, fills in its defaults, makes its paths absolute,
 // and checks it. An unknown field is an error.
 func Load(path string) (*Config, error) {
+	c, err := load(path, Parse)
+	if err == nil {
+		c.Path = path
+	}
+	return c, err
+}
+
+func load[File any](path string, parse func(text []byte, dir string) (*File, error)) (*File, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -40,17 +48,16 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, err := Parse(text, dir)
+	c, err := parse(text, dir)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	c.Path = path
 	return c, nil
 }
 
 // Parse is [Load] for the text of a file in dir.
 func Parse(text []byte, dir string) (*Config, error) {
-	c, err := decode(text)
+	c, err := decode[Config](text)
 	if err != nil {
 		return nil, err
 	}
@@ -78,8 +85,8 @@ func Parse(text []byte, dir string) (*Config, error) {
 }
 
 // decode reads a file's text as it stands, with no defaults and no checks.
-func decode(text []byte, options ...yaml.DecodeOption) (*Config, error) {
-	c := new(Config)
+func decode[File any](text []byte, options ...yaml.DecodeOption) (*File, error) {
+	c := new(File)
 	options = append(options, yaml.Strict(), verbatim[common.Hash](), verbatim[common.Address](), verbatim[message.ChainID]())
 	if err := yaml.UnmarshalWithOptions(text, c, options...); err != nil {
 		// The parser would quote the lines around the mistake, and a node's URL often holds a secret.

@@ -25,9 +25,10 @@ const referenceOpening = `# Configuration
 <!-- Made from internal/config by: go test ./internal/config -run Reference -update -->
 
 Each validator has one YAML file, which ~belay init~ writes and ~belay doctor~ tests. [Operations](operations.md) says how to use it.
+An agent has [a file of its own](agent.md#configuration).
 An unknown key is an error. A relative path is relative to the file. A duration is written as ~500ms~, ~2s~ or ~168h~.
 
-A running validator picks up changes to a chain's nodes, and renewed certificates. For anything else, restart it.
+A running validator picks up changes to a chain's nodes and its agent, and renewed certificates. For anything else, restart it.
 `
 
 func TestReferenceIsUpToDate(t *testing.T) {
@@ -95,7 +96,7 @@ func (r reference) section(path string, defaults reflect.Value) string {
 		key, meaning := "`"+keyOf(field)+"`", inKeys(r.comments[owner.Name()+"."+field.Name], owner)
 		kind, fallback := kindOf(field.Type), ""
 		if field.Anonymous {
-			text += "| … | | | It has the keys of [a chain](#networkchains), except for `sequencer`. |\n"
+			text += "| … | | | It has the keys of [a chain](#networkchains), except for `sequencer` and `agent`. |\n"
 			continue
 		}
 		if nested, ok := structIn(value); ok {

@@ -20,6 +20,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 
+	"github.com/meridian-network/belay/internal/agentlink"
 	"github.com/meridian-network/belay/internal/base/budget"
 	"github.com/meridian-network/belay/internal/config"
 )
@@ -52,6 +53,7 @@ type Chain struct {
 	close  context.CancelFunc
 
 	nodes      atomic.Pointer[NodeSet]
+	agent      atomic.Pointer[agentlink.Client]
 	limits     *Limits
 	headers    *lru.Cache[common.Hash, Header]
 	rawHeaders RawHeaders
@@ -115,6 +117,7 @@ func (c *Chain) Reconfigure(chain config.Chain) {
 	oldSafe := c.Nodes().Safe
 	next.Safe = c.safeNodes(chain, next.Nodes, oldSafe)
 	c.nodes.Store(next)
+	c.setAgent(chain)
 	for _, n := range slices.Concat(old, oldSafe) {
 		if !slices.Contains(next.Nodes, n) && !slices.Contains(next.Safe, n) {
 			n.close()
@@ -126,7 +129,10 @@ func (c *Chain) Reconfigure(chain config.Chain) {
 func (c *Chain) OnHead(f func(Header)) { c.onHead.Store(&f) }
 
 // Close ends every connection, and with them every call in progress.
-func (c *Chain) Close() { c.close() }
+func (c *Chain) Close() {
+	c.close()
+	c.setAgent(config.Chain{})
+}
 
 // Verify checks that enough nodes to agree have the configured chain ID and anchor. Its
 // error wraps [ErrWrongChain] if so many have another that the rest can never agree.

@@ -3,6 +3,7 @@
 //
 //	DIR/ca.pem, ca-key.pem, jwt.hex
 //	DIR/NAME/belay.yaml, ca.pem, cert.pem, key.pem, and for a voter jwt.hex
+//	DIR/agent-CHAIN/agent.yaml, agent.key
 //	DIR/.members/NAME/belay.yaml, ca.pem, cert.pem
 package provision
 

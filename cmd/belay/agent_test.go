@@ -1,0 +1,97 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/internal/agentlink"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/provision"
+	"github.com/meridian-network/belay/test/eventually"
+	"github.com/meridian-network/belay/test/loopback"
+)
+
+func replaceIn(t *testing.T, path, old, with string) {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	if must(t, err); !strings.Contains(string(text), old) {
+		t.Fatalf("%s has no %q:\n%s", path, old, text)
+	}
+	must(t, os.WriteFile(path, []byte(strings.Replace(string(text), old, with, 1)), 0o600))
+}
+
+// awaitAgent returns a validator's client of the first chain's agent, once that has read its node.
+func awaitAgent(t *testing.T, validatorFile string) *agentlink.Client {
+	chain := load(t, validatorFile).Network.Chains[0]
+	link := agentlink.NewClient(chain.ID, *chain.Agent)
+	t.Cleanup(link.Close)
+	eventually.Holds(t, "the agent has a head", func() bool {
+		status, _ := link.Status(t.Context())
+		return status.Head != nil
+	})
+	return link
+}
+
+func TestTheAgentThatInitWritesServesItsBatcherWithNoValidatorUp(t *testing.T) {
+	n, dir := newNetwork(t), filepath.Join(t.TempDir(), "cluster")
+	file := provision.AgentConfigPath(dir, n.a.ID)
+	outcome{0, "belay agent --config " + file}.of(t, n.initArgs(dir, "--agent", "901="+loopback.Host(t))...)
+	replaceIn(t, file, "sole_source: false", "sole_source: true\n  hold: 1ms")
+	background(t, "agent", "--config", file)
+	link := awaitAgent(t, provision.ConfigPath(dir, "validator-0"))
+	later := uint64(time.Now().Add(time.Hour).Unix())
+	wantUnsent := func(want bool) {
+		t.Helper()
+		eventually.Holds(t, fmt.Sprint("unsent is ", want), func() bool {
+			unsent, err := link.Unsent(t.Context(), 1, later)
+			return err == nil && unsent == want
+		})
+	}
+	wantUnsent(true)
+	block := n.a.Move(n.a.genesis.ChildAt(later))
+	wantUnsent(true)
+	agent, err := config.LoadAgent(file)
+	must(t, err)
+	eventually.Holds(t, "the batcher gets the block", func() bool {
+		var got struct{ Hash common.Hash }
+		err := provision.Call(t.Context(), "http://"+agent.Batcher.Listen, &got, "eth_getBlockByNumber", "latest", false)
+		return err == nil && got.Hash == block.Hash
+	})
+	wantUnsent(false)
+}
+
+func TestInitAgentPrintsWhatAValidatorNeeds(t *testing.T) {
+	n, dir := newNetwork(t), filepath.Join(t.TempDir(), "cluster")
+	outcome{exitUsage, "none of the nodes given serves it"}.of(t, n.initArgs(dir, "--agent", "7=localhost")...)
+	outcome{exitUsage, "HOST or HOST:PORT"}.of(t, n.initArgs(dir, "--agent", "901=http://localhost")...)
+	outcome{0, "is ready"}.of(t, n.initArgs(dir)...)
+	args := []string{"init", "agent", dir, loopback.Host(t), "--node", n.a.endpoint.URL}
+	command := launch(t, args...)
+	must(t, outcome{0, "chain 901"}.mismatchOf(command))
+	outcome{exitFailed, "exists"}.of(t, args...)
+	_, entry, _ := strings.Cut(command.said.String(), "\nagent:")
+	validatorFile := provision.ConfigPath(dir, "validator-0")
+	replaceIn(t, validatorFile, "- id: 901\n", "- id: 901\n      agent:"+entry)
+	background(t, "agent", "--config", provision.AgentConfigPath(dir, n.a.ID))
+	awaitAgent(t, validatorFile)
+}
+
+func TestTheAgentRefusesABadFile(t *testing.T) {
+	start := "chain: 901\nnode: " + newChain(t, 901).endpoint.URL + "\n"
+	for text, want := range map[string]string{
+		start: "give at least one",
+		start + "batcher: {listen: 127.0.0.1:0, hold: 1h}":  "batcher.hold",
+		start + "batcher: {listen: 127.0.0.1:0, sole: yes}": "unknown field",
+		start + "validators: {listen: 127.0.0.1:0}":         "key_file",
+	} {
+		file := filepath.Join(t.TempDir(), "agent.yaml")
+		must(t, os.WriteFile(file, []byte(text), 0o600))
+		outcome{exitFailed, want}.of(t, "agent", "--config", file)
+	}
+}

@@ -1,0 +1,59 @@
+package agentlink_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/internal/agentlink"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/agenttest"
+	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/eventually"
+)
+
+var one, two = chaintest.Empty("one", 1).ID, chaintest.Empty("two", 2).ID
+
+func TestOnlyAChainsOwnAgentIsBelieved(t *testing.T) {
+	own, impostor := *agenttest.New(t, one).Config, *agenttest.New(t, one).Config
+	unsent := func(chain message.ChainID, agent config.ChainAgent) (bool, error) {
+		client := agentlink.NewClient(chain, agent)
+		defer client.Close()
+		return client.Unsent(t.Context(), 5, 1000)
+	}
+	eventually.Holds(t, "the chain's own agent is believed", func() bool {
+		said, _ := unsent(one, own)
+		return said
+	})
+	// The impostor would answer, as it is sent the token that it wants.
+	impostor.PublicKey = own.PublicKey
+	if said, err := unsent(one, impostor); said || err == nil {
+		t.Errorf("a server with another key was believed: %v, %v", said, err)
+	}
+	if said, err := unsent(two, own); said || err == nil {
+		t.Errorf("another chain's agent was believed: %v, %v", said, err)
+	}
+	own.Token[0]++
+	if said, err := unsent(one, own); said || err == nil {
+		t.Errorf("the agent answered a wrong token: %v, %v", said, err)
+	}
+}
+
+func TestABlockIsUnsentOnlyIfItIsHigherAndLater(t *testing.T) {
+	released := &agentlink.Released{Height: 10, Timestamp: 1000, UptimeSeconds: 60}
+	for name, c := range map[string]struct {
+		number, timestamp uint64
+		now               int64
+		want              bool
+	}{
+		"higher and later":              {11, 1001, 1060, true},
+		"at the released height":        {10, 1001, 1060, false},
+		"from the second of the start":  {11, 1000, 1060, false},
+		"the agent's clock is slow":     {11, 1500, 1560, false},
+		"the validator's clock is slow": {11, 1000, 500, false},
+	} {
+		if got := released.Excludes(c.number, c.timestamp, time.Unix(c.now, 0)); got != c.want {
+			t.Errorf("%s: unsent is %v", name, got)
+		}
+	}
+}

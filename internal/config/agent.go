@@ -1,0 +1,107 @@
+package config
+
+import (
+	"errors"
+	"path/filepath"
+	"time"
+
+	"github.com/meridian-network/belay/message"
+)
+
+// The ports that an agent uses unless told otherwise.
+const (
+	AgentPort = 9655 + iota
+	AgentBatcherPort
+)
+
+// DefaultAgentKeyFile is where an agent keeps its key unless told otherwise.
+const DefaultAgentKeyFile = "agent.key"
+
+const (
+	defaultHold = 10 * time.Second
+	// maxHold is far below the time that a rollup has to post a block.
+	maxHold = 10 * time.Minute
+)
+
+// Agent is the configuration of `belay agent`. Each part is on if its key is there.
+type Agent struct {
+	// Chain is the chain's ID. The agent uses no node that has another.
+	Chain message.ChainID `yaml:"chain"`
+	// Node is the URL of the node that the agent runs beside, over http(s) or ws(s). The sequencer's own is best.
+	Node string `yaml:"node"`
+	// DataDir is the folder for what the agent must remember.
+	DataDir string `yaml:"data_dir,omitempty"`
+	// KeyFile holds the secret by which validators know the agent: 32 bytes in hex.
+	KeyFile    string           `yaml:"key_file,omitempty"`
+	Validators *AgentValidators `yaml:"validators,omitempty"`
+	Batcher    *AgentBatcher    `yaml:"batcher,omitempty"`
+}
+
+// AgentValidators makes the agent serve the validators, always over TLS.
+type AgentValidators struct {
+	// Listen is the address for them, as host:port.
+	Listen string `yaml:"listen"`
+}
+
+// AgentBatcher puts the agent between the chain's batcher and its node.
+type AgentBatcher struct {
+	// Listen is where the batcher reads blocks, by JSON-RPC with no password. Guard it as you do the node's own port.
+	Listen string `yaml:"listen"`
+	// RollupNode is the URL of the op-node that drives the node. A chain with no optimism_syncStatus needs none.
+	RollupNode string `yaml:"rollup_node,omitempty"`
+	// Hold is how long the batcher waits for each new block. The default is 10s.
+	Hold time.Duration `yaml:"hold,omitempty"`
+	// SoleSource is your word that no batcher of this chain gets blocks in any other way. Only then does the agent tell
+	// validators that a dropped block was never sent.
+	SoleSource bool `yaml:"sole_source"`
+	// sole_source saves the second for which a rollback otherwise waits for settlement. It is off by default, as only the operator
+	// knows how the batcher is set up, and a false word can make a sound consumer invalid. Turn it on once the batcher's only URL
+	// is this agent's. See journal/agent.md.
+}
+
+// LoadAgent is [Load] for an agent's configuration.
+func LoadAgent(path string) (*Agent, error) { return load(path, ParseAgent) }
+
+// ParseAgent is [LoadAgent] for the text of a file in dir.
+func ParseAgent(text []byte, dir string) (*Agent, error) {
+	a, err := decode[Agent](text)
+	if err != nil {
+		return nil, err
+	}
+	a.fillDefaults()
+	for _, path := range []*string{&a.DataDir, &a.KeyFile} {
+		if !filepath.IsAbs(*path) {
+			*path = filepath.Join(dir, *path)
+		}
+	}
+	return a, a.check()
+}
+
+// Marshal returns the text of a file.
+func (a *Agent) Marshal() ([]byte, error) { return encode(a) }
+
+func (a *Agent) fillDefaults() {
+	fill(&a.DataDir, "data")
+	fill(&a.KeyFile, DefaultAgentKeyFile)
+	if a.Batcher != nil {
+		fill(&a.Batcher.Hold, defaultHold)
+	}
+}
+
+func (a *Agent) check() error {
+	var p problems
+	p.require(a.Chain != message.ChainID{}, "chain", "give the chain's ID")
+	p.url("node", a.Node, NodeSchemes...)
+	p.require(a.Validators != nil || a.Batcher != nil, "validators and batcher", "give at least one, each with its listen")
+	if a.Validators != nil {
+		p.address("validators.listen", a.Validators.Listen)
+	}
+	if b := a.Batcher; b != nil {
+		p.address("batcher.listen", b.Listen)
+		p.require(b.Hold >= time.Millisecond && b.Hold <= maxHold, "batcher.hold", "want 1ms to %v, not %v", maxHold, b.Hold)
+		if b.RollupNode != "" {
+			p.url("batcher.rollup_node", b.RollupNode, NodeSchemes...)
+		}
+	}
+	return errors.Join(p...)
+}

@@ -1,0 +1,23 @@
+package ethrpc
+
+import (
+	"github.com/meridian-network/belay/internal/agentlink"
+	"github.com/meridian-network/belay/internal/config"
+)
+
+// Agent returns the client of the chain's agent, or nil if it has none.
+func (c *Chain) Agent() *agentlink.Client { return c.agent.Load() }
+
+// setAgent keeps the present client, with its connections, if the agent is the same.
+func (c *Chain) setAgent(chain config.Chain) {
+	var next *agentlink.Client
+	if chain.Agent != nil {
+		if old := c.Agent(); old != nil && old.Config == *chain.Agent {
+			return
+		}
+		next = agentlink.NewClient(chain.ID, *chain.Agent)
+	}
+	if old := c.agent.Swap(next); old != nil {
+		old.Close()
+	}
+}
