@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +14,8 @@ import (
 func runCommand() *cobra.Command {
 	var f networkFlags
 	var hosts string
+	var duration time.Duration
+	var announce bool
 	cmd := &cobra.Command{
 		Use:   "run WORKLOAD --out DIR",
 		Short: "Run a workload, and judge it",
@@ -30,6 +33,14 @@ the run. Without, give all their folders to 'meridian judge'.`,
 			if f.Workload, err = workload.Load(args[0]); err != nil {
 				return err
 			}
+			if cmd.Flags().Changed("announce-rewinds") {
+				f.Workload.Network.AnnounceRewinds = announce
+			}
+			if cmd.Flags().Changed("duration") {
+				if err := f.Workload.Shorten(duration); err != nil {
+					return fmt.Errorf("--duration: %w", err)
+				}
+			}
 			if hosts != "" {
 				if f.Hosts, err = runner.LoadHosts(hosts); err != nil {
 					return err
@@ -41,6 +52,8 @@ the run. Without, give all their folders to 'meridian judge'.`,
 	f.declare(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.Dir, "out", "", "the run's folder")
+	flags.DurationVar(&duration, "duration", 0, "run only this much of the workload, with the events that begin in it")
+	flags.BoolVar(&announce, "announce-rewinds", false, "true or false, in place of the workload's announce_rewinds")
 	flags.StringVar(&hosts, "hosts", "", "a file that places the nodes on machines")
 	flags.StringVar(&f.Host, "host", "", "this machine's name in the hosts file")
 	flags.Var(moment{&f.Start}, "start", "the workload's time 0 on every machine, in Unix seconds or RFC 3339")

@@ -198,6 +198,7 @@ var judgesRules = map[string]string{
 	"no-rebuild-for-an-abandon": "P51", "halt-in-a-flood": "P53", "notice-in-a-flood": "P53", "sequencers-checks-in-a-flood": "P53",
 	"no-retry-for-another-chain": "P54", "chains-keep-sealing": "P54", "no-retry-for-a-slow-validator": "P53",
 	"no-notice-for-a-doubt": "P8 P48 P49", "replicas-alone-keep-nothing-valid": "P22 P45",
+	"unsent-within-300-ms": "P4 P50", "announcement-reply-true": "P50",
 }
 
 const (

@@ -44,6 +44,8 @@ func (c *coder) body(r Record) {
 		c.block((*Block)(r))
 	case *Status:
 		c.status(r)
+	case *Declare:
+		c.declare(r)
 	default:
 		c.json(r)
 	}
@@ -87,6 +89,21 @@ func (c *coder) block(b *Block) {
 		last = b.Consumed[i].At
 		c.message(&b.Consumed[i].Message)
 	}
+}
+
+func (c *coder) declare(d *Declare) {
+	c.time(&d.Sent)
+	c.time(&d.Acked)
+	c.link(&d.Block)
+	number(c, &d.NextNotice)
+	for i := range list(c, &d.Links) {
+		c.link(&d.Links[i])
+	}
+}
+
+func (c *coder) link(l *Link) {
+	number(c, &l.Chain)
+	c.fixed(l.Hash[:])
 }
 
 func (c *coder) check(q *Check) {

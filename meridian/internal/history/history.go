@@ -108,6 +108,7 @@ const (
 	kindAnnounce
 	kindAbandon
 	kindVoid
+	kindDeclare
 )
 
 // These are of the simulator's own conduct.
@@ -139,6 +140,7 @@ func (*MadeUp) kind() kind      { return kindMadeUp }
 func (*Announce) kind() kind    { return kindAnnounce }
 func (*Abandon) kind() kind     { return kindAbandon }
 func (*Void) kind() kind        { return kindVoid }
+func (*Declare) kind() kind     { return kindDeclare }
 
 // blank returns an empty record of the kind, or nil if the kind is unknown.
 func (k kind) blank() Record {
@@ -189,6 +191,8 @@ func (k kind) blank() Record {
 		return new(Abandon)
 	case kindVoid:
 		return new(Void)
+	case kindDeclare:
+		return new(Declare)
 	case kindLateness:
 		return new(Lateness)
 	case kindRebuilt:

@@ -1,6 +1,10 @@
 package history
 
-import "github.com/meridian-network/belay/api"
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+)
 
 // Nodes describes the nodes through which every validator follows a chain, or settlement.
 // The zero value means one node, "chain-N" or "settlement", which is not marked as a sequencer's.
@@ -37,6 +41,23 @@ type Announce struct {
 	Sent, Acked Time
 	Chain       int
 	First, Last api.Block
+	Unsent      bool `json:",omitempty"`
+	// Reply comes with Acked.
+	Reply api.AnnounceReply `json:",omitzero"`
+}
+
+// Declare is a call of belay_declareLinks. It is written twice, as an [Announce] is, but has Links only the first time.
+type Declare struct {
+	Sent, Acked Time
+	Block       Link
+	NextNotice  uint64
+	Links       []Link
+}
+
+// Link names a block of a chain.
+type Link struct {
+	Chain int
+	Hash  common.Hash
 }
 
 // Abandon is a call of admin_abandonChain, timed as a [Halt] is. The runner writes it when it

@@ -17,6 +17,8 @@ type Run struct {
 	SettlementNodes     Nodes
 	// NodeLag is how far behind the workload keeps every replica.
 	NodeLag Time
+	// LinkDelay is one way, between all processes.
+	LinkDelay Time `json:",omitempty"`
 	// AbandonAfter is the validators' abandon_after, or zero for never.
 	AbandonAfter        Time
 	ExpiryWindowSeconds uint64
@@ -70,6 +72,8 @@ type Event struct {
 	Chains []int  `json:",omitempty"`
 	// Depth is the depth reached.
 	Depth int `json:",omitempty"`
+	// Sent says that the batcher had the blocks that a chain dropped.
+	Sent bool `json:",omitempty"`
 	// Behind is how many blocks lower a killed node came back.
 	Behind int `json:",omitempty"`
 	// How is a lie's "fork", "lower", "receipts" or "finality".

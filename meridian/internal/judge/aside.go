@@ -14,6 +14,8 @@ const (
 	asideFlood     = "there was a flood"
 	asideUnreached = "the chain was out of reach"
 	asideSlow      = "their p99 was over 50 ms outside floods too"
+	asideOutage    = "settlement had just been out of reach"
+	asideBusy      = "the machine had stalled the simulator too"
 	asideFew       = "there were too few to judge by"
 )
 

@@ -46,6 +46,8 @@ type block struct {
 	excuses []*fall
 	// named has the notices that replaced it.
 	named []*notice
+	// declared is what its chain said that it consumes from, if anything.
+	declared *declaration
 	// circular is set if it was on a cycle of logs, or behind one.
 	circular bool
 	// builtOnDoomed is set if it consumed a message that a rollback had already doomed.
@@ -169,6 +171,7 @@ type chain struct {
 	// highest is the highest block that has ever appeared, and latest the greatest timestamp.
 	highest, latest steps[uint64]
 	told            []*history.Told
+	announced       []*announcement
 	// madeUp has the blocks of lying nodes' forks, by height.
 	madeUp map[uint64][]*block
 

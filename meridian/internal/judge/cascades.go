@@ -57,8 +57,8 @@ func (t *trial) seemsBack(b *block, n *notice, by moment) bool {
 	}
 	isNew := func(head *block) bool {
 		return b.under(head) && (len(head.named) == 0 || head.named[0].Number > n.Number) &&
-			!slices.ContainsFunc(t.announces, func(a *history.Announce) bool {
-				return a.Acked != 0 && a.Sent <= n.issued && a.Chain == b.chain.index && head.under(b.chain.find(&a.Last))
+			!slices.ContainsFunc(b.chain.announced, func(a *announcement) bool {
+				return a.Acked != 0 && a.Sent <= n.issued && head.under(a.last)
 			})
 	}
 	w := window{from, by}

@@ -25,9 +25,9 @@ func (t *trial) dateEvidence(c *cascade) {
 		}
 	}
 	c.shownLow = nth(lows, c.chain.decidersNeed)
-	for _, a := range t.announces {
-		if a.Acked != 0 && (window{at, c.falls[0].over}).holds(a.Sent) && a.Chain == c.chain.index && a.First.Hash == first.hash {
-			c.announced = min(c.announced, a.Acked)
+	for _, a := range c.chain.announced {
+		if (window{at, c.falls[0].over}).holds(a.Sent) && a.names(first) {
+			c.announced = min(c.announced, t.heardAt(a))
 		}
 	}
 	c.rival = c.chain.moves.first(window{at, never}, func(head *block) bool { return head.number >= first.number && leaves(head) })

@@ -57,7 +57,7 @@ func (t *trial) owesRebuildOn(b *block, at moment) bool {
 }
 
 // lateConsumerWaits returns until when a fall's clock waits: "A consumer that is published after the notice is retry
-// until its source builds a new block or is abandoned." It is zero for any other fall.
+// until its source builds a new block or is abandoned", unless its declaration fells it. It is zero for any other fall.
 func (t *trial) lateConsumerWaits(f *fall) moment {
 	if f.because == nil || f.inherited() {
 		return 0
@@ -69,7 +69,8 @@ func (t *trial) lateConsumerWaits(f *fall) moment {
 	if neverLeft || rebuilt || len(notices) == 0 || notices[0].issued > f.block.seen()+t.run.ClockError {
 		return 0
 	}
-	until := source.nextBlockSeen(f.block.appeared)
+	_, bound := f.block.boundFrom(f.because.block)
+	until := min(bound, source.nextBlockSeen(f.block.appeared))
 	if a := source.abandon; a != nil && a.silentUntil > f.block.appeared {
 		until = min(until, a.declared)
 	}
@@ -134,9 +135,7 @@ func (t *trial) whyUnproved(f *fall, by moment) string {
 		}
 		return ""
 	}
-	announced := slices.ContainsFunc(t.announces, func(a *history.Announce) bool {
-		return a.First.Hash == b.hash && a.Sent <= by
-	})
+	announced := slices.ContainsFunc(b.chain.announced, func(a *announcement) bool { return a.names(b) && a.Sent <= by })
 	leftOnce := count(b.left, func(at moment) bool { return at <= by }) == 1
 	if !c.isRewind() || !leftOnce || announced || c.rival <= by {
 		return ""
@@ -154,9 +153,9 @@ func (t *trial) whyUnproved(f *fall, by moment) string {
 }
 
 // awaitsIdleSource reports whether all that is against a block is that it consumed from rolled-back blocks after their
-// notice, and their chains have since stood still. Sequencers that announce also declare, which binds them.
+// notice, their chains have since stood still, and no declaration binds it.
 func (t *trial) awaitsIdleSource(b *block, by moment) bool {
-	if len(t.announces) > 0 || len(t.voids) > 0 || b.wrong || b.circular ||
+	if len(t.voids) > 0 || b.wrong || b.circular ||
 		!b.chain.moves.always(window{b.appeared + 1, by}, b.under) {
 		return false
 	}
@@ -168,7 +167,8 @@ func (t *trial) awaitsIdleSource(b *block, by moment) bool {
 		f := lost.fallBy(by)
 		notices := f.notices(t.run.ClockError)
 		isLate := len(notices) > 0 && notices[0].received+t.run.ClockError < b.appeared
-		return !isLate || !f.cascade.isRewind() || f.invalid || n.chain.abandon != nil ||
+		bound, _ := b.boundFrom(lost)
+		return !isLate || bound <= by || !f.cascade.isRewind() || f.invalid || n.chain.abandon != nil ||
 			n.chain.nextBlockSeen(f.at) <= by+healthyLag
 	})
 }

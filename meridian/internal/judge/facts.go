@@ -33,17 +33,16 @@ type facts struct {
 	seals      []*history.Seal
 	events     []*history.Event
 	// faults has those of the events that part or spoil a process, and the spells of the nodes.
-	faults    []*history.Event
-	announces []*history.Announce
-	abandons  []*history.Abandon
-	voids     []*history.Void
-	halts     []halt
-	usage     []*history.Usage
-	lateness  []*history.Lateness
-	rebuilt   []*history.Rebuilt
-	floors    []*history.Floor
-	returns   []*history.Return
-	offered   map[string]history.Offered // summed for each node
+	faults   []*history.Event
+	abandons []*history.Abandon
+	voids    []*history.Void
+	halts    []halt
+	usage    []*history.Usage
+	lateness []*history.Lateness
+	rebuilt  []*history.Rebuilt
+	floors   []*history.Floor
+	returns  []*history.Return
+	offered  map[string]history.Offered // summed for each node
 	// owedChecks counts the checks offered, less those that may have died with their entry point.
 	owedChecks int64
 }
@@ -73,7 +72,6 @@ func loadFacts(dirs []string) (*facts, error) {
 		replies:    only[*history.Notices](all),
 		seals:      only[*history.Seal](all),
 		events:     only[*history.Event](all),
-		announces:  only[*history.Announce](all),
 		abandons:   only[*history.Abandon](all),
 		voids:      only[*history.Void](all),
 		usage:      only[*history.Usage](all),
@@ -101,6 +99,10 @@ func loadFacts(dirs []string) (*facts, error) {
 	if err := f.buildSources(only[*history.View](all), only[*history.MadeUp](all)); err != nil {
 		return nil, err
 	}
+	if err := f.gatherAnnouncements(only[*history.Announce](all)); err != nil {
+		return nil, err
+	}
+	f.gatherDeclarations(only[*history.Declare](all))
 	f.gatherFaults()
 	return f, f.compareMessages(files)
 }

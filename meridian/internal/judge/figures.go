@@ -29,6 +29,7 @@ func (t *trial) report(found *findings) *Report {
 	t.reportSimulator(r)
 	t.countBlocks(r)
 	t.countMessages(r)
+	r.ConsumedShare = t.consumedShare()
 	r.Events = []EventReport{}
 	for _, e := range t.events {
 		r.Events = append(r.Events, EventReport{
@@ -69,9 +70,12 @@ func (t *trial) reportUsage(r *Report) {
 	}
 	r.Simulator.Cores = map[string]float64{}
 	for node, used := range cpu {
-		if cores := used / max(running[node], 1e-6); t.isValidator(node) {
+		switch cores := used / max(running[node], 1e-6); {
+		case t.isValidator(node):
 			r.ValidatorCores, r.AllValidatorCores = max(r.ValidatorCores, cores), r.AllValidatorCores+cores
-		} else {
+		case isAgent(node):
+			r.AgentCores, r.AllValidatorCores = r.AgentCores+cores, r.AllValidatorCores+cores
+		default:
 			r.SimulatorCores += cores
 			r.Simulator.Cores[simulatedRole(node)] += cores
 		}
@@ -109,7 +113,7 @@ func (t *trial) levelPoints(heads [api.Finalized + 1]steps[mark]) (points []Leve
 	var numbers [len(api.Levels)]uint64
 	for {
 		at := never
-		for _, marks := range heads {
+		for _, marks := range heads[api.LocalUnsafe:] {
 			if len(marks) > 0 {
 				at = min(at, marks[0].at)
 			}

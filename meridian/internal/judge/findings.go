@@ -23,6 +23,8 @@ const (
 	ruleFallShown
 	ruleNoLateValid
 	ruleWaited
+	ruleUnsent
+	ruleReply
 	ruleOnlyFallen
 	ruleOneMoment
 	ruleRebuildPoint
@@ -74,6 +76,8 @@ var rules = [ruleCount]struct {
 	ruleFallShown:        {Cascade, "fall-reported"},
 	ruleNoLateValid:      {Cascade, "no-late-valid"},
 	ruleWaited:           {Cascade, "not-valid-after-waiting"},
+	ruleUnsent:           {Cascade, "unsent-within-300-ms"},
+	ruleReply:            {Cascade, "announcement-reply-true"},
 	ruleOnlyFallen:       {Containment, "only-fallen-blocks"},
 	ruleOneMoment:        {Containment, "true-of-one-moment"},
 	ruleRebuildPoint:     {Containment, "rebuild-point"},

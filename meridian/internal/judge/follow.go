@@ -55,7 +55,7 @@ func (r *replay) followFault(n *notice, c *chain) {
 		case abandoned && r.mayBeUnposted(b, r.now):
 		case r.fellLately(b, n):
 			declared.takenBack = declared.takenBack || !b.fallen
-		case n.Cause == api.CauseRollback && (r.stayedBelow(b, r.now) || r.leftUnposted(b)),
+		case n.Cause == api.CauseRollback && (r.stayedBelow(b, r.now) || r.leftUnposted(b)), r.fellsByWord(n, b),
 			n.Cause == api.CauseSettlementConflict && r.skippedRival(n, b):
 			declared.presumed = true
 		default:

@@ -88,6 +88,7 @@ func Judge(dirs ...string) (*Report, error) {
 	t.judgeSeals(found)
 	t.judgeAgreement(found)
 	t.judgeDecrees(found)
+	t.judgeAnnouncements(found)
 	found.floods, found.risen = t.judgeIsolation(found), t.risen(found)
 	return t.report(found), nil
 }

@@ -8,7 +8,8 @@ import (
 )
 
 func (t *trial) reportCascades(r *Report, found *findings) {
-	var all, healthy, fromRival, others, flaps, resumes, notices []float64
+	var others, flaps []float64
+	var sent, unsent []CascadeReport
 	r.Cascades = []CascadeReport{}
 	for _, c := range t.cascades {
 		report := t.measure(c, found)
@@ -20,19 +21,38 @@ func (t *trial) reportCascades(r *Report, found *findings) {
 		case c.declared != 0 || c.needless:
 		case !c.isRollback():
 			others = append(others, report.Ms)
+		case report.Sent:
+			sent = append(sent, report)
 		default:
-			all, fromRival, resumes = append(all, report.Ms), append(fromRival, report.FromRivalMs), append(resumes, report.ResumeMs)
-			if notices = append(notices, float64(len(report.Notices))); report.Healthy {
-				healthy = append(healthy, report.Ms)
-			}
+			unsent = append(unsent, report)
 		}
 		if !c.flap {
 			r.Cascades = append(r.Cascades, report)
 		}
 	}
-	r.CascadeMs, r.CascadeHealthyMs, r.CascadeFromRivalMs = summarize(all), summarize(healthy), summarize(fromRival)
+	all := summarizeRollbacks(slices.Concat(sent, unsent))
+	r.CascadeMs, r.CascadeHealthyMs, r.CascadeFromRivalMs = all.Ms, all.HealthyMs, all.FromRivalMs
+	r.SentRollbacks, r.UnsentRollbacks = summarizeRollbacks(sent), summarizeRollbacks(unsent)
 	r.CascadeInvalidMs, r.CascadeFlapMs = summarize(others), summarize(flaps)
-	r.ResumeMs, r.NoticesPerRollback = summarize(resumes), summarize(notices)
+	r.ResumeMs, r.NoticesPerRollback = all.ResumeMs, all.Notices
+}
+
+func summarizeRollbacks(reports []CascadeReport) Rollbacks {
+	var all, healthy, leaderLost, fromRival, resumes, notices []float64
+	for _, r := range reports {
+		all, fromRival = append(all, r.Ms), append(fromRival, r.FromRivalMs)
+		resumes, notices = append(resumes, r.ResumeMs), append(notices, float64(len(r.Notices)))
+		if r.Healthy {
+			healthy = append(healthy, r.Ms)
+		}
+		if r.LeaderLost {
+			leaderLost = append(leaderLost, r.Ms)
+		}
+	}
+	return Rollbacks{
+		Ms: summarize(all), HealthyMs: summarize(healthy), LeaderLostMs: summarize(leaderLost),
+		FromRivalMs: summarize(fromRival), ResumeMs: summarize(resumes), Notices: summarize(notices),
+	}
 }
 
 // measure times a cascade from its cause. Only for a block that was published after
@@ -74,7 +94,14 @@ func (t *trial) measure(c *cascade, found *findings) CascadeReport {
 	slices.Sort(report.Chains)
 	report.Chains = slices.Compact(report.Chains)
 	report.Ms = max(report.NoticeMs, report.ToldMs, report.StaleValidMs)
-	report.Healthy = !t.eventDuring(window{began, began + moment(report.Ms*float64(history.Millisecond))}, isFault)
+	lasted := window{began, began + moment(report.Ms*float64(history.Millisecond))}
+	report.Healthy = !t.eventDuring(lasted, isFault)
+	report.LeaderLost = t.eventDuring(lasted, func(e *history.Event) bool {
+		return e.Leader && (e.Do == doKill || e.Do == doPause || e.Do == doPartition)
+	})
+	report.Sent = c.cause == api.CauseSettlementConflict || t.eventDuring(t.window(began, began), func(e *history.Event) bool {
+		return e.Sent && slices.Contains(e.Chains, c.chain.index)
+	})
 	return report
 }
 

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/meridian-network/belay/meridian/internal/history"
 )
@@ -242,6 +243,8 @@ func (t *trial) sureEpochs() (epochs steps[*epoch]) {
 func (t *trial) isValidator(node string) bool {
 	return slices.ContainsFunc(t.run.Validators, func(v history.Validator) bool { return v.Name == node })
 }
+
+func isAgent(node string) bool { return strings.HasPrefix(node, "agent-") }
 
 // restartDuring reports whether a validator came back from a kill during w.
 func (t *trial) restartDuring(w window) bool {

@@ -60,6 +60,9 @@ type Report struct {
 
 	CascadeMs        CascadeTimes `json:"cascade_ms"`
 	CascadeHealthyMs CascadeTimes `json:"cascade_healthy_ms"`
+	// UnsentRollbacks and SentRollbacks part those of CascadeMs by whether the batcher had the blocks, or their rivals.
+	UnsentRollbacks Rollbacks `json:"unsent_rollbacks"`
+	SentRollbacks   Rollbacks `json:"sent_rollbacks"`
 	// CascadeInvalidMs has those that began with a wrong message or a cycle, not a rollback.
 	CascadeInvalidMs CascadeTimes `json:"cascade_invalid_ms"`
 	// CascadeFromRivalMs has the same cascades as CascadeMs, timed from the first rival block rather than the rewind.
@@ -102,6 +105,8 @@ type Report struct {
 	MessagesPerSecond  float64            `json:"messages_per_second"`
 	// MessagesKeptPerSecond leaves out the blocks that were later undone.
 	MessagesKeptPerSecond float64 `json:"messages_kept_per_second"`
+	// ConsumedShare is the share of the stated messages that blocks consumed, away from rollbacks, halts and bursts.
+	ConsumedShare float64 `json:"consumed_share"`
 	// Answers counts attempts by outcome: "valid", "invalid/expired", "failed"...
 	Answers map[string]int64 `json:"answers"`
 
@@ -111,8 +116,9 @@ type Report struct {
 
 	ValidatorCores    float64 `json:"validator_cores"`
 	ValidatorMemoryMB float64 `json:"validator_memory_mb"`
-	// AllValidatorCores sums the mean CPU of the voters and readers.
+	// AllValidatorCores sums the mean CPU of the voters, the readers and the agents. AgentCores is the agents' part.
 	AllValidatorCores float64 `json:"all_validator_cores"`
+	AgentCores        float64 `json:"agent_cores"`
 	// SimulatorCores sums the mean CPU of all other sampled processes.
 	SimulatorCores float64         `json:"simulator_cores"`
 	Simulator      SimulatorReport `json:"simulator"`
@@ -166,6 +172,17 @@ type CascadeTimes struct {
 	Max   float64 `json:"max"`
 }
 
+// Rollbacks summarizes some of the [CascadeReport]s, by the fields of the same names.
+type Rollbacks struct {
+	Ms           CascadeTimes `json:"ms"`
+	HealthyMs    CascadeTimes `json:"healthy_ms"`
+	LeaderLostMs CascadeTimes `json:"leader_lost_ms"`
+	FromRivalMs  CascadeTimes `json:"from_rival_ms"`
+	ResumeMs     CascadeTimes `json:"resume_ms"`
+	// Notices has counts, not times.
+	Notices CascadeTimes `json:"notices"`
+}
+
 // Latency summarizes delays, in milliseconds. Quantiles are rounded up, by at most 1%.
 type Latency struct {
 	Count int64   `json:"count"`
@@ -196,6 +213,10 @@ type CascadeReport struct {
 	ClockMs float64 `json:"clock_ms"`
 	// Healthy says that no fault was in force.
 	Healthy bool `json:"healthy"`
+	// LeaderLost says that a voter which was killed, paused or cut off as the leader was still so.
+	LeaderLost bool `json:"leader_lost"`
+	// Sent says that the batcher had the blocks that were rolled back, or their rivals.
+	Sent bool `json:"sent"`
 	// Chains lists the dependent chains, and Blocks counts all blocks that fell.
 	Chains  []int    `json:"chains"`
 	Blocks  int      `json:"blocks"`

@@ -11,13 +11,16 @@ import (
 // shown is the furthest that any validator had been seen to get, over time. No
 // later answer may go back on it, except as notices say.
 type shown struct {
-	// heads is indexed by chain and level.
+	// heads is indexed by chain, and by level or postedHead.
 	heads [][api.Finalized + 1]steps[mark]
 	// latest is the highest notice number.
 	latest steps[uint64]
 	// statuses has, for each validator, when each of its statuses was asked for and received.
 	statuses map[string][]window
 }
+
+// postedHead is where the heads that are shown have the highest posted block. Posting is not a level.
+const postedHead api.Level = 0
 
 // A mark is a head, as of a notice.
 type mark struct {
@@ -101,11 +104,15 @@ func (t *trial) noteShown(s *shown, r *history.Status) {
 		if c == nil {
 			continue
 		}
-		for _, level := range api.Levels {
-			marks, m := &s.heads[c.index][level], mark{number, c.find(status.Heads.At(level))}
+		note := func(level api.Level, head *api.Block) {
+			marks, m := &s.heads[c.index][level], mark{number, c.find(head)}
 			if n := len(*marks); m.head != nil && (n == 0 || m.beyond((*marks)[n-1].value)) {
 				marks.set(r.Received, m)
 			}
+		}
+		note(postedHead, status.Posted)
+		for _, level := range api.Levels {
+			note(level, status.Heads.At(level))
 		}
 	}
 	node := t.validator(r.Validator)

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -60,6 +61,20 @@ func (t *trial) reportSimulator(r *Report) {
 		}
 	}
 	s.Late = len(s.LateBecause) > 0
+}
+
+// stall is how late a process must wake, or how long a bare quorum write must take, to show that the machine stalled.
+const stall = 50 * history.Millisecond
+
+// machineStalled reports whether the machine's processors or disk were seen to stall during w.
+func (t *trial) machineStalled(w window) bool {
+	wokeLate := func(l *history.Lateness) bool {
+		onlyWakes := l.Duty == history.DutyNodes || l.Duty == history.DutyChecks
+		return onlyWakes && w.overlaps(window{l.From, l.To}) && !t.heldUp(l) &&
+			slices.Max(slices.Collect(maps.Keys(l.Counts))) >= stall
+	}
+	wroteLate := func(f *history.Floor) bool { return f.Took >= stall && w.overlaps(window{f.At - f.Took, f.At}) }
+	return slices.ContainsFunc(t.lateness, wokeLate) || slices.ContainsFunc(t.floors, wroteLate)
 }
 
 // heldUp reports whether an event had killed, paused or slowed the node that was late.

@@ -27,6 +27,8 @@ func (r *Report) Summary(w io.Writer) {
 		r.CascadeMs.Count, r.CascadeMs.P50, r.CascadeMs.Max, r.CascadeHealthyMs.Count, r.CascadeHealthyMs.Max)
 	line("", "from the first rival block: p50 %.1f ms, max %.1f ms; at most %.0f notices each; resumed in p50 %.0f ms, max %.0f ms",
 		r.CascadeFromRivalMs.P50, r.CascadeFromRivalMs.Max, r.NoticesPerRollback.Max, r.ResumeMs.P50, r.ResumeMs.Max)
+	r.UnsentRollbacks.summarize(line, "unsent")
+	r.SentRollbacks.summarize(line, "sent")
 	if r.CascadeOverFloor.P50 > 0 {
 		line("floor", "p50 %.2f ms, p99 %.2f ms: healthy cascades took %.1f times its p50, and %.1f at worst",
 			r.FloorMs.P50, r.FloorMs.P99, r.CascadeOverFloor.P50, r.CascadeOverFloor.Max)
@@ -42,13 +44,21 @@ func (r *Report) Summary(w io.Writer) {
 	line("messages", "%.0f/s, %.0f/s kept: freshness p50 %.0f ms, p99 %.0f ms",
 		r.MessagesPerSecond, r.MessagesKeptPerSecond, r.FreshnessMs.P50, r.FreshnessMs.P99)
 	line("blocks undone", "%d (least %d; %d built on doomed)", r.BlocksUndone, r.BlocksUndoneLeast, r.BlocksBuiltOnDoomed)
-	line("validator", "%.2f cores, %.0f MB (all %.2f cores)", r.ValidatorCores, r.ValidatorMemoryMB, r.AllValidatorCores)
+	line("validator", "%.2f cores, %.0f MB (all %.2f cores, of which agents %.2f)",
+		r.ValidatorCores, r.ValidatorMemoryMB, r.AllValidatorCores, r.AgentCores)
 	r.summarizeSimulator(line)
 	r.summarizeEvents(line)
 	r.summarizeResult(line)
 }
 
 type liner func(name, format string, args ...any)
+
+func (r Rollbacks) summarize(line liner, kind string) {
+	if r.Ms.Count > 0 {
+		line("", "%d of %s blocks: max %.1f ms; %d healthy: max %.1f ms; %d with the leader lost: max %.1f ms",
+			r.Ms.Count, kind, r.Ms.Max, r.HealthyMs.Count, r.HealthyMs.Max, r.LeaderLostMs.Count, r.LeaderLostMs.Max)
+	}
+}
 
 func (r *Report) summarizeEvents(line liner) {
 	for _, a := range r.Abandons {

@@ -110,6 +110,7 @@ func (r *run) opening(f *firing) history.Event {
 	record := history.Event{
 		Do: string(f.Do), Start: history.Now(), Node: string(f.cast.of(f.Node)), OneWay: f.OneWay,
 		Disk: string(f.Disk), Chains: f.Chains, Factor: f.Factor, Of: cmp.Or(f.Of, f.With), Behind: f.Behind, How: f.How,
+		Sent: f.Sent,
 	}
 	if f.NamesChain() {
 		record.Chains = []int{f.Chain}

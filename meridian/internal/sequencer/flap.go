@@ -65,7 +65,7 @@ func (s *sequencer) leaveTwin() error {
 	if s.node.Head() != s.flapping.twin {
 		return nil
 	}
-	return s.dropFor(s.flapping.original, history.Flap, false)
+	return s.dropFor(s.flapping.original, history.Flap, true)
 }
 
 // head returns the block to build on. It needs s.mu.

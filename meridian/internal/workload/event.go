@@ -209,12 +209,20 @@ func list[T any](items []T) string {
 
 // Schedule returns every occurrence of every event in order of time, and among equals in the
 // order written. An occurrence's index here identifies it throughout the run. It leaves out what befalls only agents.
-func (w *Workload) Schedule() []Event {
+func (w *Workload) Schedule() (events []Event) {
+	for _, e := range w.unrolled() {
+		e.Sides = withoutAgents(e.Sides)
+		partsNobody := e.Do == Partition && len(e.Sides) < 2
+		if !e.Node.isAgent() && !partsNobody {
+			events = append(events, e)
+		}
+	}
+	return events
+}
+
+func (w *Workload) unrolled() []Event {
 	var all []Event
 	for _, e := range w.Events {
-		if e.Sides = withoutAgents(e.Sides); e.Node.isAgent() || e.Do == Partition && len(e.Sides) < 2 {
-			continue
-		}
 		every, times := e.Every, w.occurrences(e)
 		e.Every, e.Times = 0, 0
 		for range times {
@@ -224,6 +232,19 @@ func (w *Workload) Schedule() []Event {
 	}
 	slices.SortStableFunc(all, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 	return all
+}
+
+// Shorten ends the workload sooner. Events that would begin later are left out, and those under way end with it.
+func (w *Workload) Shorten(duration time.Duration) error {
+	if duration < time.Second || duration > w.Duration {
+		return fmt.Errorf("is %v, but must be from 1s to the workload's %v", duration, w.Duration)
+	}
+	w.Events = slices.DeleteFunc(w.unrolled(), func(e Event) bool { return e.At >= duration })
+	for i, e := range w.Events {
+		w.Events[i].For = min(e.For, max(duration-e.At, time.Millisecond))
+	}
+	w.Duration = duration
+	return nil
 }
 
 func withoutAgents(sides [][]Node) (rest [][]Node) {
