@@ -50,7 +50,7 @@ guard 'A diverged validator answers' validator/validator.go ' && !v.health.Diver
 guard 'Formats: a replica skips a later record' cluster/replica.go 'errors.Is(err, format.ErrLater)' 'false && errors.Is(err, format.ErrLater)' internal/cluster StopsAtALater
 guard 'Formats: a start reads no record first' validator/validator.go 'held.Checkpoint, held.Records' 'held.Checkpoint, nil' test/stories StopsAtALaterFormat
 guard 'Formats: a later backup is restored' raftlog/backup.go 'json.RejectUnknownMembers(true)' 'json.RejectUnknownMembers(false)' test/stories NoBackupOfAnother
-guard 'Formats: a side file has no version' validator/later_formats.go 'version > sideFileVersion' 'false' test/stories StopsAtALaterFormat
+guard 'Formats: a side file has no version' notes/file.go 'versioned.Format > version' 'false' test/stories StopsAtALaterFormat
 guard 'Formats: a mark is ignored' base/format/marks.go 'version > latest' 'false' test/stories StopsAtALaterArchive
 guard 'Formats: a restart activates nothing' safety/restarted.go ', Rules: CommonRules' '' internal/safety TestRules
 guard 'Formats: a reader has no say in new rules' cluster/activate.go 'case member.Name == p.Name:' 'case member.Name == p.Name, !member.Voter:' test/stories OneValidatorAtATime

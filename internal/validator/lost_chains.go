@@ -5,8 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
-	"os"
 	"slices"
 	"sync"
 
@@ -15,8 +15,8 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/base/durable"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/notes"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
@@ -33,18 +33,13 @@ type chainsNote struct {
 	Chains  []api.AnchoredChain `json:"chains"`
 }
 
-func chainsNotePath(cfg *config.Config) string { return cfg.Path + ".memory.chains" }
-
 func readChainsNote(cfg *config.Config) (note chainsNote, _ error) {
 	if cfg.Path == "" {
 		return note, nil
 	}
-	text, err := os.ReadFile(chainsNotePath(cfg))
-	if err == nil {
-		err = json.Unmarshal(text, &note)
-	}
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return chainsNote{}, fmt.Errorf("%s cannot read %s, which lists the chains that were added: %w. Copy another validator's, or delete it", cfg.Name, chainsNotePath(cfg), err)
+	file := notes.Of(cfg).Chains()
+	if err := file.Read(&note); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return chainsNote{}, fmt.Errorf("%s cannot read %s, which lists the chains that were added: %w. Copy another validator's, or delete it", cfg.Name, file, err)
 	}
 	return note, nil
 }
@@ -81,7 +76,7 @@ func (v *Validator) noteChains() {
 		}
 	}
 	if err == nil && !slices.EqualFunc(noted.Chains, note.Chains, sameAnchor) {
-		err = durable.Replace(chainsNotePath(v.config), func(draft *os.File) error { return json.NewEncoder(draft).Encode(note) })
+		err = notes.Of(v.config).Chains().Replace(note)
 	}
 	if err != nil {
 		v.logger.Warn("cannot note the added chains beside the configuration; name them in it, or their anchors may be lost in a restore", "error", err)

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/notes"
 )
 
 func TestANoteOfDigestsIsSetAsideUnlessWhatTheNextLacksHasExpired(t *testing.T) {
@@ -29,18 +30,18 @@ func TestANoteOfDigestsIsSetAsideUnlessWhatTheNextLacksHasExpired(t *testing.T) 
 		"the log has gone back":      {last: old, next: noteOf(0), setAside: true},
 	} {
 		folder := t.TempDir()
-		path := filepath.Join(folder, "note.json")
-		if err := old.write(path); err != nil {
+		path := notes.Folder(folder).File("note.json")
+		if err := path.Replace(old); err != nil {
 			t.Fatal(err)
 		}
 		setAside, err := c.next.replace(path, c.last, nil)
-		written, _ := readDigestsNote(path)
+		written := notes.Recall[digestsNote](path)
 		if err != nil || setAside != c.setAside || len(written.Digests) != len(c.next.Digests) {
 			t.Fatalf("%s: set aside %v, wrote %v, error %v", name, setAside, written, err)
 		}
 		var kept digestsNote
 		if others, _ := filepath.Glob(filepath.Join(folder, "note-*.json")); len(others) == 1 {
-			kept, _ = readDigestsNote(others[0])
+			kept = notes.Recall[digestsNote](notes.File(others[0]))
 		}
 		if c.setAside != (len(kept.Digests) == len(old.Digests)) {
 			t.Errorf("%s: kept %v", name, kept)

@@ -2,13 +2,11 @@ package validator
 
 import (
 	"context"
-	"encoding/json"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/ingest/watch"
+	"github.com/meridian-network/belay/internal/notes"
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
@@ -44,9 +42,7 @@ func (v *Validator) keepNotingMoves(ctx context.Context, f *following) {
 		for k, memory := range all {
 			note.Sources[k] = retimed(memory, older, newer)
 		}
-		if data, err := json.Marshal(note); err == nil {
-			v.saveMoves(data)
-		}
+		_ = notes.Of(v.config).Moves().ReplaceUnsynced(note) // A failure only costs time after a restart.
 	}
 }
 
@@ -55,7 +51,7 @@ func (v *Validator) readMoves() map[int]watch.Memory {
 	before := time.Now()
 	boot, uptime := bootClock()
 	after := time.Now()
-	if json.Unmarshal(v.loadMoves(), &note) != nil || boot == "" || note.Boot != boot || note.Cluster != v.config.Cluster {
+	if notes.Of(v.config).Moves().Read(&note) != nil || boot == "" || note.Boot != boot || note.Cluster != v.config.Cluster {
 		return nil
 	}
 	older := func(at time.Time) time.Time {
@@ -85,18 +81,4 @@ func retimed(memory watch.Memory, older, newer func(time.Time) time.Time) watch.
 		moved.Waits = append(moved.Waits, wait)
 	}
 	return moved
-}
-
-func (v *Validator) movesPath() string { return filepath.Join(v.config.DataDir, "moves") }
-
-// saveMoves may fail, which only costs time after a restart.
-func (v *Validator) saveMoves(data []byte) {
-	if next := v.movesPath() + ".next"; os.WriteFile(next, data, 0o600) == nil {
-		_ = os.Rename(next, v.movesPath())
-	}
-}
-
-func (v *Validator) loadMoves() []byte {
-	data, _ := os.ReadFile(v.movesPath())
-	return data
 }

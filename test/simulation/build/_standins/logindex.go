@@ -10,6 +10,8 @@ import (
 
 func Open(dir string, o Options) (*Index, error) { return newIndex(dir, o), nil }
 
+func CheckFormat(string) error { return nil }
+
 func (x *Index) Close() {}
 
 func (d *disk) existing(segmentID) *segment { return nil }

@@ -25,8 +25,6 @@ func listen(addresses ...string) ([]net.Listener, error) {
 	return make([]net.Listener, len(addresses)), nil
 }
 
-func checkFiles(*config.Config) error { return nil }
-
 func closeAll([]net.Listener) {}
 
 // The file is read twice before it counts.
@@ -67,14 +65,9 @@ func (v *Validator) Foresee(data []byte) (kind string, makesNotice, movesSettlem
 	return kind, after.LatestNotice() > before.LatestNotice(), newHead != oldHead
 }
 
-// notebook is a machine's boot clock, and the file on its disk that has the nodes' moves.
-type notebook interface {
+// booted is a machine's boot clock.
+type booted interface {
 	BootClock() (string, time.Duration)
-	Moves() *[]byte
 }
 
-func bootClock() (string, time.Duration) { return sched.Host[notebook]().BootClock() }
-
-func (v *Validator) saveMoves(data []byte) { *sched.Host[notebook]().Moves() = data }
-
-func (v *Validator) loadMoves() []byte { return *sched.Host[notebook]().Moves() }
+func bootClock() (string, time.Duration) { return sched.Host[booted]().BootClock() }

@@ -1,0 +1,87 @@
+// Package notes keeps a validator's side files: the small JSON files that it has apart from the agreed log
+// and the log index. Any of them may be lost or out of date, so no acknowledged write rests on one.
+//
+//	belay.yaml.memory            the log's histories, and the members that were revoked
+//	belay.yaml.memory.voters     the latest voters
+//	belay.yaml.memory.counts     how far the notices have gone
+//	belay.yaml.memory.chains     the chains that were added, with their anchors
+//	belay.yaml.memory.archive/   the digests of the archive's objects
+//	data/index/archive/          the same again
+//	data/moves                   when each node last showed a new block
+//	data/log.counts              release de916af3's second copy of the counts, which is only read
+//
+// This package knows where each is, its version, and how it is written. What a file means is known to its user.
+package notes
+
+import (
+	"cmp"
+	"path/filepath"
+	"slices"
+
+	"github.com/meridian-network/belay/internal/config"
+)
+
+// Place says where one validator's notes are.
+type Place struct {
+	// Log is the folder of the agreed log, in the data folder.
+	Log string
+	// Config is the configuration's file, if it has one. The notes beside it outlast the data folder.
+	Config string
+}
+
+// Of returns the place of a validator's notes.
+func Of(cfg *config.Config) Place { return Place{Log: cfg.LogDir(), Config: cfg.Path} }
+
+// Memory has the log's histories, and the revoked members. With no configuration file, it is beside the log.
+func (p Place) Memory() File { return File(cmp.Or(p.Config, p.Log) + ".memory") }
+
+// Voters has the latest voters.
+func (p Place) Voters() File { return p.Memory() + ".voters" }
+
+// Counts has how far the notices have gone.
+func (p Place) Counts() File { return p.Memory() + ".counts" }
+
+// OldCounts is the copy of Counts that release de916af3 kept in the data folder.
+func (p Place) OldCounts() File { return File(p.Log + ".counts") }
+
+// Chains has the chains that were added.
+func (p Place) Chains() File { return p.Memory() + ".chains" }
+
+// Moves has when each node last showed a new block.
+func (p Place) Moves() File { return p.data().File("moves") }
+
+// Digests returns the folders that each get every note of the archive's digests.
+// The data folder may be lost, and the configuration's may be read-only.
+func (p Place) Digests() []Folder {
+	folders := []Folder{Folder(p.data().File("index/archive"))}
+	if p.Config != "" {
+		folders = append(folders, Folder(p.Memory()+".archive"))
+	}
+	return folders
+}
+
+func (p Place) data() Folder { return File(p.Log).folder() }
+
+// CheckFormat fails if a later release has written any note, even one that this release does not know.
+func (p Place) CheckFormat() error {
+	files := slices.Concat(p.data().Files(""), p.Memory().folder().Files(filepath.Base(string(p.Memory()))))
+	for _, folder := range p.Digests() {
+		files = append(files, folder.Files("")...)
+	}
+	for _, file := range files {
+		if err := file.checkFormat(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Unused reports whether the notes that every run leaves are missing, though they could have been written.
+func (p Place) Unused() bool {
+	if !isMissing(string(p.Memory())) || !isMissing(string(p.Counts())) {
+		return false
+	}
+	// If the configuration has no file, their folder is made with the log's.
+	folder := p.Memory().folder()
+	return isMissing(string(folder)) || folder.isWritable()
+}
