@@ -8,6 +8,8 @@ type Source struct {
 	Silent bool           `json:"silent"`
 	Agree  hexutil.Uint64 `json:"agree"`
 	Nodes  []NodeStatus   `json:"nodes,omitempty"`
+	// Agent is nil if the chain has none.
+	Agent *AgentStatus `json:"agent,omitempty"`
 	// Problems lists whatever keeps Belay from following it. It is empty only if all is well.
 	Problems []Problem `json:"problems,omitempty"`
 }

@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -94,4 +96,29 @@ func TestTheAgentRefusesABadFile(t *testing.T) {
 		must(t, os.WriteFile(file, []byte(text), 0o600))
 		outcome{exitFailed, want}.of(t, "agent", "--config", file)
 	}
+}
+
+func TestStatusDoctorAndMetricsShowAnAgent(t *testing.T) {
+	t.Parallel()
+	n, dir, host := newNetwork(t), filepath.Join(t.TempDir(), "cluster"), loopback.Host(t)
+	outcome{0, "is ready"}.of(t, n.initArgs(dir, "--voter", host, "--agent", "901="+host, "--sequencer", n.a.endpoint.URL)...)
+	file, agentFile := provision.ConfigPath(dir, "validator-0"), provision.AgentConfigPath(dir, n.a.ID)
+	replaceIn(t, agentFile, "sole_source: false", "sole_source: true")
+	background(t, "serve", "-c", file)
+	outcome{0, "warning agent of 901"}.of(t, "doctor", "-c", file)
+	outcome{exitAttention, "of chain 901 needs attention: it cannot be reached"}.eventuallyOf(t, "status", "-c", file)
+
+	background(t, "agent", "-c", agentFile)
+	outcome{0, "Agents: 1 of 1 well, and 1 can say that blocks were never sent"}.eventuallyOf(t, "status", "-c", file)
+	outcome{0, "and can say that blocks were never sent"}.eventuallyOf(t, "doctor", "-c", file)
+	eventually.Holds(t, "the metrics have the agent", func() bool {
+		reply, err := http.Get("http://" + load(t, file).Listen.RPC + "/metrics")
+		must(t, err)
+		defer reply.Body.Close()
+		text, _ := io.ReadAll(reply.Body)
+		return strings.Contains(string(text), `belay_agent_says_unsent{chain="901"} 1`)
+	})
+
+	n.settlement.post(n.a.Move(n.a.genesis.ChildAt(uint64(time.Now().Add(time.Hour).Unix()))))
+	outcome{exitAttention, "a block was posted that it never released"}.eventuallyOf(t, "status", "-c", file)
 }

@@ -109,6 +109,7 @@ func probes(cfg *config.Config) (all []probe) {
 			add("voter "+voter.Name, func(ctx context.Context) (string, error) { return probeVoter(ctx, cfg, voter) })
 		}
 	}
+	all = append(all, agentProbes(cfg.Network.Chains)...)
 	return slices.Concat(all, networkProbes(&cfg.Network), historyProbes(cfg.Network.Chains, cfg.Network.ExpiryWindow))
 }
 

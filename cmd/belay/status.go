@@ -89,7 +89,27 @@ func (o *output) heads(status api.Status) {
 	s := status.Settlement
 	o.line("\nSettlement (chain %v): head %s, finalized %s, nodes %s, %s",
 		s.ChainID, blockText(s.Head), blockText(s.Finalized), nodesText(s.Source), cmp.Or(strings.Join(troubleWords(status, s.ChainID), ", "), "ok"))
+	o.agents(status)
 	o.line("Latest notice: %d", status.Notice)
+}
+
+func (o *output) agents(status api.Status) {
+	var all, well, withWord int
+	for _, c := range status.Chains {
+		if c.Agent == nil {
+			continue
+		}
+		all++
+		if len(c.Agent.Problems) == 0 {
+			well++
+		}
+		if c.Agent.SaysUnsent {
+			withWord++
+		}
+	}
+	if all > 0 {
+		o.line("Agents: %d of %d well, and %d can say that blocks were never sent", well, all, withWord)
+	}
 }
 
 func nodesText(source api.Source) string {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -34,6 +35,9 @@ type Client struct {
 	Config    config.ChainAgent
 	base      string
 	transport *http.Transport
+	checked   atomic.Pointer[checkup]
+	// disproved, unless nil, is a word that a posted block has contradicted.
+	disproved atomic.Pointer[Released]
 }
 
 // NewClient returns a client. Close releases its connections.
@@ -77,7 +81,7 @@ func (c *Client) Status(ctx context.Context) (status Status, err error) {
 // moment after the call began. It promises nothing for later: a chain that returns to the block will post it.
 func (c *Client) Unsent(ctx context.Context, number, timestamp uint64) (bool, error) {
 	status, err := c.Status(ctx)
-	return status.Released.Excludes(number, timestamp, time.Now()), err
+	return status.Released.Excludes(number, timestamp, time.Now()) && !c.bypassed(status.Released), err
 }
 
 // get follows no redirect. The caller closes the reply's body.

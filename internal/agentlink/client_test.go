@@ -57,3 +57,26 @@ func TestABlockIsUnsentOnlyIfItIsHigherAndLater(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAgentThatTheBatcherBypassesLosesItsWord(t *testing.T) {
+	agent := agenttest.New(t, one)
+	client := agentlink.NewClient(one, *agent.Config)
+	defer client.Close()
+	wantWord := func(want bool, posted uint64) {
+		t.Helper()
+		eventually.Holds(t, "the word is as wanted", func() bool {
+			client.Check(t.Context(), posted, 1000)
+			said, err := client.Unsent(t.Context(), 9, 1000)
+			described := client.Describe(true)
+			return err == nil && said == want && described.Reached && described.SaysUnsent == want
+		})
+	}
+	agent.Release(3)
+	wantWord(true, 3)
+	if described := client.Describe(false); described.SaysUnsent || len(described.Problems) != 1 {
+		t.Errorf("with no sequencer marked, got %+v", described)
+	}
+	wantWord(false, 4)
+	agent.Release(5) // The batcher is back, and may leave again.
+	wantWord(false, 4)
+}

@@ -177,7 +177,7 @@ func sourceTroubles(name names, id message.ChainID, source api.Source, blind boo
 			all = append(all, unwellNode(name, id, source, node))
 		}
 	}
-	return all
+	return append(all, agentTroubles(name, id, source.Agent)...)
 }
 
 func cannotFollow(name names, id message.ChainID, source api.Source, problem api.Problem, blind bool) api.Trouble {

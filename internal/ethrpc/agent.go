@@ -1,6 +1,7 @@
 package ethrpc
 
 import (
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/agentlink"
 	"github.com/meridian-network/belay/internal/config"
 )
@@ -20,4 +21,13 @@ func (c *Chain) setAgent(chain config.Chain) {
 	if old := c.agent.Swap(next); old != nil {
 		old.Close()
 	}
+}
+
+// DescribeAgent says how the chain's agent is. It returns nil if there is none, or it has yet to be checked.
+func (c *Chain) DescribeAgent() *api.AgentStatus {
+	agent := c.Agent()
+	if agent == nil {
+		return nil
+	}
+	return agent.Describe(c.Nodes().Config.Sequencer != "")
 }

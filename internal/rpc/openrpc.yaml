@@ -591,6 +591,15 @@ components:
           state: { enum: [healthy, behind, frozen, unreachable, dissenting] }
           head: { $ref: "#/components/schemas/Block" }
           lagBlocks: { $ref: "#/components/schemas/Quantity" }
+    Agent:
+      description: A chain's agent, as the answering validator sees it. Absent if it has none.
+      type: object
+      properties:
+        name: { type: string }
+        reached: { type: boolean }
+        saysUnsent: { type: boolean, description: The validator would take its word that dropped blocks were never sent. }
+        heldBlocks: { $ref: "#/components/schemas/Quantity" }
+        problems: { type: array, items: { type: string } }
     Problems:
       description: Whatever keeps Belay from following a chain. Absent if all is well.
       type: array
@@ -616,6 +625,7 @@ components:
               agree: { $ref: "#/components/schemas/Quantity" }
               nodes: { $ref: "#/components/schemas/Nodes" }
               problems: { $ref: "#/components/schemas/Problems" }
+              agent: { $ref: "#/components/schemas/Agent" }
               abandoned: { type: boolean }
               retired: { type: boolean }
               forced: { type: boolean, description: The abandon lasts until the chain is readmitted. }

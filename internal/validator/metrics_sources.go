@@ -68,6 +68,7 @@ func (g gauges) network(status api.Status) {
 }
 
 func (g gauges) source(chain string, source api.Source) {
+	g.agent(chain, source.Agent)
 	g.flag(silentDesc, source.Silent, chain)
 	g.set(agreeDesc, uint64(source.Agree), chain)
 	problems := map[api.ProblemKind]bool{}

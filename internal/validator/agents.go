@@ -1,0 +1,44 @@
+package validator
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/sleep"
+)
+
+const agentCheckPace = 2 * time.Second
+
+var (
+	agentUpDesc       = desc("belay_agent_up", "1 if this validator reaches a chain's agent.", "chain")
+	agentProblemsDesc = desc("belay_agent_problems", "How many things are wrong with a chain's agent.", "chain")
+	agentUnsentDesc   = desc("belay_agent_says_unsent", "1 if an agent's word on unsent blocks would be taken.", "chain")
+	agentHeldDesc     = desc("belay_agent_held_blocks", "Blocks that an agent keeps from its batcher.", "chain")
+)
+
+// keepCheckingAgents asks each chain's agent how it is, until ctx ends.
+func (v *Validator) keepCheckingAgents(ctx context.Context, f *following) {
+	for ok := true; ok; ok = sleep.For(ctx, agentCheckPace) {
+		var checks sync.WaitGroup
+		for i, chain := range f.chains() {
+			if agent := chain.RPC.Agent(); agent != nil {
+				c := v.replica.Load().Chain(i)
+				posted := c.At(c.Posted())
+				checks.Go(func() { agent.Check(ctx, posted.Number, posted.Time) })
+			}
+		}
+		checks.Wait()
+	}
+}
+
+func (g gauges) agent(chain string, agent *api.AgentStatus) {
+	if agent == nil {
+		return
+	}
+	g.flag(agentUpDesc, agent.Reached, chain)
+	g.set(agentProblemsDesc, uint64(len(agent.Problems)), chain)
+	g.flag(agentUnsentDesc, agent.SaysUnsent, chain)
+	g.set(agentHeldDesc, uint64(agent.HeldBlocks), chain)
+}
