@@ -22,7 +22,9 @@ type validator struct {
 	paused sync.RWMutex
 	// unsureOfOdd makes it unsure of every log with an odd index, and cutOff of everything.
 	unsureOfOdd, cutOff atomic.Bool
-	delay, holding      atomic.Int64
+	delay               atomic.Int64
+	// events has those that checks have been given to wait for.
+	events sync.Map
 	// unknownGates is how many more times the gate is to know no chain.
 	unknownGates atomic.Int64
 	// declarations counts those that have come.
@@ -52,25 +54,32 @@ func (v *validator) asked() []int {
 	return v.batches
 }
 
-func (v *validator) Check(ctx context.Context, questions []check.Question, answers []api.Answer) {
+func (v *validator) Check(ctx context.Context, b *check.Batch) {
 	v.mu.Lock()
-	v.batches = append(v.batches, len(questions))
+	v.batches = append(v.batches, len(b.Questions))
 	v.mu.Unlock()
 	v.wait()
-	v.Backend.Check(ctx, questions, answers)
-	for i, q := range questions {
+	v.Backend.Check(ctx, b)
+	for i, q := range b.Questions {
 		if v.cutOff.Load() {
-			answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonNoQuorum}
+			b.Answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonNoQuorum}
 		} else if v.unsureOfOdd.Load() && q.Claims[0].LogIndex%2 == 1 {
-			answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonNotIndexed}
+			b.Answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonNotIndexed}
+		}
+		if b.Events[i] != nil {
+			v.events.Store(b.Events[i], nil)
 		}
 	}
 }
 
-func (v *validator) Await(ctx context.Context, questions []check.Question, last []api.Answer) []int {
-	v.holding.Add(1)
-	defer v.holding.Add(-1)
-	return v.Backend.Await(ctx, questions, last)
+// holds reports whether any check is held.
+func (v *validator) holds() bool {
+	for event := range v.events.Range {
+		if event.(*check.Event).Awaited() {
+			return true
+		}
+	}
+	return false
 }
 
 func (v *validator) Gate(ctx context.Context, chain message.ChainID, sources ...message.ChainID) (api.Gate, error) {

@@ -30,7 +30,7 @@ func submit(belay *client.Client, check api.Check) <-chan api.Answer {
 func (c *cluster) holder(t *testing.T) *validator {
 	var found int
 	eventually.Holds(t, "a validator holds a check", func() bool {
-		found = slices.IndexFunc(c.validators, func(v *validator) bool { return v.holding.Load() > 0 })
+		found = slices.IndexFunc(c.validators, (*validator).holds)
 		return found >= 0
 	})
 	return c.validators[found]

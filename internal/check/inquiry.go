@@ -30,7 +30,7 @@ func (c *Checker) Inquire(ctx context.Context, keyless bool, decide func(q *Inqu
 		return false
 	}
 	q.keyless = keyless
-	c.Demand()
+	c.AskQuorum()
 	if !q.use(c.Replica.Load()) {
 		return false
 	}
@@ -42,7 +42,7 @@ func (c *Checker) Inquire(ctx context.Context, keyless bool, decide func(q *Inqu
 	// Each settlement block takes a moment to be agreed, and until then nothing can be called invalid.
 	if q.LacksSettlement() && q.awaitSettlement(ctx) {
 		again := time.Now()
-		c.Demand()
+		c.AskQuorum()
 		return c.confirm(ctx, q, again, decide)
 	}
 	return true

@@ -1,32 +1,65 @@
 // Package check decides checks, and holds those that wait for a definite answer. It knows nothing of how they travel.
 //
-// [Evidence] has the rule: what may be said, given an agreed state and what the nodes have shown. It is passive.
-// A [Checker] gathers that evidence, from the quorum and from the nodes, in an [Inquiry].
+//   - [Evidence] has the rule: what may be said, given an agreed state and what the nodes have shown. It is passive.
+//   - A [Checker] gathers that evidence from the quorum and the nodes, and says what each retry waits for.
+//   - A [Queue] has one client's unanswered checks. A transport submits batches to it, and takes answers from it.
 package check
 
 import (
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
 )
 
+// maxWait caps a check's wait.
+const maxWait = 30 * time.Second
+
 // Question is a well-formed check, whichever method brought it.
 type Question struct {
-	// Claims is never empty.
+	// ID is the transport's own, and comes back in the [Result].
+	ID uint64
+	// Claims is empty only in a probe, which is valid unless the executing chain is halted.
 	Claims    []message.Claim
-	MinLevel  api.Level
 	Executing api.Executing
+	// Wait is how long the check may be held, if its answer is retry.
+	Wait     time.Duration
+	MinLevel api.Level
 	// Posted asks for the OP Stack's local-safe: each claim's own block must also be posted.
-	Posted bool
-	// Wait is how long the front door may hold the question. A backend ignores it.
-	Wait time.Duration
-	// NextLook is for [Backend.Await] to set. It is kept from one call to the next, for as long as the question is held.
-	NextLook time.Time
-	// Keyed is set if the client has a key, and so a claim to capacity that the public cannot take.
-	Keyed bool
-	// Account is the hash of the client's key, and zero if it has none.
-	Account common.Hash
+	Posted   bool
+	GiveBack GiveBack
 }
+
+// WaitOf returns the wait that a client gets if it asks for so many milliseconds.
+func WaitOf(milliseconds uint64) time.Duration {
+	return time.Duration(min(milliseconds, uint64(maxWait.Milliseconds()))) * time.Millisecond
+}
+
+// GiveBack says when a wait ends early, because the client would rather ask another validator.
+type GiveBack uint8
+
+const (
+	// Never holds a check until its answer is definite, or its wait is up.
+	Never GiveBack = iota
+	// OnceUnsure also ends the wait if the validator was sure of its retry, and becomes unsure.
+	OnceUnsure
+	// IfUnsure ends it on any answer that the validator is unsure of, even the first.
+	IfUnsure
+)
+
+// applies reports whether an answer ends a wait. last is the answer before it, or zero.
+func (g GiveBack) applies(last, answer *api.Answer) bool {
+	wasSure := last.Verdict == api.Retry && !last.Reason.Unsure()
+	return answer.Reason.Unsure() && (g == IfUnsure || (g == OnceUnsure && wasSure))
+}
+
+// Result is the answer to one check.
+type Result struct {
+	ID     uint64
+	Answer api.Answer
+	// Held says that the check has begun to be held, with that retry. Exactly one more result follows, without it.
+	Held bool
+}
+
+// Panicked is the answer to a check that met a bug.
+var Panicked = api.Answer{Verdict: api.Retry, Reason: "internal-error"}

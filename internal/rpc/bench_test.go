@@ -16,9 +16,9 @@ import (
 // agreeable costs nothing, so that only the front door is measured.
 type agreeable struct{ rpctest.Backend }
 
-func (*agreeable) Check(_ context.Context, _ []check.Question, answers []api.Answer) {
-	for i := range answers {
-		answers[i] = api.Answer{Verdict: api.Valid, Level: api.CrossUnsafe}
+func (*agreeable) Check(_ context.Context, b *check.Batch) {
+	for i := range b.Answers {
+		b.Answers[i] = api.Answer{Verdict: api.Valid, Level: api.CrossUnsafe}
 	}
 }
 

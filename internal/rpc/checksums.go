@@ -22,8 +22,8 @@ func (u *unhashed) bytes() int { return bytesOf(u.claims) + bytesOf(u.origins) +
 
 func (x *exchange) addMessage(m message.Message) {
 	u := &x.unhashed
-	u.claims, u.origins, u.hashes = append(u.claims, len(x.claims)), append(u.origins, m.Identifier.Origin), append(u.hashes, m.PayloadHash)
-	x.claims = append(x.claims, message.Claim{Position: m.Identifier.Position})
+	u.claims, u.origins, u.hashes = append(u.claims, len(x.checks.Claims)), append(u.origins, m.Identifier.Origin), append(u.hashes, m.PayloadHash)
+	x.checks.Claims = append(x.checks.Claims, message.Claim{Position: m.Identifier.Position})
 }
 
 // dropClaims forgets the claims from an index on.
@@ -32,13 +32,13 @@ func (x *exchange) dropClaims(first int) {
 	for n > 0 && u.claims[n-1] >= first {
 		n--
 	}
-	x.claims, u.claims, u.origins, u.hashes = x.claims[:first], u.claims[:n], u.origins[:n], u.hashes[:n]
+	x.checks.Claims, u.claims, u.origins, u.hashes = x.checks.Claims[:first], u.claims[:n], u.origins[:n], u.hashes[:n]
 }
 
 // completeClaims fills in the missing checksums.
 func (x *exchange) completeClaims() {
 	u := &x.unhashed
-	position := func(i int) message.Position { return x.claims[u.claims[i]].Position }
+	position := func(i int) message.Position { return x.checks.Claims[u.claims[i]].Position }
 	if len(u.hashes) < leastBatch {
 		for i := range u.hashes {
 			u.hashes[i] = position(i).Checksum(message.LogHash(u.origins[i], u.hashes[i]))
@@ -53,12 +53,12 @@ func (x *exchange) completeClaims() {
 		}
 	}
 	for i, claim := range u.claims {
-		x.claims[claim].Checksum = u.hashes[i]
+		x.checks.Claims[claim].Checksum = u.hashes[i]
 	}
 	// The claims may have moved as they grew, and left the questions with old copies.
-	rest := x.claims
-	for i := range x.questions {
-		n := len(x.questions[i].Claims)
-		x.questions[i].Claims, rest = rest[:n:n], rest[n:]
+	rest := x.checks.Claims
+	for i := range x.checks.Questions {
+		n := len(x.checks.Questions[i].Claims)
+		x.checks.Questions[i].Claims, rest = rest[:n:n], rest[n:]
 	}
 }

@@ -180,7 +180,7 @@ func (x *exchange) decodeCheck(id []byte, dialect dialect, params Params) error 
 	var err error
 	if dialect == belayCheck {
 		err = params.decodeBy(json.Unmarshal, 1, &asked)
-		q.MinLevel, q.Wait = asked.MinLevel, waitOf(uint64(asked.Wait))
+		q.MinLevel, q.Wait = asked.MinLevel, check.WaitOf(uint64(asked.Wait))
 	} else {
 		var safety string
 		err = params.decodeBy(json.Unmarshal, 3, &asked.AccessList, &safety, &asked.Executing)
@@ -201,9 +201,9 @@ func (x *exchange) decodeCheck(id []byte, dialect dialect, params Params) error 
 		q.Executing.ChainID = *asked.Executing.ChainID
 	}
 	q.Executing.Timestamp, q.Executing.Timeout = *asked.Executing.Timestamp, asked.Executing.Timeout
-	firstClaim := len(x.claims)
+	firstClaim := len(x.checks.Claims)
 	for _, m := range asked.Messages {
-		x.claims = append(x.claims, message.Message(m).Claim())
+		x.checks.Claims = append(x.checks.Claims, message.Message(m).Claim())
 	}
 	x.entries = x.entries[:0]
 	for _, entry := range asked.AccessList {

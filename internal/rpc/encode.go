@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/check"
 )
 
 // null is a result that says nothing, and the ID of a call whose own cannot be read.
@@ -26,7 +27,7 @@ func appendError(b, id []byte, refusal *api.Error) []byte {
 // appendAnswer relies on verdicts, levels and reasons needing no escapes.
 func appendAnswer(b, id []byte, dialect dialect, answer api.Answer) []byte {
 	switch {
-	case dialect == belayCheck && answer == panickedAnswer:
+	case dialect == belayCheck && answer == check.Panicked:
 		return appendError(b, id, errPanicked)
 	case dialect == belayCheck && answer.Verdict == api.Valid:
 		b = append(appendOpening(b, id), `,"result":{"verdict":"valid","level":"`...)

@@ -60,12 +60,12 @@ type Parsed struct {
 func Scan(body []byte) (Parsed, bool) {
 	x := exchange{body: bytes.Clone(body)}
 	ok := x.scan()
-	return Parsed{x.batch, x.calls, x.questions}, ok
+	return Parsed{x.batch, x.calls, x.checks.Questions}, ok
 }
 
 // Decode reads a body the long way.
 func (s *Server) Decode(body []byte) Parsed {
 	x := exchange{server: s, body: bytes.Clone(body)}
 	x.decode()
-	return Parsed{x.batch, x.calls, x.questions}
+	return Parsed{x.batch, x.calls, x.checks.Questions}
 }

@@ -49,9 +49,7 @@ const (
 	exchangeBytes   = 8 << 10
 	// leastExchangeBytes covers a single check from start to end, so that it goes to the shared budget only once.
 	leastExchangeBytes = 16 << 10
-	// leastHeldBytes prices a request that waits by how often it is woken, more than by its size.
-	leastHeldBytes    = 32 << 10
-	subscriptionBytes = 128 << 10
+	subscriptionBytes  = 128 << 10
 )
 
 // cores is how many the process may use. It is read at the start, before GOMAXPROCS is raised.
@@ -126,8 +124,8 @@ func (x *exchange) setAside(long bool) {
 
 // cover borrows the memory that the exchange holds, and some that it is about to.
 func (x *exchange) cover(more int) bool {
-	x.bytes = exchangeBytes + bytesOf(x.body) + bytesOf(x.reply) + bytesOf(x.calls) + bytesOf(x.questions) +
-		bytesOf(x.answers) + bytesOf(x.claims) + bytesOf(x.entries) + x.unhashed.bytes() + x.paramBytes
+	x.bytes = exchangeBytes + bytesOf(x.body) + bytesOf(x.reply) + bytesOf(x.calls) + x.checks.Bytes() +
+		x.queue.Bytes() + bytesOf(x.entries) + x.unhashed.bytes() + x.paramBytes
 	return x.memory.Resize(max(x.bytes+more, leastExchangeBytes))
 }
 

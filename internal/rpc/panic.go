@@ -7,11 +7,8 @@ import (
 	"github.com/meridian-network/belay/api"
 )
 
-var (
-	errPanicked = &api.Error{Code: api.CodeInternal, Message: "this validator has a bug, and could not answer; its log has the details"}
-	// panickedAnswer goes out as errPanicked. To an OP Stack client it is a retry, as op-reth drops the transaction on other codes.
-	panickedAnswer = api.Answer{Verdict: api.Retry, Reason: "internal-error"}
-)
+// errPanicked is also how [check.Panicked] goes out. To an OP Stack client that is a retry, as op-reth drops the transaction on other codes.
+var errPanicked = &api.Error{Code: api.CodeInternal, Message: "this validator has a bug, and could not answer; its log has the details"}
 
 // survive does some work for a client, and reports whether it ended without a panic. Every validator has the same
 // state, so a question that could crash one could crash them all. To go on is safe because that state is immutable: a

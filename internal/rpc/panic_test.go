@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/coder/websocket"
@@ -20,22 +21,26 @@ import (
 )
 
 // buggy panics in each kind of read. A check that gives a wait gets as far as being held.
-type buggy struct{ rpctest.Backend }
+type buggy struct {
+	rpctest.Backend
+	waits atomic.Int64
+}
 
 func (*buggy) Exposure(ctx context.Context, _ message.ChainID, _ uint64) (api.Exposure, error) {
 	admit.Pause(ctx)
 	panic("a bug")
 }
 
-func (*buggy) Check(_ context.Context, questions []check.Question, answers []api.Answer) {
-	if answers[0] = (api.Answer{Verdict: api.Valid, Level: api.Finalized}); questions[0].Wait == 0 {
+func (bug *buggy) Check(_ context.Context, b *check.Batch) {
+	b.Answers[0] = api.Answer{Verdict: api.Valid, Level: api.Finalized}
+	if b.Questions[0].Wait == 0 || bug.waits.Add(1)%2 == 0 {
 		panic("a bug")
 	}
-	answers[0] = api.Answer{Verdict: api.Retry, Reason: api.ReasonNotSeen}
+	b.Answers[0], b.Events[0] = api.Answer{Verdict: api.Retry, Reason: api.ReasonNotSeen}, new(check.Event)
+	b.Events[0].Happen()
 }
 
-func (*buggy) Await(context.Context, []check.Question, []api.Answer) []int { panic("a bug") }
-func (*buggy) Node() api.Node                                              { panic("a bug") }
+func (*buggy) Node() api.Node { panic("a bug") }
 
 func (*buggy) AwaitNotices(context.Context, uint64) ([]api.Notice, error) { panic("a bug") }
 

@@ -39,7 +39,7 @@ func (x *exchange) scanCall(s *scanner) {
 		id         []byte
 		dialect    dialect
 		q          check.Question
-		firstClaim = len(x.claims)
+		firstClaim = len(x.checks.Claims)
 	)
 	x.entries = x.entries[:0]
 	for more := s.open('{', '}'); more; more = s.next('}') {
@@ -98,11 +98,11 @@ func (x *exchange) scanCheck(s *scanner, q *check.Question) {
 			seen.add(s, 3)
 			for more := s.open('[', ']'); more; more = s.next(']') {
 				x.addMessage(scanMessage(s))
-				x.yieldAfter(len(x.claims))
+				x.yieldAfter(len(x.checks.Claims))
 			}
 		case "wait":
 			seen.add(s, 4)
-			q.Wait = waitOf(s.quantity())
+			q.Wait = check.WaitOf(s.quantity())
 		default:
 			s.fail()
 		}

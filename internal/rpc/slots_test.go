@@ -40,11 +40,11 @@ func (w *toil) work() {
 }
 
 // Check toils over a check that asks for finality, as if it read the disk.
-func (w *toil) Check(ctx context.Context, questions []check.Question, answers []api.Answer) {
-	if questions[0].MinLevel == api.Finalized {
+func (w *toil) Check(ctx context.Context, b *check.Batch) {
+	if b.Questions[0].MinLevel == api.Finalized {
 		w.work()
 	}
-	w.Backend.Check(ctx, questions, answers)
+	w.Backend.Check(ctx, b)
 }
 
 // spareKey begins any number of further keys.

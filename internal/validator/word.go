@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/ingest/watch"
 	"github.com/meridian-network/belay/internal/verdict"
 )
@@ -29,7 +30,7 @@ const (
 	// A peer has briefPatience to answer, or peerPatience for as long as its heartbeats come.
 	briefPatience, peerPatience = 500 * time.Millisecond, 4 * time.Second
 	// cutOffAfter is how long ago the quorum may last have been asked in time. It is asked five times a second.
-	cutOffAfter       = confirmTimeout + 250*time.Millisecond
+	cutOffAfter       = check.QuorumTimeout + 250*time.Millisecond
 	maxPeerReplyBytes = 64 << 20
 )
 

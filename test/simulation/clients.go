@@ -10,7 +10,6 @@ import (
 	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/message"
-	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
 // client makes a request of a validator, if that is up. The request counts as sent when the validator gets it, and
@@ -85,41 +84,63 @@ func (w *world) wire(q question) []check.Question {
 	return []check.Question{{Claims: []message.Claim{claim}, MinLevel: q.minLevel, Executing: executing}}
 }
 
-// ask makes one check, and judges its answer.
-func (m *machine) ask(q question) api.Answer {
-	q = m.send(q)
-	answers := make([]api.Answer, 1)
-	m.validator.Check(context.Background(), m.wire(q), answers)
-	m.judgeAnswer(q, answers[0])
-	return answers[0]
+// judged stands between one check's queue and the validator, and judges each answer as that of a check of its own.
+type judged struct {
+	check.Decider
+	machine   *machine
+	question  question
+	decidedAt time.Duration
 }
 
-// checkAndWait holds a check as the front door does. A second client asks the same before the wait is
-// up. If that one gets a definite answer which then stands, the held check must not be left until the end.
+func (j *judged) Begin() check.Round {
+	j.question = j.machine.send(j.question)
+	return j.Decider.Begin()
+}
+
+func (j *judged) Check(ctx context.Context, b *check.Batch) {
+	j.Decider.Check(ctx, b)
+	j.decidedAt = now()
+	j.machine.judgeAnswer(j.question, b.Answers[0])
+}
+
+// submit makes one check as the front door does. It returns the answer, and when that was decided.
+func (m *machine) submit(q question, wait time.Duration) (api.Answer, time.Duration) {
+	var queue check.Queue
+	decider := &judged{Decider: m.validator, machine: m, question: q}
+	queue.Open(decider, check.Client{Survive: func(work func()) bool { work(); return true }})
+	batch := &check.Batch{Questions: m.wire(q)}
+	batch.Questions[0].Wait = wait
+	for queue.Submit(batch); ; {
+		for _, result := range queue.Next(context.Background()) {
+			if !result.Held {
+				return result.Answer, decider.decidedAt
+			}
+			m.count("path: a check is held")
+		}
+	}
+}
+
+// ask makes one check, and judges its answer.
+func (m *machine) ask(q question) api.Answer {
+	answer, _ := m.submit(q, 0)
+	return answer
+}
+
+// checkAndWait has a check held. A second client asks the same before the wait is up. If that
+// one gets a definite answer which then stands, the held check must not be left until the end.
 func (m *machine) checkAndWait(q question, wait time.Duration) {
-	ctx, cancel := sched.WithTimeout(context.Background(), wait)
-	defer cancel()
-	began, answer := now(), m.ask(q)
 	var second api.Answer
-	secondAt := never
+	began, secondAt, held := now(), never, true
 	m.process.After(wait-releasedWithin-200*ms, func() {
-		if ctx.Err() == nil {
+		if held {
 			m.client(func(m *machine) { second = m.ask(q); secondAt = now() })
 		}
 	})
-	for answer.Verdict == api.Retry {
-		m.count("path: a check is held")
-		asleep := now()
-		if len(m.validator.Await(ctx, m.wire(q), []api.Answer{answer})) == 0 {
-			missed := second.Verdict != api.Retry && asleep < secondAt && secondAt < now()-releasedWithin
-			if missed && m.storm.clusterTroubledUntil < began && m.ask(q) == second {
-				m.violate("verdict", "a check is held though its answer is definite", "%s holds %v at %+v, and told another client %+v", m.name, q.block, answer, second)
-			}
-			return
-		}
-		if answer = m.ask(q); answer.Verdict == api.Retry {
-			sched.Sleep(100 * ms)
-		}
+	answer, asleep := m.submit(q, wait)
+	held = false
+	missed := answer.Verdict == api.Retry && second.Verdict != api.Retry && asleep < secondAt && secondAt < now()-releasedWithin
+	if missed && m.storm.clusterTroubledUntil < began && m.ask(q) == second {
+		m.violate("verdict", "a check is held though its answer is definite", "%s holds %v at %+v, and told another client %+v", m.name, q.block, answer, second)
 	}
 }
 

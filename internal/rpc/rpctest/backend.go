@@ -15,7 +15,6 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/rpc"
-	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -49,6 +48,7 @@ type Backend struct {
 	// forgotten is how many of the notices are no longer served.
 	forgotten uint64
 	published chan struct{}
+	awaited   []*check.Event
 	halts     []api.Halt
 	rebuild   *api.Rebuild
 	announced api.Announcement
@@ -79,6 +79,10 @@ func (b *Backend) Arrive(number uint64) {
 }
 
 func (b *Backend) changed() {
+	for _, event := range b.awaited {
+		event.Happen()
+	}
+	b.awaited = nil
 	if b.published != nil {
 		close(b.published)
 		b.published = nil
@@ -99,8 +103,39 @@ func (b *Backend) Owe(rebuild *api.Rebuild) {
 	b.rebuild = rebuild
 }
 
-// Check implements [rpc.Backend].
-func (b *Backend) Check(_ context.Context, questions []check.Question, answers []api.Answer) {
+// Begin implements [check.Decider].
+func (*Backend) Begin() check.Round { return check.Round{Arrived: time.Now()} }
+
+// Pending implements [check.Decider].
+func (*Backend) Pending(*check.Round) <-chan struct{} { return nil }
+
+// Check implements [check.Decider].
+func (b *Backend) Check(_ context.Context, batch *check.Batch) {
+	_, changed, _ := b.noticesAfter(math.MaxUint64)
+	b.answer(batch.Questions, batch.Answers)
+	var next *check.Event
+	for k, q := range batch.Questions {
+		if q.Wait > 0 && batch.Answers[k].Verdict == api.Retry {
+			if next == nil {
+				next = b.nextChange(changed)
+			}
+			batch.Events[k] = next
+		}
+	}
+}
+
+// nextChange returns an event that happens when a channel of the backend's changes is closed.
+func (b *Backend) nextChange(changed <-chan struct{}) *check.Event {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	next := new(check.Event)
+	if b.awaited = append(b.awaited, next); changed != b.published {
+		next.Happen()
+	}
+	return next
+}
+
+func (b *Backend) answer(questions []check.Question, answers []api.Answer) {
 	gate, _ := b.Gate(context.Background(), Chain)
 	for i, q := range questions {
 		if answers[i] = b.decide(q); len(gate.Halts) > 0 {
@@ -112,30 +147,6 @@ func (b *Backend) Check(_ context.Context, questions []check.Question, answers [
 			answers[i].Notice = gate.Notice
 		}
 	}
-}
-
-// Await implements [rpc.Backend].
-func (b *Backend) Await(ctx context.Context, questions []check.Question, last []api.Answer) (ripe []int) {
-	answers := make([]api.Answer, len(questions))
-	for ctx.Err() == nil {
-		_, changed, _ := b.noticesAfter(math.MaxUint64)
-		b.Check(ctx, questions, answers)
-		for k := range answers {
-			if answers[k] != last[k] {
-				ripe = append(ripe, k)
-			}
-		}
-		if len(ripe) > 0 {
-			return ripe
-		}
-		turn := admit.Pause(ctx)
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-		turn.Resume()
-	}
-	return nil
 }
 
 func (b *Backend) decide(q check.Question) api.Answer {

@@ -69,11 +69,15 @@ func (b *scriptedBelay) notify(chain int, replaced, rebuildOn api.Block) {
 	b.notices = append(b.notices, api.Notice{Number: b.gate.Notice + 1, Cause: api.CauseRollback, Chains: []api.Fall{fall}})
 }
 
-func (b *scriptedBelay) Check(_ context.Context, _ []check.Question, answers []api.Answer) {
+func (b *scriptedBelay) Begin() check.Round { return check.Round{Arrived: time.Now()} }
+
+func (b *scriptedBelay) Pending(*check.Round) <-chan struct{} { return nil }
+
+func (b *scriptedBelay) Check(_ context.Context, batch *check.Batch) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for i := range answers {
-		answers[i] = api.Answer{Verdict: api.Valid, Level: api.CrossUnsafe, Notice: b.gate.Notice}
+	for i := range batch.Answers {
+		batch.Answers[i] = api.Answer{Verdict: api.Valid, Level: api.CrossUnsafe, Notice: b.gate.Notice}
 	}
 }
 
