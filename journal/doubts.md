@@ -39,6 +39,23 @@ Each has a twin with the same replies, in which the rollback is real. No code ca
 A sibling or an old branch is also a *low head*, if it is below the agreed top, and would have been a rollback after 8 s. A sibling of a posted `rebuildOn` would have sent its chain back.
 Replicas that trail a rebuild could refute a consumer of the new block, where no block time is set. All three wait now.
 
+Settlement's return to a branch that it dropped is a doubt too, until that branch has a new block. With no block time it used to be a reorganization after a second, which un-posted blocks.
+
+## A restart that no clock saw
+
+A suspended validator's clocks may both stand still while a node restarts. It then saw the node come down with no break, and reported a rollback 8 s later.
+
+| Evidence that needs no clock of its own | Why it is not enough alone |
+|---|---|
+| The other voters saw no break | A sole voter has none, and voters on one machine are suspended together. Not used. |
+| Both heads came on one connection | Some servers close each connection, a proxy keeps one open across a restart, and a restart of under a second must still show a rollback. |
+| The server's `Date` header rose by no more than the validator's clock | A WebSocket has none. |
+
+So `Date` decides where both replies have it, and otherwise the connection does. `Date` counts whole seconds, but the poll at which it last changed gives its phase. So any suspension of 1.2 s shows.
+Only the step between the two heads must be whole: a later cut leaves the proof.
+A poll that is 200 ms late is raced on a new connection, which would have lost the proof just when a rewind makes a node slow. A lower head on the new connection now waits up to a second for the old one's.
+The price is that a restart of under a second, onto a lower head, is only a doubt over a WebSocket. A first try took every cut connection for a break, and a story of such a restart failed.
+
 ## What was wrong at first
 
 - The new search for a header asked the core only once it had found one. A hash that Belay had read at another height then held its chain up for ever. Two stories showed it.
@@ -55,6 +72,5 @@ Replicas that trail a rebuild could refute a consumer of the new block, where no
 Belay knows when a consumer was *agreed*, and not when it was published. So one that was published just before the notice, and agreed after it, waits like a later one (C-idle-source).
 With no block time, nodes that freeze on an invalid block still refute its late consumer, though the chain may have rebuilt the log. They count as lying.
 A first refusal that takes over a second looks unreached until it comes.
-A validator whose wall clock and monotonic clock both stand still across a node's restart sees no break.
 
 Two timers can still let a fall go ahead: `SlowPeerWait` and `OverdueSlowPeerWait`, now in `bounds.go`. Without them one slow validator could hold up every notice.

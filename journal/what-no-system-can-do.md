@@ -51,3 +51,20 @@ So this holds for any system that waits only the promised time. A takeover that 
 
 **The takeover is signed with a secret that the running cluster never had, or was told to forget.** The cluster must ignore it, or any stranger or thief could stop it.
 The restore has an older backup and no store. It sees the same as in a world where that backup's own cluster was the last, and heeds the secret.
+
+## Nodes that mislead
+
+In each case a sound block falls. [The premises](../docs/promises.md#premises) cover all four, and the twin world demands the notice within 10 s.
+
+**Nodes stay on an invalid block, or go on through its branch, while a consumer of its log is published.** In one world the chain has not obeyed, and the consumer is invalid.
+In the other the chain has rebuilt with the same log, and the nodes froze or trail. Every reply is the same. With a block time Belay waits for them to move a second after the consumer came.
+Nodes that do so in the second world are moving over 1 s behind. With none, an idle chain would never give that sign, and a node that freezes counts as lying.
+
+**No validator reaches settlement, and a chain leaves a block.** In one world it posted the block just before. Nothing that Belay can read differs, so the promise counts the block as unposted.
+A node whose first refusal takes over 3 s has until then sent just what a dead one would.
+
+**Settlement's nodes go from the agreed head to a rival that Belay never saw.** In one world that is a reorganization. In the other a load balancer has turned to a stale node.
+A header does not say which of two siblings was dropped. Settlement's next block would, but it is 12 s away. One node that does this shows a branch which it knows to be dropped, and so lies.
+
+**A proxy that sends no `Date` keeps its connection open while its node restarts, and the validator's clocks stand still meanwhile.** In the twin world the node rewinds between two polls.
+The bytes and the clocks are the same. Two processes have then answered on one connection, which is what "each URL is one node" rules out.

@@ -174,6 +174,8 @@ guard 'Doubt: an old branch is proof' verdict/doubt.go 'agreed.dropped(r.Tip) ||
 guard 'Doubt: an announced branch is proof' verdict/doubt.go 'return r.Has(a.First) &&' 'return false &&' internal/verdict .
 guard 'Doubt: either is proof as a low head' verdict/reading.go ' && !r.onlyCastsDoubt(agreed)' '' internal/verdict .
 guard 'Doubt: a low head after a break is proof' verdict/reading.go 'if d.rewound && ' 'if ' internal/verdict .
+guard 'Doubt: only the clocks show a break' verdict/reading.go ' || reply.Breaks != r.Breaks' '' internal/verdict .
+guard "Doubt: settlement's old branch is proof" verdict/doubt.go 'agreed.lacks(r.Tip) && ' 'false && ' internal/verdict .
 guard 'Doubt: a low head under an unread batch is proof' verdict/drops.go 'd.dip && l.agreed.chain.MayBeSettledAt' 'false && l.agreed.chain.MayBeSettledAt' internal/verdict .
 guard "Doubt: replicas vouch while the sequencer's node is unheard" verdict/nodes.go 'awaited || n.mayHaveRewoundUnheard(agreed, now)' 'awaited' internal/verdict .
 guard 'Doubt: replicas that trail a rebuild refute' verdict/proof.go 'if f.Block.Number > agreed.Live &&' 'if false &&' internal/verdict .

@@ -16,13 +16,23 @@ import (
 // Head returns the node's latest block. The request is sent after the
 // call begins, and is never shared with another call.
 func (n *Node) Head(ctx context.Context) (Header, error) {
+	last, _ := n.replies.latest()
+	n.heads.keepOnly(last.conn)
 	var asked atomic.Bool
-	return ask(ctx, n.heads, func(conn *conn) (Header, error) {
+	began := time.Now()
+	// A lower head shows a rewind only if it comes on the last one's connection. So that is worth waiting for.
+	provesLess := func(r headReply) bool { return r.Number < last.Number && !r.follows(last) }
+	reply, err := askPreferring(ctx, n.heads, provesLess, func(conn *conn) (headReply, error) {
 		if asked.Swap(true) {
 			n.repeatedHeads.Add(1)
 		}
-		return n.readHead(conn)
+		header, err := n.readHead(conn)
+		return conn.headReply(header, began), err
 	})
+	if err == nil {
+		n.replies.note(reply)
+	}
+	return reply.Header, err
 }
 
 // Probe asks for the head on a connection that is made for that alone, so that it shows whether the node can be reached now.

@@ -21,6 +21,7 @@ type Node struct {
 	// lookups is for clients' questions about transactions, which must not take the others' connections.
 	lookups          *pool
 	lastHead         atomic.Pointer[decodedHead]
+	replies          headReplies
 	repeatedHeads    atomic.Int64
 	lacksRawReceipts atomic.Bool
 	// rawThrottled is set if the latest read of receipts was refused as too many when it asked for raw ones.

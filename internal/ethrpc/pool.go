@@ -11,6 +11,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/base/budget"
 	"github.com/meridian-network/belay/internal/base/hedge"
+	"github.com/meridian-network/belay/internal/base/sleep"
 )
 
 const (
@@ -189,8 +190,14 @@ func (p *pool) lateAfter() time.Duration {
 // long after the partition has healed, but a short timeout would starve a slow
 // link. So a late call is raced by a second, on a new connection.
 func ask[T any](ctx context.Context, p *pool, call func(*conn) (T, error)) (T, error) {
+	return askPreferring(ctx, p, func(T) bool { return false }, call)
+}
+
+// askPreferring is ask. If the second call's result is a worse one, the first has until farRoundTrip to give its own.
+func askPreferring[T any](ctx context.Context, p *pool, worse func(T) bool, call func(*conn) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
+	firstDue := time.Now().Add(farRoundTrip)
 	type outcome struct {
 		result T
 		err    error
@@ -210,6 +217,9 @@ func ask[T any](ctx context.Context, p *pool, call func(*conn) (T, error)) (T, e
 			return err
 		})
 		if k > 0 {
+			if o.err == nil && worse(o.result) && !sleep.For(ctx, time.Until(firstDue)) {
+				o.err = ctx.Err()
+			}
 			return o, o.err
 		}
 		return o, nil // Even a failure ends the race: the second attempt is only for silence.

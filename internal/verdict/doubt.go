@@ -12,9 +12,12 @@ import (
 // long they last. The blocks are in doubt, and get retry, until the chain builds, posts or announces.
 // See journal/doubts.md.
 
-// onlyCastsDoubt reports whether a chain's node is on a rival of an agreed block that proves no rollback.
+// onlyCastsDoubt reports whether a node is on a rival of an agreed block that proves no rollback or reorganization.
 func (r *Reading) onlyCastsDoubt(agreed Agreed) bool {
-	return agreed.settlement == nil && (r.onOldBranch(agreed) || agreed.mayBeObeying(r.Tip, r.rival(agreed)))
+	if agreed.settlement != nil {
+		return agreed.lacks(r.Tip) && agreed.dropped(r.Tip)
+	}
+	return r.onOldBranch(agreed) || agreed.mayBeObeying(r.Tip, r.rival(agreed))
 }
 
 // onOldBranch reports whether a node is back on a branch that its chain was seen to leave, with nothing new on top.
@@ -58,7 +61,7 @@ const (
 	LowAfterBreak
 )
 
-// Doubt returns the doubt that a chain's nodes cast now, and the height of the first block that it is about.
+// Doubt returns the doubt that the nodes cast now, and the height of the first block that it is about.
 func (n *Nodes) Doubt(agreed Agreed, now time.Time) (why Doubt, first uint64) {
 	deciding, w := n.deciding(n.Agree), Lately(now)
 	rivalFrom := func(such func(*Reading, api.Block) bool) uint64 {
@@ -67,6 +70,12 @@ func (n *Nodes) Doubt(agreed Agreed, now time.Time) (why Doubt, first uint64) {
 			return rival.Number, rival != api.Block{} && r.astray.lasts(r.Asked) && such(r, rival)
 		}
 		return max(agreed.Posted+1, min(deciding.lowest(w, height), n.evenFrozen().lowest(w, height)))
+	}
+	if agreed.settlement != nil {
+		if first = rivalFrom(func(r *Reading, _ api.Block) bool { return r.onlyCastsDoubt(agreed) }); first <= agreed.Top {
+			return OldBranch, first
+		}
+		return NoDoubt, 0
 	}
 	old := rivalFrom(func(r *Reading, _ api.Block) bool { return r.onOldBranch(agreed) })
 	sibling := rivalFrom(func(r *Reading, rival api.Block) bool { return agreed.mayBeObeying(r.Tip, rival) })

@@ -261,3 +261,49 @@ func TestASiblingIsOnlyADoubtAfterANoticeOfBlocksThatNoNodeShowed(t *testing.T) 
 		t.Error("the block stands though its sibling has a child")
 	}
 }
+
+// The validator is suspended while the node restarts, and both its clocks stand still.
+func TestALowHeadOnANewConnectionIsOnlyADoubt(t *testing.T) {
+	s := newScene(t, 2)
+	s.nodes.Readings[0].Breaks++ // Every later reply has another count.
+	s.shows(s.blocks[1], 3*dipLasts)
+	s.want(s.blocks[2], 0)
+	s.doubts(LowAfterBreak, 2)
+}
+
+func TestALowHeadIsARollbackThoughItsConnectionIsRenewedAfterwards(t *testing.T) {
+	s := newScene(t, 2)
+	s.shows(s.blocks[1], time.Second)
+	s.nodes.Readings[0].Breaks++
+	s.shows(s.blocks[1], dipLasts)
+	s.want(s.blocks[1], 1)
+}
+
+func TestSettlementsReturnToADroppedBranchIsOnlyADoubtUntilItIsBuiltOn(t *testing.T) {
+	s := newSettlementScene(t)
+	allSay := func(span time.Duration, head *treeBlock) api.Block {
+		for end := s.now.Add(span); s.now.Before(end); s.now = s.now.Add(LookPace) {
+			for node := range s.nodes.Readings {
+				if record := s.says(node, head, 0); record != nil {
+					s.apply(record)
+				}
+			}
+		}
+		agreed, _, _ := s.state.SettlementHeads()
+		return agreed
+	}
+	dropped, rival := s.head, s.child(s.head.parent, s.now)
+	allSay(MaxLag, dropped)
+	if allSay(MaxLag, rival) != rival.Block() {
+		t.Fatal("the reorganization is not agreed")
+	}
+	if allSay(3*dipLasts, dropped) != rival.Block() {
+		t.Fatal("the return is agreed")
+	}
+	if why, _ := s.nodes.Doubt(AgreedSettlement(s.state), s.now); why != OldBranch {
+		t.Errorf("the doubt is %d", why)
+	}
+	if child := s.child(dropped, s.now); allSay(2*MaxLag, child) != child.Block() {
+		t.Error("the return is not agreed though it has a new block")
+	}
+}
