@@ -6,8 +6,8 @@ import (
 )
 
 // An object may have been damaged since its receipt. So it is read once more just before a dead chain's segment makes
-// room. While the store does not answer, the index exceeds its budget instead. Only once the file system is full is the
-// receipt enough, as the new blocks that would be refused are in no object at all.
+// room. While the store does not answer, the index exceeds its budget instead. Once the file system is full, live
+// chains' segments make room, or the new block is refused: a node has just served that, and none will serve these.
 
 // lastReading is what came of that reading.
 type lastReading uint8
