@@ -405,7 +405,10 @@ guard 'Restore: a takeover is not read' safety/settlement.go 't.readTakeovers(b.
 guard 'Restore: the old cluster goes on reporting' validator/follow.go 'snapshot.TakenOver()' 'false' test/stories RunsUnseen/hears_settlement
 guard 'Restore: a finalized log needs no settlement' check/evidence.go '!e.ReadsSettlement()' 'false' test/stories RunsUnseen/cut_off
 guard 'Restore: a gate needs no settlement' validator/taken_over.go 'q.ReadsSettlement()' 'true' test/stories RunsUnseen/cut_off
-guard 'Restore: a halt is acknowledged at once' validator/halt.go 'snapshot.AwaitsTakeover()' 'false' test/stories RecoverGaveUp
+guard 'Restore: a halt is acknowledged at once' validator/halt.go 'v.mayAcknowledge(ctx, snapshot.State, halt)' 'error(nil)' test/stories RecoverGaveUp
+guard 'Restore: a dropped takeover still counts' safety/settlement.go 't.succession.unpost()' '' internal/safety DropsItsTakeover
+guard 'Restore: a takeover that names a low head is ignored' safety/takeover.go 'isNew && postedSinceRestore' 'false && postedSinceRestore' internal/safety NamesTooLowAHead
+guard 'Restore: old blocks are a sign of life' verdict/reading.go ' || r.isOld(tip, agreed)' '' internal/verdict RisesThroughAgreedBlocks
 guard 'Restore: the confirmation needs no takeover' validator/decree.go 'snapshot.AwaitsTakeover()' 'false' test/stories AppliesAHalt
 guard 'Restore: frozen nodes get no time' verdict/takeover.go 'frozenAfterBlocks*settlementBlockTime' '0' test/stories TakeoverOutwaits
 guard 'Restore: the notices are dropped' validator/restore.go ', KeepThrough: state.LatestNotice()' '' test/stories KeepsItsBackupsNotices

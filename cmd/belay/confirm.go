@@ -23,7 +23,7 @@ its chain in --still-abandoned. This lists the chains, and asks.
 
 The voters that were given up must have stopped. Post the takeover that "belay restore" or
 "belay recover" printed, or give --voters-stopped if you know that none of them still runs.
-The cluster stays halted until "belay resume".`,
+Do either again if settlement drops the takeover. The cluster stays halted until "belay resume".`,
 		Example: "  belay chains confirm --config belay.yaml",
 	}
 	abandoned := cmd.Flags().StringSlice("still-abandoned", nil, "a `CHAIN` that is abandoned in the backup, and has not come back since")
@@ -31,7 +31,7 @@ The cluster stays halted until "belay resume".`,
 	// run would say valid after a halt. Give it if you have seen them stop. See journal/takeover.md.
 	stopped := cmd.Flags().Bool("voters-stopped", false, "vouch that every voter that was given up has stopped, in place of a takeover")
 	return decreeing(cmd, func(_ context.Context, d decree, _ []string) error {
-		if !d.status.AwaitsConfirmation {
+		if !d.status.AwaitsConfirmation && !d.status.AwaitsTakeover && !*stopped {
 			return errors.New("the cluster is not waiting for its chains to be confirmed, so this would do nothing")
 		}
 		request := api.ConfirmRequest{VotersStopped: *stopped, Reason: d.reason, By: d.by}

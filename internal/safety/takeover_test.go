@@ -148,9 +148,92 @@ func TestARestoredClusterHeedsTheSecretOfAnOlderBackup(t *testing.T) {
 }
 
 func TestAReaderCanNeitherGiveAKeyNorEndTheWaitForATakeover(t *testing.T) {
-	for _, record := range []safety.Record{&safety.TakeoverKey{}, &safety.Takeovers{}} {
+	for _, record := range []safety.Record{&safety.TakeoverKey{}, &safety.Takeovers{}, &safety.TakeoverDropped{}} {
 		if safety.Observes(safety.Encode(record)) {
 			t.Errorf("a reader may append a %T", record)
 		}
+	}
+}
+
+// settle has settlement's next block agreed.
+func settle(t *testing.T, state *safety.State, takeovers ...safety.SignedTakeover) *safety.State {
+	return viaCheckpoint(t, mustApply(t, state, nextSettlementBlock(state, takeovers...)))
+}
+
+// reorganize replaces settlement's head.
+func reorganize(t *testing.T, state *safety.State, takeovers ...safety.SignedTakeover) *safety.State {
+	record := nextSettlementBlock(state, takeovers...)
+	record.Replaces, record.Base = record.Base, state.SettlementAt(record.Base.Number-1)
+	record.Blocks[0].Hash[1] = byte(record.Revision) | 1
+	return viaCheckpoint(t, mustApply(t, state, record))
+}
+
+func TestAClusterWaitsAgainIfSettlementDropsItsTakeover(t *testing.T) {
+	key := operatorKey(1)
+	restored := restoredAt(t, foundedWith(t, 1, key), key, 0, 5000)
+	own, unvouched := takeoverOf(t, restored, key), &safety.ConfirmChains{NoticeBase: 5000, Unvouched: true}
+	waitedIn := func(hash common.Hash) *safety.Takeovers {
+		return &safety.Takeovers{In: api.Block{Number: 1, Hash: hash}, Signed: []safety.SignedTakeover{own}}
+	}
+	waited := mustApply(t, restored, waitedIn(common.Hash{1}))
+	droppedEarly := mustApply(t, waited, &safety.TakeoverDropped{In: waited.TakeoverPostedIn()})
+	live := settle(t, mustApply(t, waited, unvouched), own)
+	dropped := reorganize(t, live)
+	again := settle(t, dropped, own)
+	afterLateRecord, _ := again.Apply(waitedIn(common.Hash{1}))
+	offBranch := mustApply(t, mustApply(t, restored, waitedIn(common.Hash{9})), unvouched)
+	for name, c := range map[string]struct {
+		state *safety.State
+		waits bool
+	}{
+		"it stands":                            {settle(t, live), false},
+		"a later block is dropped":             {reorganize(t, settle(t, live, own)), false},
+		"it is dropped":                        {dropped, true},
+		"it is dropped before confirmation":    {droppedEarly, true},
+		"it is dropped before it is read":      {settle(t, offBranch), true},
+		"it is posted again":                   {again, true},
+		"the first wait's record comes late":   {afterLateRecord, true},
+		"it is posted again, and waited out":   {mustApply(t, again, &safety.Takeovers{In: again.TakeoverPostedIn()}), false},
+		"the operator then vouches":            {mustApply(t, dropped, restored.Confirmation()), false},
+		"the operator had vouched at the time": {reorganize(t, settle(t, mustApply(t, waited, waited.Confirmation()), own)), false},
+	} {
+		if waits := viaCheckpoint(t, c.state).AwaitsTakeover(); waits != c.waits {
+			t.Errorf("%s: the cluster waits: %t", name, waits)
+		}
+	}
+	if _, err := droppedEarly.Apply(unvouched); !errors.Is(err, safety.ErrStale) {
+		t.Errorf("a confirmation that comes just after the drop gives %v", err)
+	}
+}
+
+// Both restores are from one backup. The second's nodes are behind, so it names a lower head.
+func TestOneOfTwoClustersStopsThoughTheLaterNamesTooLowAHead(t *testing.T) {
+	key, other := operatorKey(1), operatorKey(2)
+	backup := foundedWith(t, 1, key, other)
+	first, second := restoredAt(t, backup, key, 2, 5000), restoredAt(t, backup, key, 1, 6000)
+	own, low := takeoverOf(t, first, key), takeoverOf(t, second, key)
+	lowByOther := takeoverOf(t, restoredAt(t, foundedWith(t, 1, other), other, 1, 6000), other)
+	spent := takeoverOf(t, restoredAt(t, backup, key, 0, 4000), key)
+	live := settle(t, settle(t, mustApply(t, first, first.Confirmation()), spent))
+	heir := restoredAt(t, live, key, 3, 7000)
+	heir = settle(t, mustApply(t, heir, heir.Confirmation()))
+	for name, c := range map[string]struct {
+		state *safety.State
+		ends  bool
+	}{
+		"the first has posted nothing":             {settle(t, live, low), true},
+		"the second finds the first's takeover":    {settle(t, live, own, low), false},
+		"the second does not heed the first's key": {settle(t, live, own, lowByOther), true},
+		"the first's takeover is then dropped":     {reorganize(t, settle(t, live, own, low), low), true},
+		"a stranger posts an old takeover again":   {settle(t, live, spent), false},
+		"the same, after one more restore":         {settle(t, heir, spent, own), false},
+	} {
+		if c.state.TakenOver() != c.ends {
+			t.Errorf("%s: the cluster has ended: %t", name, !c.ends)
+		}
+	}
+	found := &safety.Takeovers{In: api.Block{Number: 3}, Signed: []safety.SignedTakeover{own, low}}
+	if !mustApply(t, second, found).TakenOver() {
+		t.Error("the second goes on beside the first, whose takeover it has found")
 	}
 }

@@ -16,9 +16,12 @@ import (
 
 // A restored cluster is not confirmed, and acknowledges no halt, until the voters that it gave up have stopped.
 // This file finds its takeover on settlement, and waits out the time that they have after that.
+// If settlement drops the takeover, the wait begins again. A confirmed cluster's core sees that by itself.
 
 const (
 	takeoverPace = 250 * time.Millisecond
+	// takeoverLookTimeout bounds how long a halt waits to hear that the takeover still stands.
+	takeoverLookTimeout = 2 * time.Second
 	// The search begins this far below the head that the restore saw, as settlement may have reorganized since.
 	takeoverSearchDepth = 64
 )
@@ -38,26 +41,73 @@ type takeoverSearch struct {
 	found *foundTakeover
 }
 
-// awaitTakeover returns once the cluster waits for no takeover, or ctx ends.
+// awaitTakeover returns once the cluster can never again wait for a takeover, or ctx ends.
 func (v *Validator) awaitTakeover(ctx context.Context, f *following) {
 	search := takeoverSearch{nodes: f.settlementSource}
+	v.takeoverAwaitedSince.Store(time.Now())
 	for alive := true; alive; alive = sleep.For(ctx, takeoverPace) {
 		snapshot := v.replica.Load()
-		if !snapshot.AwaitsTakeover() {
+		if !snapshot.MayAwaitTakeover() {
 			return
 		}
+		if !snapshot.AwaitsTakeover() {
+			v.takeoverAwaitedSince.Store(time.Now())
+		}
 		attempt, cancel := context.WithTimeout(ctx, time.Minute)
-		asked := time.Now()
-		err := search.advance(attempt, snapshot.State)
+		record, err := search.next(attempt, snapshot.State)
 		v.takeover.Store(search.found)
-		if err == nil && search.found != nil && asked.After(search.found.due) && v.votesIn(snapshot) {
-			_, err = v.change(attempt, search.found.record)
+		if record != nil && v.votesIn(snapshot) {
+			_, err = v.change(attempt, record)
 		}
 		cancel()
 		if err != nil {
 			v.logger.Debug("cannot follow the takeover on settlement", "error", err)
 		}
 	}
+}
+
+// next looks at settlement, and returns the record that is due, or nil.
+func (s *takeoverSearch) next(ctx context.Context, state *safety.State) (safety.Record, error) {
+	asked, confirmed := time.Now(), state.Confirmation() == nil
+	switch {
+	case !state.AwaitsTakeover():
+		s.last, s.found = api.Block{}, nil
+		if !confirmed {
+			return s.dropOf(ctx, state.TakeoverPostedIn())
+		}
+	case confirmed:
+		s.followAgreed(state.TakeoverPostedIn())
+	default:
+		if err := s.advance(ctx, state); err != nil {
+			return nil, err
+		}
+	}
+	if s.found == nil || asked.Before(s.found.due) {
+		return nil, nil
+	}
+	return s.found.record, nil
+}
+
+// dropOf returns a record if settlement's nodes show a rival of the block with the takeover.
+func (s *takeoverSearch) dropOf(ctx context.Context, in api.Block) (safety.Record, error) {
+	header, err := s.nodes.AgreedAt(ctx, in.Number)
+	if err != nil || header.Block() == in {
+		return nil, err
+	}
+	return &safety.TakeoverDropped{In: in}, nil
+}
+
+// followAgreed times the block in which the core has read the takeover, which is zero if there is none.
+func (s *takeoverSearch) followAgreed(in api.Block) {
+	if in == (api.Block{}) {
+		s.found = nil
+	} else if s.found == nil || s.found.record.In != in {
+		s.beginWait(&safety.Takeovers{In: in})
+	}
+}
+
+func (s *takeoverSearch) beginWait(record *safety.Takeovers) {
+	s.found = &foundTakeover{record, time.Now().Add(verdict.TakeoverWait(s.nodes.Nodes().Config.BlockTime))}
 }
 
 // advance reads on to settlement's head, unless the block has been found. It begins again if settlement has left what it read.
@@ -80,7 +130,7 @@ func (s *takeoverSearch) advance(ctx context.Context, state *safety.State) error
 		}
 		s.last = header.Block()
 		if _, refusal := state.Apply(record); refusal == nil {
-			s.found = &foundTakeover{record, time.Now().Add(verdict.TakeoverWait(s.nodes.Nodes().Config.BlockTime))}
+			s.beginWait(record)
 		}
 	}
 	return nil
@@ -120,14 +170,21 @@ func (v *Validator) takeoverAdvice(state *safety.State) string {
 
 // noteTakeover adds that wait to a diagnosis, after the restore itself.
 func (v *Validator) noteTakeover(state *safety.State, all []api.Trouble) []api.Trouble {
-	k := slices.IndexFunc(all, func(t api.Trouble) bool { return t.Kind == api.TroubleRestored })
-	if k < 0 || !state.AwaitsTakeover() {
+	if !state.AwaitsTakeover() {
 		return all
 	}
-	return slices.Insert(all, k+1, api.Trouble{
-		Kind: api.TroubleAwaitsTakeover, Since: all[k].Since, Advice: v.takeoverAdvice(state),
-		Text: "The voters that were given up may still be answering, so the cluster cannot be confirmed, and acknowledges no halt.",
-	})
+	trouble := api.Trouble{
+		Kind: api.TroubleAwaitsTakeover, Since: v.takeoverAwaitedSince.Load().UTC(), Advice: v.takeoverAdvice(state),
+		Text: "Settlement has dropped the takeover. The voters that were given up may be answering again, " +
+			"so the cluster acknowledges no halt.",
+	}
+	k := slices.IndexFunc(all, func(t api.Trouble) bool { return t.Kind == api.TroubleRestored })
+	if k >= 0 && state.Confirmation() != nil {
+		trouble.Since = all[k].Since
+		trouble.Text = "The voters that were given up may still be answering, " +
+			"so the cluster cannot be confirmed, and acknowledges no halt."
+	}
+	return slices.Insert(all, k+1, trouble)
 }
 
 // errAwaitsTakeover is the answer to a confirmation that comes too soon.
@@ -142,8 +199,28 @@ func (v *Validator) errAwaitsTakeover(state *safety.State) error {
 	return refused("%s", text)
 }
 
-// errHaltUnacknowledged is the answer to a halt that is in force in this cluster, and perhaps in no other.
-func (v *Validator) errHaltUnacknowledged(state *safety.State, halt api.Halt) error {
+// mayAcknowledge fails if a halt is in force in this cluster, and perhaps not at the voters that it gave up.
+func (v *Validator) mayAcknowledge(ctx context.Context, state *safety.State, halt api.Halt) error {
+	var advice string
+	switch {
+	case state.AwaitsTakeover():
+		advice = v.takeoverAdvice(state)
+	case state.MayAwaitTakeover() && !v.settlementShows(ctx, state.TakeoverPostedIn()):
+		advice = "The takeover is not final, and settlement's nodes do not show it now. Try again. " + orVouch
+	default:
+		return nil
+	}
 	return &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf(
-		"halt %d is in force here, but the voters that were given up may still say valid. %s", halt.Number, v.takeoverAdvice(state))}
+		"halt %d is in force here, but the voters that were given up may still say valid. %s", halt.Number, advice)}
+}
+
+func (v *Validator) settlementShows(ctx context.Context, b api.Block) bool {
+	f := v.following.Load()
+	if f == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, takeoverLookTimeout)
+	defer cancel()
+	header, err := f.settlementSource.AgreedAt(ctx, b.Number)
+	return err == nil && header.Block() == b
 }

@@ -33,7 +33,7 @@ func announcement(c *chain, first, last api.Block, number uint64) []any {
 	return api.Announcement{First: first, Last: last, Number: number}.Params(c.ID)
 }
 
-func wantCode(t *testing.T, err error, code int) {
+func wantCode(t testing.TB, err error, code int) {
 	t.Helper()
 	if failure, ok := errors.AsType[*api.Error](err); !ok || failure.Code != code {
 		t.Errorf("got %v, and not error %d", err, code)

@@ -1,0 +1,105 @@
+package stories
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+// afterATakeover returns a restored cluster that has waited out its takeover, and the block that has it.
+// The old voter has been paused since before the restore.
+func afterATakeover(t *testing.T) (old, v *node, final, posting *block, takeover chaintest.Log) {
+	n, old := alone(t)
+	final, backup := old.finalizeAndBackUp()
+	v = n.elsewhere()
+	takeover = takeoverIn(t, v.takeOver(backup))
+	old.pause()
+	v.start()
+	posting = n.S.Add(takeover)
+	waitFor(t, "the old voter's time to be up", func() bool { return !v.status().AwaitsTakeover })
+	return old, v, final, posting, takeover
+}
+
+func (v *node) tryHalt() error {
+	return v.admin.Call(v.t.Context(), nil, "admin_halt", api.HaltRequest{Key: "theft", Reason: "a theft"})
+}
+
+// asksForItsTakeover demands that the cluster acknowledges no halt, from this moment, and comes to say why.
+func (v *node) asksForItsTakeover() {
+	v.t.Helper()
+	wantCode(v.t, v.tryHalt(), api.CodeRetry)
+	waitFor(v.t, "the advice", func() bool { return strings.Contains(fmt.Sprint(v.status().Diagnosis), "Post the takeover") })
+	wantCode(v.t, v.tryHalt(), api.CodeRetry)
+	wantCode(v.t, v.admin.ConfirmChains(v.t.Context(), api.ConfirmRequest{}), api.CodeRefused)
+}
+
+func TestTakeoverThatSettlementDropsMustBePostedAgainBeforeAHaltIsAcknowledged(t *testing.T) {
+	old, v, final, posting, takeover := afterATakeover(t)
+	v.confirmByTakeover()
+	v.resumeEveryHalt()
+	v.outlives(final)
+	replace(posting)
+	grow(v.S, 2)
+	old.wake()
+	v.asksForItsTakeover()
+
+	v.S.Add(takeover)
+	v.halt("theft")
+	old.awaitTakenOver()
+}
+
+func TestTakeoverThatSettlementDropsConfirmsNoCluster(t *testing.T) {
+	_, v, _, posting, _ := afterATakeover(t)
+	replace(posting)
+	v.asksForItsTakeover()
+}
+
+// Settlement may have dropped the takeover unseen.
+func TestTakeover_WithoutSettlementAHaltIsAcknowledgedOnlyOnceItIsFinalOrVouchedFor(t *testing.T) {
+	t.Parallel()
+	t.Run("final", func(t *testing.T) {
+		_, v, _, posting, _ := afterATakeover(t)
+		v.confirmByTakeover()
+		v.S.Finalize(posting)
+		waitFor(t, "the takeover to be final", func() bool {
+			final := v.status().Settlement.Finalized
+			return final != nil && *final == posting.Block
+		})
+		refusesAll(v.endpoints[v.S])
+		v.halt("theft")
+	})
+	t.Run("vouched for", func(t *testing.T) {
+		old, v, _, _, _ := afterATakeover(t)
+		v.confirmByTakeover()
+		refusesAll(v.endpoints[v.S])
+		wantCode(t, v.tryHalt(), api.CodeRetry)
+		old.kill()
+		must(t, v.admin.ConfirmChains(t.Context(), votersStopped))
+		v.halt("theft")
+	})
+}
+
+// The first restore posts nothing, so the second cannot know of it.
+func TestTakeoverStopsAClusterThoughItsRestoreWasBehindOnSettlement(t *testing.T) {
+	n, old := alone(t)
+	final, backup := old.finalizeAndBackUp()
+	old.stop()
+	low := grow(n.S, 3)[0]
+	first := n.elsewhere()
+	first.takeOver(backup)
+	first.start().confirm()
+	first.resumeEveryHalt()
+	first.outlives(final)
+
+	second := n.elsewhere()
+	second.endpoints[n.S].Lag(low)
+	takeover := takeoverIn(t, second.takeOver(backup))
+	second.endpoints[n.S].Lag(nil)
+	second.start()
+	n.S.Add(takeover)
+	second.halt("theft")
+	first.awaitTakenOver()
+}
