@@ -27,7 +27,8 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [Sealing a notice](seal.md): how one log shows which of its notices were agreed.
 - [The agreed log in the object store](log-copy.md): tails against whole backups, and drills that share the bucket.
 - [Trying to break recovery](breaking-recovery.md): slow and damaged stores, two restores in a row, and old voters.
-- [What no system can do](what-no-system-can-do.md): five limits of the promises, each with its proof.
+- [What no system can do](what-no-system-can-do.md): the limits of the promises, each with its proof.
+- [Old voters and full disks](old-voters-and-full-disks.md): seven cases, and what retry or refusal cures in each.
 - [Elections with no deadline](elections.md): voters say whom they back, so that no wait grows.
 - [The read path](read-path.md): floors against linearizable reads.
 - [Witnesses](witnesses.md): what a verdict must have heard, and why settlement is part of it.

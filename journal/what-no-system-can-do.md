@@ -51,6 +51,22 @@ So this holds for any system that waits only the promised time. A takeover that 
 
 **The takeover is signed with a secret that the running cluster never had, or was told to forget.** The cluster must ignore it, or any stranger or thief could stop it.
 The restore has an older backup and no store. It sees the same as in a world where that backup's own cluster was the last, and heeds the secret.
+A cluster that forgot no secret would escape half of this, but a thief could then stop it for ever. Its operator would found a new one, which is the same two worlds again.
+
+**A node of settlement trails through blocks that the cluster has never seen.** In one world settlement stalled, and is making those blocks now, so the voters must serve within 20 s.
+In the other it made them long ago, and then the takeover. The replies are the same. Timestamps keep no pace, and no promise may rest on a wall clock. So such a node counts as lying.
+
+[Old voters and full disks](old-voters-and-full-disks.md) has the parts of these cases that could be cured, and the tests.
+
+## Logs that no disk has room for
+
+A chain may publish without end, so some bound must refuse or drop its logs. That bound must come before the disk's end for one chain, or it could push out all the others'.
+In one world its nodes then live on, and in the other they die at that moment. Nothing tells the two apart beforehand, and nothing brings a log back from its hash.
+
+Holding the block at local-unsafe saves no log. Its checks still get retry for ever, and its consumers still wait for a void. So do those that would have been compared while the logs were in memory, and finalized.
+In the first world it stalls a sound chain as well.
+
+Test: `TestDisk_LogsThatNobodyHasCostNoLevelAndFellNoBlock`.
 
 ## Nodes that mislead
 
