@@ -130,18 +130,23 @@ func replicaCommand() *cobra.Command {
 		if !slices.Contains(f.workload.Replicas(), workload.Node(name)) {
 			return fmt.Errorf("this workload has no replica %q", name)
 		}
+		if f.workload.Derives(workload.Node(name)) && f.settlement == "" {
+			return fmt.Errorf("%s is of a derived chain, so it needs --settlement", name)
+		}
 		return f.runReplica(ctx, workload.Node(name), primary)
 	})
 	f.declareRestart(cmd)
 	cmd.Flags().StringVar(&name, "name", "", "which replica it is, as a workload would name it")
 	cmd.Flags().StringVar(&primary, "primary", "", "the URL of the node that it follows")
+	cmd.Flags().StringVar(&f.settlement, "settlement", "", "settlement's URL, for a replica of a derived chain")
 	requireFlags(cmd, "name", "primary")
 	return cmd
 }
 
 func (f *roleFlags) runReplica(ctx context.Context, name workload.Node, primary string) error {
 	return replica.Run(ctx, replica.Options{
-		Workload: f.workload, Name: name, Start: f.start, Dir: f.dir, Listen: f.listen, Primary: primary, Restart: f.restart,
+		Workload: f.workload, Name: name, Start: f.start, Dir: f.dir, Listen: f.listen,
+		Primary: primary, Settlement: f.settlement, Restart: f.restart,
 	})
 }
 

@@ -81,7 +81,9 @@ func chaosCommand() *cobra.Command {
 		Short: "Draw a workload of overlapping faults, run it, and judge it",
 		Long: `A seed always draws the same workload. It is saved as DIR/workload.yaml, for 'meridian run'.
 Seeds from 100000 up also give the chains replicas, and make nodes freeze, lag and lie.
-Those from 400000 up also void blocks, and force abandons.`,
+Those from 400000 up also void blocks, and force abandons.
+Those from 500000 up also have false words, rollbacks of sent blocks, and faults of agents, and the
+odd ones among them have derived chains.`,
 		Example: `  meridian chaos --seed 7
   seq 200 | xargs -P 8 -I N meridian chaos --seed N`,
 		Args: cobra.NoArgs,

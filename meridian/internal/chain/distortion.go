@@ -16,7 +16,7 @@ const lowerBy = 3
 type distortion struct {
 	// Key is that of the order, so that a repeated order does nothing.
 	Key string `json:",omitempty"`
-	// Do is a freeze, a lag or a lie; or a kill, for the catching up that follows it.
+	// Do is a freeze, a lag, a lie or a reset; or a kill, for the catching up that follows it.
 	Do          workload.Action
 	From, Until time.Time
 	How         string        `json:",omitempty"`
@@ -49,6 +49,8 @@ type past struct {
 type look struct {
 	head      *Block
 	finalized uint64
+	// derivedBy is the moment as of which a derived chain's node gives its safe head.
+	derivedBy time.Time
 	// fork, if set, takes the place of head.
 	fork                              *fork
 	trailing, falseReceipts, allFinal bool
@@ -86,13 +88,13 @@ func (p *past) heldAt(t time.Time) move {
 func (p *past) look(now time.Time, ancestor func(*Block, uint64) *Block) look {
 	active, held := p.inForce(now), p.moves[len(p.moves)-1]
 	if len(active) == 0 {
-		return look{head: held.head, finalized: held.finalized}
+		return look{head: held.head, finalized: held.finalized, derivedBy: now}
 	}
 	if i := slices.IndexFunc(active, func(d distortion) bool { return d.Do == workload.Freeze && d.From.Before(now) }); i >= 0 {
 		return p.look(active[i].From, ancestor)
 	}
 	held = p.heldAt(laggedTo(now, active))
-	l := look{head: held.head, finalized: held.finalized}
+	l := look{head: held.head, finalized: held.finalized, derivedBy: laggedTo(now, active)}
 	for _, d := range active {
 		p.apply(&l, d, now, ancestor)
 	}
@@ -112,6 +114,8 @@ func laggedTo(now time.Time, active []distortion) time.Time {
 
 func (p *past) apply(l *look, d distortion, now time.Time, ancestor func(*Block, uint64) *Block) {
 	switch {
+	case d.Do == workload.Reset:
+		l.derivedBy = time.Time{}
 	case d.How == workload.LieReceipts:
 		l.falseReceipts = true
 	case d.How == workload.LieFinality:

@@ -26,6 +26,8 @@ type view struct {
 	// trailing hides the blocks above the head even from those who know their hashes.
 	trailing      bool
 	falseReceipts bool
+	// derivation is zero unless the chain is derived.
+	derivation derivation
 }
 
 func (v *view) at(number uint64) *Block {
@@ -90,7 +92,7 @@ func (n *Node) AwaitCaughtUp(ctx context.Context) error {
 	}
 }
 
-// stageDistortion begins a freeze, a lag or a lie. It lasts its time from now, through any restart.
+// stageDistortion begins a freeze, a lag, a lie or a reset. It lasts its time from now, through any restart.
 func (n *Node) stageDistortion(_ context.Context, order control.Order) (control.Outcome, error) {
 	e, now := order.Event, time.Now()
 	err := n.distort(distortion{Key: order.Key, Do: e.Do, How: e.How, Delay: e.Delay, From: now, Until: now.Add(e.For), ForkAt: order.At})
@@ -132,6 +134,9 @@ func (n *Node) refresh() error {
 	n.view.finalized, n.view.trailing, n.view.falseReceipts = want.finalized, want.trailing, want.falseReceipts
 	if want.allFinal {
 		n.view.finalized = want.head.Number
+	}
+	if n.isDerived() {
+		defer n.showSafe(want)
 	}
 	if want.head == n.view.head() {
 		return nil

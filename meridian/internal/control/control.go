@@ -69,7 +69,7 @@ type Network struct {
 // Stages reports whether an event is for [Network.Inject].
 func Stages(e workload.Event) bool {
 	return e.Do == workload.Burst && e.Of == workload.OfMessages || slices.Contains([]workload.Action{
-		workload.Rollback, workload.Cycle, workload.Forge, workload.IgnoreNotices,
+		workload.Rollback, workload.FalseWord, workload.Cycle, workload.Forge, workload.IgnoreNotices,
 		workload.SettleOtherBlocks, workload.WithholdBatches, workload.SettlementReorg, workload.Flap,
 	}, e.Do)
 }

@@ -109,6 +109,7 @@ const (
 	kindAbandon
 	kindVoid
 	kindDeclare
+	kindSafe
 )
 
 // These are of the simulator's own conduct.
@@ -141,6 +142,7 @@ func (*Announce) kind() kind    { return kindAnnounce }
 func (*Abandon) kind() kind     { return kindAbandon }
 func (*Void) kind() kind        { return kindVoid }
 func (*Declare) kind() kind     { return kindDeclare }
+func (*Safe) kind() kind        { return kindSafe }
 
 // blank returns an empty record of the kind, or nil if the kind is unknown.
 func (k kind) blank() Record {
@@ -193,6 +195,8 @@ func (k kind) blank() Record {
 		return new(Void)
 	case kindDeclare:
 		return new(Declare)
+	case kindSafe:
+		return new(Safe)
 	case kindLateness:
 		return new(Lateness)
 	case kindRebuilt:

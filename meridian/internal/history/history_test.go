@@ -19,12 +19,12 @@ func samples() []Record {
 	block, id := api.Block{Number: 7, Hash: common.Hash{1}}, message.ChainIDFromUint64(9)
 	odd := Message{NoChain, math.MaxUint64, math.MaxUint64, math.MaxUint32, math.MaxUint32}
 	return []Record{
-		&Run{Name: "run", Start: 1, Chains: []Chain{{id, Second, Nodes{[]string{"a", "b"}, "a", 2}, block}}, Validators: []Validator{{"reader-0", false}}},
+		&Run{Name: "run", Start: 1, Chains: []Chain{{id, Second, Nodes{[]string{"a", "b"}, "a", 2}, true, block}}, Validators: []Validator{{"reader-0", false}}},
 		&End{2}, &Event{Do: "kill", Sides: [][]string{{"a"}, {"b"}}}, &Halt{1, 2, 3, NoChain}, &Resume{1, 2, 3},
 		&Usage{1, "node", 1.5, 2}, &Offered{1, 2, 3}, &Head{1, 2, block, Obey}, &Told{1, 2, 3}, &Seal{1, 2, block.Hash, 3},
 		&View{1, "chain-1-replica-0", block}, &MadeUp{Chain: 1, Logs: []Tag{5}},
 		&Announce{1, 2, 3, block, block, true, api.AnnounceReply{Outcome: api.OutcomePosted}},
-		&Declare{1, 2, Link{3, block.Hash}, 4, []Link{{5, block.Hash}}},
+		&Safe{1, "chain-1", block}, &Declare{1, 2, Link{3, block.Hash}, 4, []Link{{5, block.Hash}}},
 		&Abandon{1, 2, 3, 4, true, 5, 6}, &Void{1, 2, 3, block, 4},
 		&Floor{At: 7, Took: 900},
 		&Return{Node: "validator-1", Disk: "empty", Started: 7, Answered: 9},

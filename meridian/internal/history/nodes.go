@@ -30,6 +30,9 @@ type View struct {
 	Block api.Block
 }
 
+// Safe is a [View] of the block that a derived chain's node calls safe.
+type Safe View
+
 // MadeUp is a block of a lying node's fork, which the chain never built. The node writes it
 // before it shows the block. It needs no Consumed, and repeats do no harm.
 type MadeUp Block

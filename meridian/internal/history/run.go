@@ -39,6 +39,8 @@ type Chain struct {
 	// BlockTime is also what the validators are configured with.
 	BlockTime Time
 	Nodes     Nodes
+	// Derived says that its posted blocks are those that its nodes call safe.
+	Derived bool `json:",omitempty"`
 	// Anchor is final from the start, with all below it.
 	Anchor api.Block
 }

@@ -67,7 +67,7 @@ type Settlement struct {
 	Finalized uint64
 }
 
-// Batch is a BatchPosted log.
+// Batch is a BatchPosted log, or a derived chain's batch, which has no log.
 type Batch struct {
 	Chain       int
 	FirstNumber uint64

@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"slices"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/meridian/internal/history"
 )
@@ -72,7 +74,25 @@ const evidenceAge = 2 * history.Second
 // mayBeUnposted reports whether a notice of that moment may take b for unposted: "While Belay
 // cannot reach settlement, a block whose batch it has not seen counts as unposted."
 func (t *trial) mayBeUnposted(b *block, at moment) bool {
-	return t.maybe.lasting(window{b.settledSince(at), at}, func(e *epoch) bool { return e.reaches(t.settler) }) < evidenceAge
+	canLearn := func(e *epoch) bool { return e.reaches(t.settler) && (!b.chain.Derived || e.reaches(b.chain)) }
+	return t.maybe.lasting(window{b.settledSince(at), at}, canLearn) < evidenceAge
+}
+
+// creditFinal returns by when a block is finalized that became cross-safe at some moment, if it rests on a derived
+// chain. That chain's blocks are "credited to a settlement block no earlier than the one that they were derived from".
+// The judge allows the block that is settlement's head once Belay has had its time to catch up.
+func (t *trial) creditFinal(safe moment) moment {
+	whole := func(e *epoch) bool { return e.heard(func(v view) bool { return v.whole }) }
+	caughtUp := func(w window) bool { return t.maybe.always(t.lately(w), whole) && !t.disturbed.overlap(w) }
+	credited := safe + catchUp + t.run.NodeLag
+	for credited < t.lastMoment() && !caughtUp(window{credited, credited}) {
+		credited += pollPace
+	}
+	number := t.settler.headAt(credited).number
+	if i := slices.IndexFunc(t.settlement, func(s *history.Settlement) bool { return s.Finalized >= number }); i >= 0 {
+		return t.settlement[i].At
+	}
+	return never
 }
 
 // frozenGrace returns how long after a rollback a check may be valid, if it is over 10 s: "Frozen nodes keep

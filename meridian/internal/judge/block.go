@@ -37,6 +37,10 @@ type block struct {
 	lastPresent moment
 	// concurred is when agree nodes had first shown it.
 	concurred moment
+	// calledSafe is when agree nodes of a derived chain had first called it safe.
+	calledSafe moment
+	// surelyFinal, unless zero, is until when Belay may rightly show it as only cross-safe.
+	surelyFinal moment
 	// left has the times at which it left the published branch.
 	left []moment
 	// levels is its true level, which is zero unless it is canonical and sound.
@@ -70,7 +74,7 @@ type block struct {
 func newBlock(c *chain, named api.Block, parent *block) *block {
 	return &block{
 		chain: c, number: named.Number, hash: named.Hash, parent: parent, levels: steps[api.Level]{{}},
-		appeared: never, posted: never, published: never, batched: never, concurred: never,
+		appeared: never, posted: never, published: never, batched: never, concurred: never, calledSafe: never,
 	}
 }
 
@@ -88,6 +92,9 @@ func (b *block) levelRange(w window) (lowest, highest api.Level) {
 	lowest = api.Finalized
 	for _, step := range b.levels.during(w) {
 		lowest, highest = min(lowest, step.value), max(highest, step.value)
+	}
+	if w.from < b.surelyFinal {
+		lowest = min(lowest, api.CrossSafe)
 	}
 	return lowest, highest
 }

@@ -243,6 +243,8 @@ func (b *block) stands(w window) bool {
 	switch lowest, _ := b.levelRange(w); {
 	case f == nil:
 		return lowest > 0
+	case f.invalid && f.over < w.from: // A safe block of a derived chain has been judged afresh.
+		return lowest > 0
 	case f.invalid || f.cascade.excusedUntil >= w.from || f.cascade.presumed && f.over >= w.from:
 		return false
 	case lowest > 0:

@@ -99,6 +99,10 @@ func loadFacts(dirs []string) (*facts, error) {
 	if err := f.buildSources(only[*history.View](all), only[*history.MadeUp](all)); err != nil {
 		return nil, err
 	}
+	safe := only[*history.Safe](all)
+	for _, c := range f.chains {
+		c.noteSafe(safe)
+	}
 	if err := f.gatherAnnouncements(only[*history.Announce](all)); err != nil {
 		return nil, err
 	}

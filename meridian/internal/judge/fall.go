@@ -46,6 +46,8 @@ type cascade struct {
 	// batches until queuedUntil, and for settlement's next block until waitsUntil, "with retry meanwhile".
 	queuedUntil, waitsUntil moment
 	flap                    bool
+	// byBatch says that the chain went to other blocks because they were posted.
+	byBatch bool
 	// needless says that a chain gave up sound blocks because it was told to.
 	needless bool
 }

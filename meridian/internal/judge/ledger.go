@@ -90,7 +90,7 @@ func (r *replay) settle() {
 
 func (r *replay) take(batch []*block, finally bool) {
 	for _, b := range batch {
-		if b.invalid || b.parent != b.chain.settled || b.displaces() && r.refute(b) {
+		if b.invalid || b.parent != b.chain.settled || !r.mayCount(b) || (b.displaces() && r.refute(b)) {
 			return
 		}
 		b.chain.settled, b.posted = b, min(b.posted, r.now)

@@ -99,9 +99,8 @@ func (t *trial) measure(c *cascade, found *findings) CascadeReport {
 	report.LeaderLost = t.eventDuring(lasted, func(e *history.Event) bool {
 		return e.Leader && (e.Do == doKill || e.Do == doPause || e.Do == doPartition)
 	})
-	report.Sent = c.cause == api.CauseSettlementConflict || t.eventDuring(t.window(began, began), func(e *history.Event) bool {
-		return e.Sent && slices.Contains(e.Chains, c.chain.index)
-	})
+	sent := func(e *history.Event) bool { return e.Sent && slices.Contains(e.Chains, c.chain.index) }
+	report.Sent = c.byBatch || c.cause == api.CauseSettlementConflict || t.eventDuring(t.window(began, began), sent)
 	return report
 }
 

@@ -17,6 +17,7 @@ const (
 	doFreeze    = "freeze"
 	doLag       = "lag"
 	doLie       = "lie"
+	doReset     = "reset"
 	doFlood     = "flood"
 	doFlap      = "flap"
 	// A spell is a fault that follows from what a node showed, whatever the reason.
@@ -27,13 +28,13 @@ const (
 )
 
 func isFault(e *history.Event) bool {
-	return slices.Contains([]string{doKill, doPause, doPartition, doSlowLink, doFreeze, doLag, doLie, doFlood, doFlap}, e.Do)
+	return slices.Contains([]string{doKill, doPause, doPartition, doSlowLink, doFreeze, doLag, doLie, doReset, doFlood, doFlap}, e.Do)
 }
 
 // gatherFaults lists what can change who reaches whom. A freeze or a lag does so only through its spells.
 func (f *facts) gatherFaults() {
 	for _, e := range f.events {
-		if e.Do == doKill || e.Do == doPause || e.Do == doPartition || e.Do == doLie {
+		if e.Do == doKill || e.Do == doPause || e.Do == doPartition || e.Do == doLie || e.Do == doReset {
 			f.faults = append(f.faults, e)
 		}
 	}
@@ -48,6 +49,7 @@ func (f *facts) gatherFaults() {
 func (t *trial) gatherDisturbances() {
 	for _, e := range t.events {
 		switch {
+		case isAgent(e.Node):
 		case e.Do == doFlood:
 			t.floods = append(t.floods, window{e.Start, e.End})
 		case e.Do == doFlap:
@@ -136,10 +138,10 @@ func (e *epoch) look(v *view, sources []*chain) {
 		for _, n := range c.nodes {
 			if !e.connected(v.node, n.name) || e.ails(n.name, spellFrozen) {
 				v.unheard[n] = true
-			} else if heard++; !e.ails(n.name, spellBehind, doLie) {
+			} else if heard++; !e.ails(n.name, spellBehind, doLie, doReset) {
 				healthy++
 			}
-			faulty := !e.connected(v.node, n.name) || e.ails(n.name, spellBehind, doLie)
+			faulty := !e.connected(v.node, n.name) || e.ails(n.name, spellBehind, doLie, doReset)
 			e.nodeTrouble = e.nodeTrouble || faulty && e.connected(v.node, v.node)
 		}
 		v.hears, v.reaches = append(v.hears, heard >= c.agree), append(v.reaches, healthy >= c.agree)

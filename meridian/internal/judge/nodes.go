@@ -195,16 +195,31 @@ func (s *source) sight(head *block, at moment) *sight {
 
 // concur notes on each block when agree nodes had first shown it, or a block on top of it.
 func (s *source) concur() {
-	first := map[*block][]moment{}
-	for _, n := range s.nodes {
-		shown := map[*block]bool{}
+	heads := make([]steps[*block], len(s.nodes))
+	for i, n := range s.nodes {
 		for _, view := range n.views {
-			for b := view.value.head; b != nil && !shown[b]; b = b.parent {
-				shown[b], first[b] = true, append(first[b], view.at)
+			heads[i].set(view.at, view.value.head)
+		}
+	}
+	for b, at := range firstCovered(heads, s.agree) {
+		b.concurred = at
+	}
+}
+
+// firstCovered takes some nodes' heads, and returns when enough of the nodes had first had each block under theirs.
+func firstCovered(nodes []steps[*block], enough int) map[*block]moment {
+	times := map[*block][]moment{}
+	for _, heads := range nodes {
+		covered := map[*block]bool{}
+		for _, head := range heads {
+			for b := head.value; b != nil && !covered[b]; b = b.parent {
+				covered[b], times[b] = true, append(times[b], head.at)
 			}
 		}
 	}
-	for b, times := range first {
-		b.concurred = nth(times, s.agree)
+	first := map[*block]moment{}
+	for b := range times {
+		first[b] = nth(times[b], enough)
 	}
+	return first
 }

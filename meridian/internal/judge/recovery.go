@@ -18,7 +18,7 @@ type agreement struct {
 func (t *trial) calms(validator int) []moment {
 	last := t.run.Start
 	for _, e := range t.events {
-		if isFault(e) {
+		if isFault(e) && !isAgent(e.Node) { // "Every promise holds [...] while one is dead, paused or cut off."
 			last = max(last, t.endsFor(validator, e))
 		}
 	}
@@ -58,7 +58,7 @@ func (t *trial) judgeRecovery(found *findings, r *history.Status, w window) {
 
 // keptUp reports whether the true head at the level was no higher than b at some moment of w.
 func (b *block) keptUp(level api.Level, w window) bool {
-	return !b.chain.heads[level].always(w, func(head *block) bool { return head.number > b.number })
+	return !b.chain.heads[level].always(w, func(head *block) bool { return head.surely(level, w.from).number > b.number })
 }
 
 // roseTo reports whether b reached the level during w. A higher head before then

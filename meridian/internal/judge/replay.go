@@ -55,6 +55,7 @@ func (t *trial) replayTruth() {
 		}
 	}
 	t.traceSupport()
+	t.dateFinality()
 }
 
 // start makes the anchor, and all below it, final from the beginning of time.
@@ -96,6 +97,9 @@ func (r *replay) writeScript() {
 		if len(b.parent.named) > 0 && b.concurred != never {
 			add(b.concurred, func() { r.publish(b.chain.published, history.Publish) }) // Its parent may return.
 		}
+		if b.calledSafe != never && b.calledSafe != b.parent.calledSafe {
+			add(b.calledSafe, func() { r.unsettled = true })
+		}
 	}
 	slices.SortStableFunc(r.script, func(a, b cue) int { return cmp.Compare(a.at, b.at) })
 }
@@ -111,9 +115,11 @@ func (r *replay) publish(head *block, move history.Move) {
 	left := branch(fork(head.chain.published, head), head.chain.published)
 	head.chain.published = head
 	c := &cascade{cause: api.CauseRollback, chain: head.chain, needless: move == history.Obey, flap: move == history.Flap}
-	if move == history.Switch {
+	c.byBatch = move == history.Switch
+	if c.byBatch && !head.chain.Derived {
 		c.cause = api.CauseSettlementConflict
 	}
+	r.unpost(head.chain)
 	r.rebranch(head.chain, c)
 	for _, b := range left {
 		if b.level == 0 {
@@ -173,6 +179,10 @@ func (r *replay) join(b *block) {
 // resolve applies the rules until nothing more falls, then lets blocks rise.
 func (r *replay) resolve() {
 	resettled := r.fall()
+	r.revive()
+	if r.unsettled {
+		resettled = r.fall() || resettled
+	}
 	r.raise(api.CrossUnsafe)
 	if resettled {
 		r.raise(api.CrossSafe)

@@ -53,7 +53,7 @@ func (t *trial) definiteAt(q *history.Check, w window) (valid, invalid moment) {
 		rose, safe := never, false
 		for b := range p.blocks(holders) {
 			needed := b.validFrom(q.MinLevel, w.from)
-			rose = min(rose, b.levels.first(w, func(level api.Level) bool { return level >= needed }))
+			rose = min(rose, b.roseAt(needed, w))
 			safe = safe || len(b.falls) == 0 && b.appeared <= w.from
 		}
 		if valid = max(valid, rose); !safe {
@@ -61,6 +61,17 @@ func (t *trial) definiteAt(q *history.Check, w window) (valid, invalid moment) {
 		}
 	}
 	return valid, invalid
+}
+
+// roseAt returns the first moment of w at which b surely had a level, or never.
+func (b *block) roseAt(needed api.Level, w window) moment {
+	if needed == api.Finalized {
+		w.from = max(w.from, b.surelyFinal)
+	}
+	if w.from > w.to {
+		return never
+	}
+	return b.levels.first(w, func(level api.Level) bool { return level >= needed })
 }
 
 // deniedAt returns the first moment of w at which m was truly invalid. That changes only with a head.

@@ -10,7 +10,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/meridian-network/belay/meridian/internal/chain"
+	"github.com/meridian-network/belay/meridian/internal/feed"
 	"github.com/meridian-network/belay/meridian/internal/history"
 	"github.com/meridian-network/belay/meridian/internal/sleep"
 	"github.com/meridian-network/belay/meridian/internal/traffic"
@@ -30,7 +33,9 @@ type Options struct {
 	Listen string
 	// Primary is the URL of the node to follow, as http://host:port. It need not be up yet.
 	Primary string
-	Restart chain.Restart
+	// Settlement is the URL from which a derived chain's replica learns of batches.
+	Settlement string
+	Restart    chain.Restart
 }
 
 // Run runs a replica until ctx ends, and then returns nil. It listens only once it has the anchor.
@@ -71,5 +76,9 @@ func Run(ctx context.Context, o Options) (err error) {
 	if err != nil {
 		return err
 	}
-	return node.Serve(ctx, listener, nil)
+	group, serving := errgroup.WithContext(ctx)
+	settlement := feed.Share(serving, plan, nil, o.Settlement).Settlement
+	group.Go(func() error { return node.Derive(serving, settlement, o.Workload.Network.Nodes.Lag) })
+	group.Go(func() error { return node.Serve(serving, listener, nil) })
+	return group.Wait()
 }

@@ -110,7 +110,7 @@ func (r *run) opening(f *firing) history.Event {
 	record := history.Event{
 		Do: string(f.Do), Start: history.Now(), Node: string(f.cast.of(f.Node)), OneWay: f.OneWay,
 		Disk: string(f.Disk), Chains: f.Chains, Factor: f.Factor, Of: cmp.Or(f.Of, f.With), Behind: f.Behind, How: f.How,
-		Sent: f.Sent,
+		Sent: f.Sent || f.Do == workload.FalseWord,
 	}
 	if f.NamesChain() {
 		record.Chains = []int{f.Chain}
@@ -158,7 +158,8 @@ func (r *run) effectOf(e workload.Event) effect {
 	return map[workload.Action]effect{
 		workload.Kill: r.kill, workload.Pause: r.pause, workload.Partition: r.partition,
 		workload.SlowLink: r.slowLink, workload.Halt: r.halt, workload.Burst: r.burstChecks,
-		workload.Freeze: r.distort, workload.Lag: r.distort, workload.Lie: r.distort, workload.Flood: r.flood,
+		workload.Freeze: r.distort, workload.Lag: r.distort, workload.Lie: r.distort, workload.Reset: r.distort,
+		workload.Flood:   r.flood,
 		workload.Abandon: r.abandon, workload.ForceAbandon: r.forceAbandon, workload.Void: r.void, workload.SlowCPU: r.slowCPU,
 		workload.FullDisk: r.fullDisk, workload.SlowDisk: r.slowDisk, workload.WrongClock: r.wrongClock, workload.LosePackets: r.losePackets,
 	}[e.Do]

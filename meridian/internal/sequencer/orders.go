@@ -67,7 +67,7 @@ func (s *sequencer) accept(order control.Order) error {
 		return s.rollBack(order)
 	case workload.Cycle:
 		return s.joinRing(order)
-	case workload.Forge, workload.SettleOtherBlocks:
+	case workload.Forge, workload.SettleOtherBlocks, workload.FalseWord:
 		return s.queue(order)
 	case workload.IgnoreNotices:
 		s.state.IgnoreUntil = later(s.state.IgnoreUntil, until)

@@ -35,7 +35,7 @@ func (s *sequencer) makeOthers() error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.state.Others = others
+	s.state.Others, s.state.OthersDropped = others, false
 	return nil
 }
 
@@ -87,6 +87,9 @@ func (s *sequencer) switchToOthers() error {
 		return err
 	}
 	s.state.Others = nil
+	if s.state.OthersDropped {
+		return s.state.save()
+	}
 	outcome := control.Outcome{Depth: len(others), Detail: fmt.Sprintf("left %s for %s, which had settled", old.Ref(), head.Ref())}
 	return s.state.finish(*s.state.firstPending(isSettleOther), outcome)
 }

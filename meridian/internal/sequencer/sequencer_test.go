@@ -236,3 +236,15 @@ func TestLoadIsOfferedWhileTheSequencerIsBehind(t *testing.T) {
 	stalled := n.await("both rewinds", func(f *facts) bool { return f.head(0).Number == 1 && f.head(1).Number == 1 })
 	n.await("two more seconds of load", func(f *facts) bool { return f.offered >= stalled.offered+120 })
 }
+
+func TestAFalseWordsBatchLandsAndTheChainGoesBack(t *testing.T) {
+	n := startNetwork(t, "")
+	n.inject("{do: false_word, chain: 0, delay: 1ms}")
+	f := n.await("a return", func(f *facts) bool { return f.move(0, history.Switch) != nil })
+	left, back := f.move(0, history.Rollback), f.move(0, history.Switch).Block
+	wasPublished := slices.ContainsFunc(f.moves[0], func(h *history.Head) bool { return h.At < left.At && h.Block == back })
+	if !wasPublished || back.Number != left.Block.Number+1 {
+		t.Errorf("rewound to %v, and then went to %v", left.Block, back)
+	}
+	n.await("settling on top", func(f *facts) bool { return f.settled(0) > back.Number })
+}

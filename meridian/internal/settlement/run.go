@@ -117,7 +117,15 @@ func (s *settlement) build(parent common.Hash, number uint64, batches []traffic.
 		Number: number, Timestamp: s.plan.Settlement.Timestamp(number),
 		Layers: []traffic.Layer{{Seed: number<<16 + uint64(s.node.Attempts(number))}},
 	}
-	draft, err := s.node.Build(context.Background(), parent, chain.Contents{Block: block, Batches: batches})
+	contents := chain.Contents{Block: block}
+	for _, batch := range batches {
+		if s.plan.Workload.IsDerived(batch.Chain) {
+			contents.Unlogged = append(contents.Unlogged, batch)
+		} else {
+			contents.Batches = append(contents.Batches, batch)
+		}
+	}
+	draft, err := s.node.Build(context.Background(), parent, contents)
 	if err != nil {
 		return nil, err
 	}

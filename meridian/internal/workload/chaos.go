@@ -27,6 +27,7 @@ var chaosActions = []Action{
 // Chaos draws a light workload in which each of chaosActions happens at least rounds times, and many overlap.
 // It takes disks from only a minority of the voters, so every promise must hold.
 // Seeds from [FirstNodeFaultSeed] up also have replicas, and faults of nodes, and those from [FirstDecreeSeed] an operator's decrees.
+// Those from [FirstWordSeed] have more still.
 func Chaos(seed uint64, rounds int) *Workload {
 	d := &draw{Rand: rand.New(rand.NewPCG(seed, 0)), w: Default()}
 	w := d.w
@@ -48,6 +49,12 @@ func Chaos(seed uint64, rounds int) *Workload {
 	}
 	if seed >= FirstDecreeSeed {
 		d.decrees(rounds)
+	}
+	if seed >= FirstWordSeed {
+		if seed%2 == 1 {
+			d.derivedChains(rounds)
+		}
+		d.words(rounds)
 	}
 	slices.SortStableFunc(w.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 	return w

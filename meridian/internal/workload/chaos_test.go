@@ -69,3 +69,22 @@ func TestSourcesPerChainFavoursBusyChains(t *testing.T) {
 		t.Errorf("the busiest chain has %d consumers, and the quietest %d", consumers[0], consumers[199])
 	}
 }
+
+func TestTheNewestSeedsTryWordsAgentsAndDerivedChains(t *testing.T) {
+	seen := map[string]bool{}
+	for seed := range uint64(20) {
+		w := Chaos(FirstWordSeed+seed, 1)
+		wantRoundTrip(t, w)
+		if derived := len(w.Network.Derived) > 0; derived != (seed%2 == 1) {
+			t.Errorf("seed %d has the derived chains %v", w.Seed, w.Network.Derived)
+		}
+		for _, e := range w.Events {
+			seen[string(e.Do)], seen[string(e.Node.Role())], seen[fmt.Sprint("sent: ", e.Sent)] = true, true, true
+		}
+	}
+	for _, want := range []string{"false_word", "reset", "flap", "agent", "sent: true"} {
+		if !seen[want] {
+			t.Errorf("no seed drew %s", want)
+		}
+	}
+}

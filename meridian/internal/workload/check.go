@@ -126,6 +126,9 @@ func (c *checker) network(n Network) {
 		c.chain(field, chain)
 		c.blockTime(field, n.BlockTimeOverrides[chain])
 	}
+	for i, chain := range n.Derived {
+		c.chain(fmt.Sprintf("network.derived[%d]", i), chain)
+	}
 	within(c, "network.users", n.Users, 1, math.MaxInt32)
 	within(c, "network.micros_per_log", n.MicrosPerLog, 0, 1e6)
 	c.wholeSeconds("network.expiry_window", n.ExpiryWindow)

@@ -33,7 +33,10 @@ type eventRule struct {
 func (c *checker) eventRules(e *Event) []eventRule {
 	return []eventRule{
 		{"for", func(f string) { atLeast(c, f, e.For, time.Millisecond) }},
-		{"chain", func(f string) { c.chain(f, e.Chain) }},
+		{"chain", func(f string) {
+			c.chain(f, e.Chain)
+			c.require(e.Do != FalseWord || !c.w.IsDerived(e.Chain), f, "a derived chain's node does not leave its batches")
+		}},
 		{"chains", func(f string) { c.ring(f, e.Chains) }},
 		{"depth", func(f string) {
 			if !c.written(f) {
@@ -47,6 +50,7 @@ func (c *checker) eventRules(e *Event) []eventRule {
 		{"node", func(f string) {
 			c.node(f, e.Node)
 			c.require(!e.Distorts() || e.Node.ServesBlocks(), f, "%s needs a node of a chain or of settlement", e.Do)
+			c.require(e.Do != Reset || c.w.Derives(e.Node), f, "reset needs a node of a derived chain")
 			c.require(!e.HarmsMachine() || e.Node.IsValidator(), f, "%s needs a validator", e.Do)
 		}},
 		{"behind", func(f string) {
@@ -62,7 +66,8 @@ func (c *checker) eventRules(e *Event) []eventRule {
 		}},
 		{"how", func(f string) {
 			oneOf(c, f, e.How, LieFork, LieLower, LieReceipts, LieFinality)
-			c.require(e.How != LieFinality || e.Node.Primary() == SettlementNode, f, "only a node of settlement can lie about finality")
+			hasFinality := e.Node.Primary() == SettlementNode || c.w.Derives(e.Node)
+			c.require(e.How != LieFinality || hasFinality, f, "only a node of settlement, or of a derived chain, can lie about finality")
 		}},
 		{"with", func(f string) {
 			oneOf(c, f, e.With, FloodChecks, FloodReads, FloodSubscriptions, FloodConnections, FloodJunk)

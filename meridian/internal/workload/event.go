@@ -14,6 +14,7 @@ type Action string
 // The actions. docs/meridian.md says what each does.
 const (
 	Rollback          Action = "rollback"
+	FalseWord         Action = "false_word"
 	Cycle             Action = "cycle"
 	Forge             Action = "forge"
 	IgnoreNotices     Action = "ignore_notices"
@@ -29,6 +30,7 @@ const (
 	Freeze            Action = "freeze"
 	Lag               Action = "lag"
 	Lie               Action = "lie"
+	Reset             Action = "reset"
 	Abandon           Action = "abandon"
 	ForceAbandon      Action = "force_abandon"
 	Void              Action = "void"
@@ -128,6 +130,7 @@ type Event struct {
 // beyond at, do, every and times.
 var fields = map[Action]struct{ needs, may []string }{
 	Rollback:          {[]string{"chain"}, []string{"depth", "reemit", "sent"}},
+	FalseWord:         {[]string{"chain", "delay"}, []string{"depth"}},
 	Cycle:             {[]string{"chains"}, []string{"circular"}},
 	Forge:             {[]string{"chain"}, nil},
 	IgnoreNotices:     {[]string{"chain", "for"}, nil},
@@ -143,6 +146,7 @@ var fields = map[Action]struct{ needs, may []string }{
 	Freeze:            {[]string{"node", "for"}, nil},
 	Lag:               {[]string{"node", "delay", "for"}, nil},
 	Lie:               {[]string{"node", "how", "for"}, nil},
+	Reset:             {[]string{"node", "for"}, nil},
 	Abandon:           {[]string{"chain"}, nil},
 	ForceAbandon:      {[]string{"chain", "for"}, nil},
 	Void:              {[]string{"chain"}, []string{"depth"}},
@@ -270,7 +274,7 @@ func (e Event) NamesChain() bool { return e.has("chain") }
 func (e Event) IsDecree() bool { return e.Do == Abandon || e.Do == ForceAbandon || e.Do == Void }
 
 // Distorts reports whether the event changes what its node shows Belay, and nothing else.
-func (e Event) Distorts() bool { return e.Do == Freeze || e.Do == Lag || e.Do == Lie }
+func (e Event) Distorts() bool { return e.Do == Freeze || e.Do == Lag || e.Do == Lie || e.Do == Reset }
 
 // HarmsMachine reports whether the event befalls the disk or the clock of a validator that runs on.
 func (e Event) HarmsMachine() bool { return e.Do == FullDisk || e.Do == SlowDisk || e.Do == WrongClock }

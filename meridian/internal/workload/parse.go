@@ -110,7 +110,6 @@ func (c *checker) index(path string, node ast.Node) {
 		for _, pair := range n.Values {
 			field := join(path, pair.Key.GetToken().Value)
 			c.note(field, pair.Key.GetToken())
-			c.require(field != "network.derived", field, "Belay has no derived chains yet, so this workload cannot run")
 			c.index(field, pair.Value)
 		}
 	case *ast.SequenceNode:

@@ -36,15 +36,8 @@ func TestStandardWorkloadsSurviveBeingSaved(t *testing.T) {
 	if len(paths) < 7 {
 		t.Fatalf("found only %v", paths)
 	}
-	refused := map[string]string{"stock-peak.yaml": "no derived chains yet"}
 	for _, path := range append(paths, "testdata/example.yaml") {
 		w, err := Load(path)
-		if want, ok := refused[filepath.Base(path)]; ok {
-			if err == nil || !strings.Contains(err.Error(), want) {
-				t.Errorf("%s: got %v, want ...%s...", path, err, want)
-			}
-			continue
-		}
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -132,7 +125,8 @@ func TestErrorsNameTheLineAndField(t *testing.T) {
 		{"checks:\n  mix: {real: 0.5}", 2, "checks.mix", "add up to 0.5"},
 		{"checks:\n  min_level: {safe: 1}", 2, "checks.min_level.safe", "unknown field"},
 		{"\ncluster: {voters: 2}", 2, "cluster.voters", "1, 3 or 5"},
-		{"network:\n  derived: [1]", 2, "network.derived", "no derived chains yet"},
+		{"network:\n  derived: [4]", 2, "network.derived[0]", "no chain 4"},
+		{"events: [{at: 1s, do: reset, node: chain-1, for: 1s}]", 1, "events[0].node", "a node of a derived chain"},
 		{events + "{at: 1s, do: set_route, from: 1, min_level: cross-safe}", 3, "events[1].do", "no routes yet"},
 		{"network:\n  block_time: 10ms", 2, "network.block_time", "at least 100ms"},
 		{"network:\n  micros_per_log: -1", 2, "network.micros_per_log", "from 0"},

@@ -12,6 +12,7 @@ network:
   link_delay: 0ms                 # one way, between all processes
   micros_per_log: 7               # the time that a node takes over each log of a reply, as geth does; default 0
   nodes: {per_chain: 3, settlement: 3, lag: 30ms}   # a chain's first is its sequencer's own; the others are replicas, that far behind
+  derived: [8, 9]                 # chains that emit no BatchPosted, and whose nodes have a safe head
   announce_rewinds: true          # sequencers call belay_announceRewind
 settlement: {block_time: 12s, batch_interval: 30s, finality_delay: 120s}
 cluster:
@@ -62,4 +63,6 @@ events:                           # any event may repeat: every: 20s, times: 3 (
   - {at: 150s, do: flood, with: checks, factor: 10, for: 20s}                # or reads, subscriptions, connections, junk
   - {at: 160s, do: flap, chain: 6, per_second: 20, for: 10s}                 # between two branches of its newest block
   - {at: 165s, do: rollback, chain: 2, depth: 3, sent: true}                 # the batcher had those blocks, in a batch that never lands
+  - {at: 166s, do: false_word, chain: 1, depth: 2, delay: 1s}                # drops them that long after its next batch, as unsent; the batch lands
+  - {at: 167s, do: reset, node: chain-8-replica-0, for: 5s}                  # calls only its anchor safe
   - {at: 170s, do: slow_cpu, node: follower, share: 0.75, for: 5s}           # it loses that share of its CPU time
