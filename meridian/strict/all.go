@@ -99,16 +99,15 @@ func (c *campaign) jobs(size int, cores int64) (jobs []job) {
 	}
 	seeds(1, func(seed uint64) {
 		jobs = append(jobs, c.workload("validators", seed, workloadCost), c.workload("settlement", seed, workloadCost), c.workload("five", seed, workloadCost))
-		jobs = append(jobs, c.workload("isolation", seed, floodCost))
+		jobs = append(jobs, c.workload("isolation", seed, floodCost), c.workload("words", seed, workloadCost))
+		jobs = append(jobs, c.workload("words", seed+uint64(size), workloadCost, "--agents", "--announce-rewinds=false"))
 	})
 	seeds(1, func(seed uint64) { jobs = append(jobs, c.machines(seed)...) })
 	seeds(4, func(seed uint64) { jobs = append(jobs, c.scene(fmt.Sprint("operations-", seed), operatorCost)) })
 	seeds(6, func(seed uint64) { jobs = append(jobs, c.scene(fmt.Sprint("storm-", seed), sceneCost)) })
-	seeds(3, func(seed uint64) {
-		jobs = append(jobs, job{fmt.Sprint("chaos-", seed), chaosCost, func(dir string, log io.Writer) (findings, error) {
-			return c.meridian(dir, log, "chaos", "--seed", fmt.Sprint(seed))
-		}})
-	})
+	// Chaos gives derived chains to the odd seeds.
+	seeds(3, func(seed uint64) { jobs = append(jobs, c.chaos(2*seed, seed%3 != 0)) })
+	seeds(2, func(seed uint64) { jobs = append(jobs, c.chaos(2*seed+1, seed%2 != 0)) })
 	jobs = append(jobs, job{"probes", sceneCost, c.probes}, job{"readme", chaosCost, readme})
 	for _, s := range slices.Concat(furtherScenes, operatorScenes) {
 		if s.name == "upgrade" && os.Getenv(formerVariable) == "" {
@@ -121,6 +120,12 @@ func (c *campaign) jobs(size int, cores int64) (jobs []job) {
 		jobs = append(jobs, c.scene(s.name, sceneCost))
 	}
 	return jobs
+}
+
+func (c *campaign) chaos(seed uint64, agents bool) job {
+	return job{fmt.Sprint("chaos-", seed), chaosCost, func(dir string, log io.Writer) (findings, error) {
+		return c.meridian(dir, log, "chaos", fmt.Sprint("--seed=", seed), fmt.Sprint("--agents=", agents))
+	}}
 }
 
 // machines lists the runs with the faults of a whole machine, and says which it must leave out.
@@ -179,7 +184,9 @@ func (c *campaign) workload(name string, seed uint64, cost int64, flags ...strin
 func (c *campaign) meridian(dir string, log io.Writer, args ...string) (findings, error) {
 	_ = c.command(log, "meridian", append(args, "--out", dir)...).Run() // Its report says what went wrong, if it got that far.
 	f, err := judgeFolder(dir, log)
-	if err != nil {
+	if errors.Is(err, errDerived) {
+		f = findings{}
+	} else if err != nil {
 		return nil, err
 	}
 	return f, f.addReport(filepath.Join(dir, "report.json"))

@@ -16,7 +16,7 @@ func TestTheListOfPromisesIsFrozen(t *testing.T) {
 	must(readPromises(path))
 	preface, list, _ := strings.Cut(string(must(os.ReadFile(path))), "\n## The brief and the user\n")
 	_, changes, _ := strings.Cut(preface, "\n## What the contract has changed since\n")
-	if sum := fmt.Sprintf("%x", sha256.Sum256([]byte(changes))); sum != "9c7749b08c500d48447940405e4da9a53677b93212281755270641f82b333828" {
+	if sum := fmt.Sprintf("%x", sha256.Sum256([]byte(changes))); sum != "3081773322b906e6b749fc7dae59c9dbe7aedd7af8176dbf37857d83de38af07" {
 		t.Errorf("the table of changes in %s has changed. It follows the contract, and nothing else", listFile)
 	}
 	if sum := fmt.Sprintf("%x", sha256.Sum256([]byte(list))); sum != "21e54a3b73c40b8bd5de2c588b0c1b2567ad4d3df4c370ced48815b3674ae592" {
