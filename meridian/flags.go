@@ -21,6 +21,7 @@ type networkFlags struct {
 	runner.Options
 	tuning  string
 	isolate bool
+	agents  bool
 	gather  bool
 }
 
@@ -34,6 +35,9 @@ func (f *networkFlags) declare(cmd *cobra.Command) {
 	flags.IntVar(&f.ValidatorCores, "validator-cores", 0, "hold each validator to this many cores, its own if the machine has enough")
 	flags.StringVar(&f.tuning, "tuning", "", "the validators' tuning, in YAML, such as '{election_timeout: 500ms}'")
 	flags.StringVar(&f.DataDir, "data-dir", "", "keep the validators' data folders here, rather than with their logs")
+	// --agents spares an unannounced rollback its wait for settlement. It is off by default, as an agent is optional, and every
+	// promise must hold without one. Give it to measure or test what agents add. See journal/simulated-agents.md.
+	flags.BoolVar(&f.agents, "agents", false, "run a 'belay agent' beside each chain's node, and have its batcher get blocks through it")
 	// --isolate lets you cut and slow links in a network that is already up. No gain was measured. It is off by default, as it needs
 	// unprivileged user namespaces, and a workload that cuts or slows links gets them anyway. Give it to `meridian up` if you will
 	// inject such faults. See journal/real-faults.md and docs/meridian.md.
@@ -43,6 +47,7 @@ func (f *networkFlags) declare(cmd *cobra.Command) {
 // complete fills in the options that follow from the flags.
 func (f *networkFlags) complete(cmd *cobra.Command) (err error) {
 	f.Progress = cmd.OutOrStdout()
+	f.Workload.Cluster.Agents = f.Workload.Cluster.Agents || f.agents
 	if err := yaml.UnmarshalWithOptions([]byte(f.tuning), &f.Tuning, yaml.Strict()); err != nil {
 		return fmt.Errorf("--tuning: %w", err)
 	}

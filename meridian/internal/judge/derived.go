@@ -33,10 +33,8 @@ func (r *replay) mayCount(b *block) bool {
 // unpost takes a derived chain's settled head down to its published branch: "A chain that leaves a posted block does
 // not roll it back, unless it is derived."
 func (r *replay) unpost(c *chain) {
-	if c.Derived {
-		c.settled, c.settledFinally = fork(c.settled, c.published), fork(c.settledFinally, c.published)
-		r.unsettled = true
-	}
+	c.settled, c.settledFinally = fork(c.settled, c.published), fork(c.settledFinally, c.published)
+	r.unsettled = true
 }
 
 // revive brings back what has become sound: "A safe block that was not voided, and what is built on it, is judged

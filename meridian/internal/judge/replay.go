@@ -97,7 +97,8 @@ func (r *replay) writeScript() {
 		if len(b.parent.named) > 0 && b.concurred != never {
 			add(b.concurred, func() { r.publish(b.chain.published, history.Publish) }) // Its parent may return.
 		}
-		if b.calledSafe != never && b.calledSafe != b.parent.calledSafe {
+		withItsParent := b.parent != b.chain.anchor && b.parent.calledSafe == b.calledSafe
+		if b.calledSafe != never && !withItsParent {
 			add(b.calledSafe, func() { r.unsettled = true })
 		}
 	}
@@ -119,7 +120,9 @@ func (r *replay) publish(head *block, move history.Move) {
 	if c.byBatch && !head.chain.Derived {
 		c.cause = api.CauseSettlementConflict
 	}
-	r.unpost(head.chain)
+	if head.chain.Derived && (len(left) > 0 || head.batched <= r.now) {
+		r.unpost(head.chain)
+	}
 	r.rebranch(head.chain, c)
 	for _, b := range left {
 		if b.level == 0 {

@@ -65,7 +65,7 @@ func (h *Hosts) check(o *Options) error {
 func (h *Hosts) of(w *workload.Workload, n workload.Node) string {
 	deal := func(hosts []string, i int) string { return hosts[i%len(hosts)] }
 	switch n.Role() {
-	case workload.RoleChain:
+	case workload.RoleChain, workload.RoleAgent:
 		return deal(h.Chains, n.Index())
 	case workload.RoleReplica:
 		return deal(h.Chains, n.Primary().Index()+1+n.Index())

@@ -11,7 +11,7 @@ import (
 	"github.com/meridian-network/belay/meridian/internal/workload"
 )
 
-// service is one of a node's listeners. Only validators have more than the first.
+// service is one of a node's listeners. Only validators and agents have more than the first.
 type service int
 
 const (
@@ -23,9 +23,19 @@ const (
 	validatorServices
 )
 
+// An agent's listeners.
+const (
+	batcherService service = iota
+	validatorsService
+	agentServices
+)
+
 func services(n workload.Node) int {
 	if n.IsValidator() {
 		return int(validatorServices)
+	}
+	if n.IsAgent() {
+		return int(agentServices)
 	}
 	return 1
 }
@@ -109,7 +119,7 @@ func (r *run) ports() ([]int, error) {
 }
 
 // shareCores holds each validator to its cores. Where the machine has enough, they are its own,
-// and the simulator keeps off them.
+// and the simulator and the agents keep off them.
 func (r *run) shareCores() error {
 	if r.ValidatorCores == 0 {
 		return nil
@@ -158,3 +168,5 @@ func (r *run) urls(names []workload.Node) (urls []string) {
 }
 
 func (n *node) url(s service) string { return "http://" + n.addrs[s] }
+
+func (n *node) socket() string { return "ws://" + n.addrs[rpcService] }

@@ -43,6 +43,9 @@ func (s *sequencer) stage(ctx context.Context, order control.Order) (control.Out
 				return control.Outcome{}, err
 			}
 		}
+		if order.Event.Sent {
+			s.handToBatcher(ctx, s.node.Head().Number) // An agent that gives nothing may rightly call them unsent.
+		}
 		s.mu.Lock()
 		err := s.accept(order)
 		outcome, ok := s.state.outcome(order.Key)

@@ -212,12 +212,16 @@ func list[T any](items []T) string {
 }
 
 // Schedule returns every occurrence of every event in order of time, and among equals in the
-// order written. An occurrence's index here identifies it throughout the run. It leaves out what befalls only agents.
+// order written. An occurrence's index here identifies it throughout the run.
+// If there are no agents, it leaves out what befalls only them.
 func (w *Workload) Schedule() (events []Event) {
+	if w.Cluster.Agents {
+		return w.unrolled()
+	}
 	for _, e := range w.unrolled() {
 		e.Sides = withoutAgents(e.Sides)
 		partsNobody := e.Do == Partition && len(e.Sides) < 2
-		if !e.Node.isAgent() && !partsNobody {
+		if !e.Node.IsAgent() && !partsNobody {
 			events = append(events, e)
 		}
 	}
@@ -253,7 +257,7 @@ func (w *Workload) Shorten(duration time.Duration) error {
 
 func withoutAgents(sides [][]Node) (rest [][]Node) {
 	for _, side := range sides {
-		if side = slices.DeleteFunc(slices.Clone(side), Node.isAgent); len(side) > 0 {
+		if side = slices.DeleteFunc(slices.Clone(side), Node.IsAgent); len(side) > 0 {
 			rest = append(rest, side)
 		}
 	}

@@ -31,7 +31,7 @@ const (
 	RoleEntry      Role = "entry"
 	RoleSettlement Role = "settlement"
 	RoleReplica    Role = "replica"
-	// RoleAgent would run beside a chain's node. No run starts one, so its events are skipped.
+	// RoleAgent runs beside a chain's own node. In a run without agents, its events are skipped.
 	RoleAgent Role = "agent"
 )
 
@@ -77,11 +77,12 @@ func (n Node) IsValidator() bool {
 	return n.Role() == RoleVoter || n.Role() == RoleReader || n == Leader || n == Follower
 }
 
-func (n Node) isAgent() bool { return n.Role() == RoleAgent }
+// IsAgent reports whether the node is a chain's agent.
+func (n Node) IsAgent() bool { return n.Role() == RoleAgent }
 
-// Nodes returns every node: settlement, the chains, the validators, the entry points, then the replicas.
+// Nodes returns every node: settlement, the chains, the validators, the entry points, the replicas, then the agents.
 func (w *Workload) Nodes() []Node {
-	return slices.Concat([]Node{SettlementNode}, w.ChainNodes(), w.Validators(), w.EntryNodes(), w.Replicas())
+	return slices.Concat([]Node{SettlementNode}, w.ChainNodes(), w.Validators(), w.EntryNodes(), w.Replicas(), w.Agents())
 }
 
 // Replicas returns the chains' replicas, then settlement's.
@@ -111,6 +112,14 @@ func (w *Workload) Validators() []Node {
 
 // ChainNodes returns the sequencers' own nodes, in order.
 func (w *Workload) ChainNodes() []Node { return RoleChain.first(w.Network.Chains) }
+
+// Agents returns each chain's agent, or none.
+func (w *Workload) Agents() []Node {
+	if !w.Cluster.Agents {
+		return nil
+	}
+	return RoleAgent.first(w.Network.Chains)
+}
 
 // EntryNodes returns the entry points in order.
 func (w *Workload) EntryNodes() []Node { return RoleEntry.first(w.Cluster.EntryPoints) }

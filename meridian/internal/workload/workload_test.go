@@ -76,7 +76,7 @@ events: [{at: 1s, do: rollback, chain: 0}, {at: 0s, do: kill, node: leader, for:
 	}
 }
 
-func TestEventsForAgentsAreSkipped(t *testing.T) {
+func TestEventsForAgentsAreSkippedWithoutAgents(t *testing.T) {
 	w := mustParse(t, `
 network: {chains: 4}
 events:
@@ -88,6 +88,10 @@ events:
 		t.Errorf("got %v, want %v", got, want)
 	}
 	wantRoundTrip(t, w)
+	w.Cluster.Agents = true
+	if got := w.Schedule(); !reflect.DeepEqual(got, w.Events) {
+		t.Errorf("with agents got %v, want %v", got, w.Events)
+	}
 	if _, err := Parse([]byte("network: {chains: 4}\nevents: [{at: 1s, do: kill, node: agent-4, for: 1s}]")); err == nil {
 		t.Error("a chain that does not exist has an agent")
 	}
@@ -187,5 +191,20 @@ func TestChaosIsRepeatableAndFair(t *testing.T) {
 		if !seen[want] {
 			t.Errorf("no seed drew %v", want)
 		}
+	}
+}
+
+func TestAShortenedWorkloadKeepsTheEventsThatBeginInIt(t *testing.T) {
+	w := mustParse(t, "events: [{at: 5s, do: halt, for: 8s, every: 10s}]")
+	if err := w.Shorten(20 * time.Second); err != nil {
+		t.Fatal(err)
+	}
+	want := []Event{{At: 5 * time.Second, Do: Halt, For: 8 * time.Second}, {At: 15 * time.Second, Do: Halt, For: 5 * time.Second}}
+	if got := w.Schedule(); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	wantRoundTrip(t, w)
+	if w.Shorten(time.Minute) == nil {
+		t.Error("it was made longer")
 	}
 }

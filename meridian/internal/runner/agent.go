@@ -1,0 +1,68 @@
+package runner
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/meridian/internal/sleep"
+	"github.com/meridian-network/belay/meridian/internal/workload"
+)
+
+// launchAgents configures and starts this machine's agents, and returns once they listen.
+func (r *run) launchAgents(ctx context.Context) error {
+	agents := r.local(r.Workload.Agents())
+	for _, n := range agents {
+		file, c, key := filepath.Join(n.dir, "agent.yaml"), r.configureAgent(n), r.agentKey(n)
+		n.program.Path, n.program.Args = r.Belay, []string{"agent", "--config", file}
+		text, err := c.Marshal()
+		err = errors.Join(err, os.WriteFile(file, text, 0o644), os.WriteFile(c.KeyFile, hex.AppendEncode(nil, key[:]), 0o600))
+		if err != nil {
+			return err
+		}
+		if err := n.launch(); err != nil {
+			return err
+		}
+	}
+	for _, n := range agents {
+		if err := awaitListener(ctx, n.addrs[validatorsService]); err != nil {
+			return n.notReady(ctx, err)
+		}
+	}
+	return nil
+}
+
+func awaitListener(ctx context.Context, addr string) error {
+	for {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		if err == nil {
+			return conn.Close()
+		}
+		if !sleep.For(ctx, 20*time.Millisecond) {
+			return err
+		}
+	}
+}
+
+func (r *run) configureAgent(n *node) *config.Agent {
+	chain := n.name.Index()
+	return &config.Agent{
+		Chain: r.plan.Chains[chain].ID, Node: r.nodes[workload.RoleChain.Node(chain)].socket(),
+		DataDir: filepath.Join(n.dir, "data"), KeyFile: filepath.Join(n.dir, config.DefaultAgentKeyFile),
+		Validators: &config.AgentValidators{Listen: n.addrs[validatorsService]},
+		// The agent holds nothing back, so that a workload has the same batches with agents as without.
+		Batcher: &config.AgentBatcher{Listen: n.addrs[batcherService], Hold: time.Millisecond, SoleSource: true},
+	}
+}
+
+// agentKey follows from the run's secret, which every machine has.
+func (r *run) agentKey(n *node) config.AgentKey {
+	return sha256.Sum256(fmt.Append(nil, r.secret, n.name))
+}
