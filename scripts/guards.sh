@@ -181,7 +181,7 @@ guard "Doubt: replicas vouch while the sequencer's node is unheard" verdict/node
 guard 'Doubt: replicas that trail a rebuild refute' verdict/proof.go 'if f.Block.Number > agreed.Live &&' 'if false &&' internal/verdict .
 guard 'Doubt: replicas that trail a rebuild make a log invalid' check/evidence.go 'return c.Owed() != nil &&' 'return false &&' test/stories ARebuiltBlocksLog
 guard 'Doubt: time ends the wait of a late consumer' verdict/proof.go 'if f.AfterNotice {' 'if false {' internal/verdict .
-guard 'Doubt: a node that says slow down is unreached' validator/word.go 'f.settlement.CountsAsReached(' 'f.settlement.Reaches(' test/stories WhileSettlementSaysSlowDown
+guard 'Doubt: a node that says slow down is unreached' ingest/watch/exchange.go 'e.settlement().CountsAsReached(' 'e.settlement().Reaches(' test/stories WhileSettlementSaysSlowDown
 guard 'Doubt: a chain that says slow down is silent' ingest/watch/poller.go ' || p.throttled()' '' test/stories SaysSlowDownIsNotAbandoned
 guard 'Gate: fallen blocks are not asked for late' verdict/rule.go $'\t\tlate = MaxLag\n' $'\t\tlate = 0\n' internal/verdict .
 guard 'Gate: a batch displaces before settlement is asked late' verdict/astray.go 'l.ask(&l.AskSettlement, s, MaxLag)' 'l.ask(&l.AskSettlement, s, 0)' internal/verdict .
@@ -306,9 +306,9 @@ guard 'Absent: a further low head begins the wait again' verdict/proof.go 'retur
 guard 'Absent: a node on an invalid block shows nothing' verdict/proof.go 'f.Reason == api.ReasonInvalidBlock && r.Has(f.Lost)' 'false' internal/verdict .
 guard "Conflict: its fall is true of the present" verdict/rule.go 'held.Add(-MaxLag)' 'later(held, now)' internal/verdict KnownToHaveOutlastedIt
 guard "Conflict: its moment never advances" verdict/rule.go 'held.Add(-MaxLag)' 'held.Add(-time.Hour)' internal/verdict KnownToHaveOutlastedIt
-guard 'Abandon: a voter two hops away counts for nothing' validator/hearing.go 'Nearby: w.ReachedByPeer(now)' 'Nearby: false' test/stories TwoHopsAwayHearsIt
-guard 'Seen: what peers have read is not passed on' validator/word.go 'f.relayed.Load()' 'nil' test/stories PassesOnWhichBatches
-guard 'Outage: a peer with no quorum is waited for' validator/canvass.go 'case c.health.PeerIsCutOff(p.addr):' 'case false:' test/stories TooFarAwayToHaveAQuorum
+guard 'Abandon: a voter two hops away counts for nothing' ingest/watch/hearing.go 'Nearby: w.ReachedByPeer(now)' 'Nearby: false' test/stories TwoHopsAwayHearsIt
+guard 'Seen: what peers have read is not passed on' ingest/watch/exchange.go 'e.relayed.Load()' 'nil' test/stories PassesOnWhichBatches
+guard 'Outage: a peer with no quorum is waited for' ingest/watch/canvass.go 'case c.Health.PeerIsCutOff(p.addr):' 'case false:' test/stories TooFarAwayToHaveAQuorum
 guard 'Absent: a node that is astray shows nothing' verdict/proof.go 'agreed.astray() && r.Has(agreed.Owed.FirstReplaced)' 'false' internal/verdict .
 guard 'Absent: a node counts though it lacks a live block' verdict/proof.go 'case !r.Has(agreed.At(agreed.Live)):' 'case false:' internal/verdict .
 guard 'Absent: a node that is far behind counts as rewound' verdict/proof.go 'f.Unbuilt && r.Has(agreed.At(agreed.Live))' 'f.Unbuilt' internal/verdict .
@@ -353,8 +353,8 @@ guard "Nodes: one's word on finality is believed" verdict/rule.go 'min(l.agreed.
 guard 'Reading: a peer that hears no node waits for its nodes all the same' ingest/digest/witness.go 'd.ownReading(ctx, r, asker, func() {' 'd.ownReading(from.Context(), r, asker, func() {' internal/ingest/digest .
 guard 'Reading: a voter makes do with its own' ingest/digest/witness.go 'member.Voter && member.Name != d.Health.Name' 'false' test/stories PeersArePaused
 guard 'Reading: one waits for the other' ingest/digest/reread.go 'go func() { absence' 'func() { absence' internal/ingest/digest .
-guard 'Silence: it counts while settlement is unheard' validator/hearing.go ' && !silent[0]' '' internal/validator .
-guard 'Silence: it counts through a pause' validator/hearing.go $'\t\tnext.awake = now\n' '' internal/validator .
+guard 'Silence: it counts while settlement is unheard' ingest/watch/hearing.go ' && !silent[0]' '' internal/ingest/watch .
+guard 'Silence: it counts through a pause' ingest/watch/hearing.go $'\t\tnext.awake = now\n' '' internal/ingest/watch .
 guard 'Silence: it counts before settlement is seen to move' validator/abandon.go ' || settlement.Nodes().Unsure(time.Now())' '' test/stories BeforeSettlementIsSeenToMove
 
 # One chain's waiting blocks.

@@ -15,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/notes"
 	"github.com/meridian-network/belay/internal/raftlog"
@@ -141,11 +142,11 @@ func (v *Validator) recollections(ctx context.Context, state *safety.State) ([]r
 	var asking sync.WaitGroup
 	theirs, errs := make([]recollection, len(peers)), make([]error, len(peers))
 	for k, peer := range peers {
-		asking.Go(func() { errs[k] = v.askPeer(ctx, peer, chainsPath, &theirs[k]) })
+		asking.Go(func() { errs[k] = v.exchange.Ask(ctx, peer, chainsPath, &theirs[k]) })
 	}
 	asking.Wait()
 	for k, err := range errs {
-		if err != nil && !errors.Is(err, errPeerGone) {
+		if err != nil && !errors.Is(err, cluster.ErrPeerGone) {
 			return nil, &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("the validator at %s is alive, and has not said which chains it knows of: %v", peers[k], err)}
 		}
 	}

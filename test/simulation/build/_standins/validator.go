@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -64,10 +63,3 @@ func (v *Validator) Foresee(data []byte) (kind string, makesNotice, movesSettlem
 	newHead, _, _ := after.SettlementHeads()
 	return kind, after.LatestNotice() > before.LatestNotice(), newHead != oldHead
 }
-
-// booted is a machine's boot clock.
-type booted interface {
-	BootClock() (string, time.Duration)
-}
-
-func bootClock() (string, time.Duration) { return sched.Host[booted]().BootClock() }

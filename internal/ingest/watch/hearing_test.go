@@ -1,6 +1,7 @@
-package validator
+package watch
 
 import (
+	"slices"
 	"testing"
 	"time"
 	"unsafe"
@@ -47,5 +48,37 @@ func TestAWitnessCountsTheTimeForWhichItWasSuspended(t *testing.T) {
 	(*[2]int64)(unsafe.Pointer(&woken))[1] -= int64(59 * time.Second)
 	if woken.Sub(moved) != time.Second || verdict.Age(moved, woken) != time.Minute {
 		t.Errorf("the move is %v old, and %v by the monotonic clock", verdict.Age(moved, woken), woken.Sub(moved))
+	}
+}
+
+// A voter heard the first chain 2 s ago, has said so, and has stopped. It never heard the second.
+func TestASilenceIsNoLongerThanSinceAVoterThatHasStoppedHeardTheChain(t *testing.T) {
+	e, now := new(Exchange), time.Now()
+	never := time.Since(time.Time{})
+	e.noteHeard([]time.Duration{0, 2 * time.Second, never}, now)
+	e.noteHeard([]time.Duration{never, never, never}, now)
+	lasted := []time.Duration{0, time.Minute, time.Minute}
+	if e.heardByPeers.shorten(lasted, now.Add(time.Second)); !slices.Equal(lasted, []time.Duration{0, 3 * time.Second, time.Minute}) {
+		t.Errorf("the silences are %v", lasted)
+	}
+}
+
+func TestAChainThatWasAddedIsNotSilentUntilItsNodesHaveHadTimeToAnswer(t *testing.T) {
+	s, now := new(silences), time.Now()
+	listen := func(silent ...bool) {
+		for range verdict.MaxLag / hearingPace {
+			now = now.Add(hearingPace)
+			s = s.next(silent, now)
+		}
+	}
+	listen(false)
+	listen(false)
+	for range firstReading / verdict.MaxLag {
+		if listen(false, true); s.listenedTo(1, now) || !s.listenedTo(0, now) {
+			t.Error("it is silent too soon, or the others are not listened to")
+		}
+	}
+	if listen(false, true); !s.listenedTo(1, now) {
+		t.Error("it is never silent")
 	}
 }

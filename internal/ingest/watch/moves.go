@@ -1,11 +1,10 @@
-package validator
+package watch
 
 import (
 	"context"
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/sleep"
-	"github.com/meridian-network/belay/internal/ingest/watch"
 	"github.com/meridian-network/belay/internal/notes"
 	"github.com/meridian-network/belay/internal/verdict"
 )
@@ -17,22 +16,23 @@ import (
 
 const movesPace = 500 * time.Millisecond
 
-// movesNote has each [watch.Memory] by the place in [following.watchers]. Its times are given as if the machine had booted at [bootTime].
+// movesNote has each [Memory] by the place in [Sources.Watchers]. Its times are given as if the machine had booted at [bootTime].
 type movesNote struct {
 	Cluster, Boot string
-	Sources       map[int]watch.Memory
+	Sources       map[int]Memory
 }
 
 var bootTime = time.Unix(0, 0).UTC()
 
-func (v *Validator) keepNotingMoves(ctx context.Context, f *following) {
+// KeepNotingMoves rewrites the note until ctx ends.
+func (e *Exchange) KeepNotingMoves(ctx context.Context) {
 	for sleep.For(ctx, movesPace) {
-		var all []watch.Memory
-		for _, w := range f.watchers() {
+		var all []Memory
+		for _, w := range e.watchers() {
 			all = append(all, w.Memory())
 		}
 		boot, before := bootClock()
-		now, note := time.Now(), movesNote{v.config.Cluster, boot, map[int]watch.Memory{}}
+		now, note := time.Now(), movesNote{e.config.Cluster, boot, map[int]Memory{}}
 		_, after := bootClock()
 		if boot == "" {
 			return
@@ -42,16 +42,17 @@ func (v *Validator) keepNotingMoves(ctx context.Context, f *following) {
 		for k, memory := range all {
 			note.Sources[k] = retimed(memory, older, newer)
 		}
-		_ = notes.Of(v.config).Moves().ReplaceUnsynced(note) // A failure only costs time after a restart.
+		_ = notes.Of(e.config).Moves().ReplaceUnsynced(note) // A failure only costs time after a restart.
 	}
 }
 
-func (v *Validator) readMoves() map[int]watch.Memory {
+// ReadMoves returns [Shared.Before].
+func (e *Exchange) ReadMoves() map[int]Memory {
 	var note movesNote
 	before := time.Now()
 	boot, uptime := bootClock()
 	after := time.Now()
-	if notes.Of(v.config).Moves().Read(&note) != nil || boot == "" || note.Boot != boot || note.Cluster != v.config.Cluster {
+	if notes.Of(e.config).Moves().Read(&note) != nil || boot == "" || note.Boot != boot || note.Cluster != e.config.Cluster {
 		return nil
 	}
 	older := func(at time.Time) time.Time {
@@ -68,8 +69,8 @@ func (v *Validator) readMoves() map[int]watch.Memory {
 }
 
 // retimed moves a memory to another clock. A pause between the readings of the two may make a move seem older than it is, and a wait newer. Neither proves too much.
-func retimed(memory watch.Memory, older, newer func(time.Time) time.Time) watch.Memory {
-	moved := watch.Memory{Moves: map[uint32]time.Time{}, Heads: map[uint32]verdict.Shown{}}
+func retimed(memory Memory, older, newer func(time.Time) time.Time) Memory {
+	moved := Memory{Moves: map[uint32]time.Time{}, Heads: map[uint32]verdict.Shown{}}
 	for node, at := range memory.Moves {
 		moved.Moves[node] = older(at)
 	}

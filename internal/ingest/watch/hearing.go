@@ -1,4 +1,4 @@
-package validator
+package watch
 
 import (
 	"context"
@@ -11,12 +11,11 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/ingest/watch"
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
 const (
-	// hearingPath gives a [hearing] of settlement, and then of each chain.
+	// hearingPath gives a [Heard] of settlement, and then of each chain.
 	hearingPath = "/hearing"
 	hearingPace = 50 * time.Millisecond
 	// maxTickGap is how late a tick may be before the validator takes itself to have been paused.
@@ -25,8 +24,8 @@ const (
 	longPause = 2 * maxTickGap
 )
 
-// hearing is what one validator tells another of a chain's nodes. It has no times, only their lengths.
-type hearing struct {
+// Heard is what one validator tells another of a chain's nodes. It has no times, only their lengths.
+type Heard struct {
 	// Silent is set if it has listened for them, and has not heard enough.
 	Silent bool
 	// Nearby is set if one of its peers has lately said that it reaches them.
@@ -44,7 +43,7 @@ type hearing struct {
 type silences struct {
 	// The validator has run without a pause from awake to looked, and without a long one from resumed.
 	awake, resumed, looked time.Time
-	// lasted is in the order of [following.watchers].
+	// lasted is in the order of [Sources.Watchers].
 	lasted []time.Duration
 	// began has when it first looked at each. That is later for a chain that was added.
 	began []time.Time
@@ -59,8 +58,8 @@ type heardByPeers struct {
 }
 
 // noteHeard takes a voter's word, which counts against an abandon even once that voter has stopped.
-func (f *following) noteHeard(unheard []time.Duration, answered time.Time) {
-	h := &f.heardByPeers
+func (e *Exchange) noteHeard(unheard []time.Duration, answered time.Time) {
+	h := &e.heardByPeers
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.at == nil {
@@ -118,44 +117,49 @@ func (s *silences) next(silent []bool, now time.Time) *silences {
 	return next
 }
 
-func (f *following) pausedSince(at time.Time) bool {
-	s := f.silences.Load()
+// PausedSince is [Shared.PausedSince].
+func (e *Exchange) PausedSince(at time.Time) bool {
+	s := e.silences.Load()
 	return s.resumed.After(at) || time.Since(s.looked) > longPause
 }
 
 // silent errs against an abandon. A chain is heard while its nodes answer, and settlement only while its readings are fresh.
-func (f *following) silent(w *watch.Watcher, now time.Time) bool {
-	if w == f.settlement {
+func (e *Exchange) silent(w *Watcher, now time.Time) bool {
+	if w == e.settlement() {
 		return w.Nodes().Silent(verdict.Lately(now))
 	}
 	return w.Silent(now)
 }
 
-func (f *following) keepTimingSilence(ctx context.Context) {
+// Silences returns for how long each source has been silent, in the order of [Sources.Watchers].
+func (e *Exchange) Silences() []time.Duration { return e.silences.Load().lasted }
+
+// KeepTimingSilence times those until ctx ends.
+func (e *Exchange) KeepTimingSilence(ctx context.Context) {
 	for ok := true; ok; ok = sleep.For(ctx, hearingPace) {
 		var silent []bool
-		now, last, watchers := time.Now(), f.silences.Load(), f.watchers()
+		now, last, watchers := time.Now(), e.silences.Load(), e.watchers()
 		heard := make([]time.Time, len(watchers))
 		copy(heard, last.heard)
 		for k, w := range watchers {
-			unheard := f.silent(w, now)
+			unheard := e.silent(w, now)
 			if silent = append(silent, unheard && (k == 0 || !w.HeardElsewhere(now))); !unheard {
 				heard[k] = now
 			}
 		}
-		silent[0] = silent[0] || f.settlement.Nodes().Unsure(now) // Its nodes may be frozen.
+		silent[0] = silent[0] || e.settlement().Nodes().Unsure(now) // Its nodes may be frozen.
 		next := last.next(silent, now)
 		next.heard = heard
-		f.heardByPeers.shorten(next.lasted, now)
-		f.silences.Store(next)
+		e.heardByPeers.shorten(next.lasted, now)
+		e.silences.Store(next)
 	}
 }
 
-func (f *following) hearings() (all []hearing) {
-	now, silences := time.Now(), f.silences.Load()
-	for k, w := range f.watchers() {
+func (e *Exchange) hearings() (all []Heard) {
+	now, silences := time.Now(), e.silences.Load()
+	for k, w := range e.watchers() {
 		move := w.Nodes().LastMove(now)
-		h := hearing{Read: k == 0 && f.digester.HasReadSettlement(), Silent: silences.listenedTo(k, now) && f.silent(w, now), Nearby: w.ReachedByPeer(now), Head: move.Head, Moved: verdict.Age(move.After, now)}
+		h := Heard{Read: k == 0 && e.sources.Load().HasReadSettlement(), Silent: silences.listenedTo(k, now) && e.silent(w, now), Nearby: w.ReachedByPeer(now), Head: move.Head, Moved: verdict.Age(move.After, now)}
 		if h.Silent && k < len(silences.lasted) {
 			h.Silence = silences.lasted[k]
 		}
@@ -164,43 +168,43 @@ func (f *following) hearings() (all []hearing) {
 	return all
 }
 
-func (v *Validator) serveHearing(w http.ResponseWriter, _ *http.Request) {
-	var all []hearing
-	if f := v.following.Load(); f != nil {
-		all = f.hearings()
+func (e *Exchange) serveHearing(w http.ResponseWriter, _ *http.Request) {
+	var all []Heard
+	if e.follows() {
+		all = e.hearings()
 	}
 	_ = json.NewEncoder(w).Encode(all) // The asker notices a short body.
 }
 
 // askHearings returns a voter's hearings. It has none until it follows the chains.
-func (v *Validator) askHearings(ctx context.Context, voter config.Voter) (all []hearing, err error) {
-	if voter.Name == v.config.Name {
-		return v.following.Load().hearings(), nil
+func (e *Exchange) askHearings(ctx context.Context, voter config.Voter) (all []Heard, err error) {
+	if voter.Name == e.config.Name {
+		return e.hearings(), nil
 	}
-	if err = v.askPeer(ctx, voter.Peer, hearingPath, &all); err != nil {
+	if err = e.Ask(ctx, voter.Peer, hearingPath, &all); err != nil {
 		return nil, err
 	}
 	return all, nil
 }
 
-// keepAskingWitnesses asks the voters about nodes that this validator is unsure of. After a restart or a pause it cannot
+// KeepAskingWitnesses asks the voters about nodes that this validator is unsure of. After a restart or a pause it cannot
 // tell whether they are frozen, and would say retry until their next block. And a chain is not silent while any voter hears it.
-func (v *Validator) keepAskingWitnesses(ctx context.Context, f *following) {
+func (e *Exchange) KeepAskingWitnesses(ctx context.Context) {
 	for ok := true; ok; ok = sleep.For(ctx, hearingPace) {
-		watchers, snapshot, asked := f.watchers(), v.replica.Load(), time.Now()
+		watchers, snapshot, asked := e.watchers(), e.replica.Load(), time.Now()
 		unsure := false
 		for k, w := range watchers {
-			silenceDecides := k == 0 || v.config.AbandonAfter > 0 && !snapshot.Chain(k-1).Abandoned()
+			silenceDecides := k == 0 || e.config.AbandonAfter > 0 && !snapshot.Chain(k-1).Abandoned()
 			unsure = unsure || w.Nodes().Unsure(asked) || silenceDecides && w.Nodes().Silent(verdict.Lately(asked))
 		}
 		if !unsure {
 			continue
 		}
-		others := slices.DeleteFunc(slices.Clone(snapshot.Voters), func(voter config.Voter) bool { return voter.Name == v.config.Name })
+		others := slices.DeleteFunc(slices.Clone(snapshot.Voters), func(voter config.Voter) bool { return voter.Name == e.config.Name })
 		if len(others) == 0 {
 			others = snapshot.Voters
 		}
-		replies, _ := v.askVoters(ctx, others)
+		replies, _ := e.AskVoters(ctx, others)
 		for k, w := range watchers {
 			move, heard := witnessed(replies, k, asked)
 			if w.Witness(move); heard {
@@ -212,7 +216,7 @@ func (v *Validator) keepAskingWitnesses(ctx context.Context, f *following) {
 
 // witnessed returns the last move of the nodes with an index, by the voters' replies to requests sent at some time, and whether any voter hears them.
 // A voter whose clock has stood still takes a move for later than it was. So the earliest counts, and none if any voter finds the nodes silent.
-func witnessed(replies [][]hearing, k int, asked time.Time) (move verdict.Move, heard bool) {
+func witnessed(replies [][]Heard, k int, asked time.Time) (move verdict.Move, heard bool) {
 	silent := false
 	for _, all := range replies {
 		if k >= len(all) {
@@ -230,12 +234,12 @@ func witnessed(replies [][]hearing, k int, asked time.Time) (move verdict.Move, 
 	return move, heard
 }
 
-// askVoters returns each voter's hearings, or why it gave none.
-func (v *Validator) askVoters(ctx context.Context, voters []config.Voter) ([][]hearing, []error) {
+// AskVoters returns each voter's hearings, or why it gave none.
+func (e *Exchange) AskVoters(ctx context.Context, voters []config.Voter) ([][]Heard, []error) {
 	var asking sync.WaitGroup
-	all, errs := make([][]hearing, len(voters)), make([]error, len(voters))
+	all, errs := make([][]Heard, len(voters)), make([]error, len(voters))
 	for k, voter := range voters {
-		asking.Go(func() { all[k], errs[k] = v.askHearings(ctx, voter) })
+		asking.Go(func() { all[k], errs[k] = e.askHearings(ctx, voter) })
 	}
 	asking.Wait()
 	return all, errs

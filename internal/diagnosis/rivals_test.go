@@ -1,4 +1,4 @@
-package validator
+package diagnosis
 
 import (
 	"strings"
@@ -27,7 +27,7 @@ func TestOnlyTheChoiceBetweenRivalsIsAdvised(t *testing.T) {
 			t.Fatalf("%T: %v", record, err)
 		}
 	}
-	got := askAboutRivals(state, []api.Trouble{
+	got := AskAboutRivals(state, []api.Trouble{
 		{ChainID: id, Advice: "`belay chains abandon 1 --force --reason TEXT` ends the wait."},
 		{ChainID: id, Advice: "Failing that, `belay void 1 0x01 --reason TEXT`."},
 	})

@@ -1,4 +1,4 @@
-package validator
+package watch
 
 import (
 	"cmp"
@@ -10,15 +10,14 @@ import (
 
 	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/ingest/watch"
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
 // canvass asks the other validators for their word, and sums it up. Each is asked at its own pace, so that a distant one holds up no other.
 type canvass struct {
-	*Validator
-	f        *following
+	*Exchange
 	answered latest.Prompt
 
 	mu    sync.Mutex
@@ -39,7 +38,7 @@ type canvassed struct {
 	word  word
 	err   error
 	// seen and peersSaw are its last sightings, given at a time and in a life. They outlast that, in an entry with no address.
-	seen, peersSaw []watch.Sighting
+	seen, peersSaw []Sighting
 	given          time.Time
 	life           uint64
 }
@@ -49,11 +48,11 @@ func (p *canvassed) slowness(now time.Time) time.Duration {
 	return max(p.took, now.Sub(cmp.Or(p.asking, now)))
 }
 
-// keepAskingForWord asks every live validator, and often for as long as any watcher needs that.
-func (v *Validator) keepAskingForWord(ctx context.Context, f *following) {
+// KeepAskingForWord asks every live validator, and often for as long as any watcher needs that.
+func (e *Exchange) KeepAskingForWord(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	c := &canvass{Validator: v, f: f, answered: latest.NewPrompt()}
+	c := &canvass{Exchange: e, answered: latest.NewPrompt()}
 	for paced, asked := (time.Time{}), (time.Time{}); sleep.Unless(ctx, hearingPace-time.Since(paced), c.answered); {
 		c.mu.Lock()
 		if now := time.Now(); now.Sub(paced) >= hearingPace {
@@ -71,15 +70,15 @@ func (v *Validator) keepAskingForWord(ctx context.Context, f *following) {
 
 // needed is given when the peers were last asked.
 func (c *canvass) needed(asked, now time.Time) bool {
-	needs := func(w *watch.Watcher) bool { return w.NeedsWord(now) }
-	return now.Sub(asked) > standbyPace || !c.f.settlement.Reaches(now) || c.f.settlement.NeedsTelling(now) ||
-		c.mayAbandon() || len(c.f.relayed.Load()) > 0 || slices.ContainsFunc(c.f.watchers(), needs)
+	needs := func(w *Watcher) bool { return w.NeedsWord(now) }
+	return now.Sub(asked) > standbyPace || !c.settlement().Reaches(now) || c.settlement().NeedsTelling(now) ||
+		c.mayAbandon() || len(c.relayed.Load()) > 0 || slices.ContainsFunc(c.watchers(), needs)
 }
 
 // mayAbandon reports whether a chain's silence is being timed. A voter that hears it for a moment may stop before it is next asked.
 func (c *canvass) mayAbandon() bool {
 	state := c.replica.Load().State
-	for k, lasted := range c.f.silences.Load().lasted {
+	for k, lasted := range c.silences.Load().lasted {
 		if k > 0 && lasted > 0 && c.config.AbandonAfter > 0 && !state.Chain(k-1).Abandoned() {
 			return true
 		}
@@ -97,7 +96,7 @@ func (c *canvass) peer(addr string) *canvassed {
 
 // ask sends a request to each live peer that has none under way.
 func (c *canvass) ask(ctx context.Context, requests *sync.WaitGroup, now time.Time) {
-	for _, addr := range c.health.Peers() {
+	for _, addr := range c.Health.Peers() {
 		if p := c.peer(addr); p.asking.IsZero() {
 			p.asking = now
 			requests.Go(func() { c.askOne(ctx, p, now) })
@@ -107,10 +106,10 @@ func (c *canvass) ask(ctx context.Context, requests *sync.WaitGroup, now time.Ti
 
 func (c *canvass) askOne(ctx context.Context, p *canvassed, asked time.Time) {
 	var said word
-	err := c.askPeer(ctx, p.addr, wordPath, &said)
+	err := c.Ask(ctx, p.addr, wordPath, &said)
 	if err == nil {
-		if c.f.takeWord(p.addr, said, asked); c.votes(p) {
-			c.f.noteHeard(said.Unheard, time.Now())
+		if c.takeWord(p.addr, said, asked); c.votes(p) {
+			c.noteHeard(said.Unheard, time.Now())
 		}
 	} else {
 		said = word{}
@@ -141,13 +140,13 @@ func (c *canvass) forget(which func(*canvassed) bool) {
 
 // sumUp tells settlement's watcher what the peers have said.
 func (c *canvass) sumUp() {
-	now, alive := time.Now(), c.health.Peers()
+	now, alive := time.Now(), c.Health.Peers()
 	c.forget(func(p *canvassed) bool { return !slices.Contains(alive, p.addr) })
 	if slices.ContainsFunc(c.alive, func(addr string) bool { return !slices.Contains(alive, addr) }) {
 		c.lost = now
 	}
 	c.alive = alive
-	told := watch.Told{Asked: now, Peers: verdict.Peers{All: now, Lost: c.lost}}
+	told := Told{Asked: now, Peers: verdict.Peers{All: now, Lost: c.lost}}
 	var live []*canvassed
 	for _, addr := range alive {
 		p := c.peer(addr)
@@ -156,27 +155,27 @@ func (c *canvass) sumUp() {
 		if quick {
 			told.Asked = earliest(told.Asked, p.asked)
 		}
-		if quick || (near && !c.health.PeerIsCutOff(addr)) {
+		if quick || (near && !c.Health.PeerIsCutOff(addr)) {
 			told.All = earliest(told.All, p.asked)
 		}
 	}
-	if s := c.f.silences.Load(); now.Sub(s.looked) > longPause || now.Sub(s.resumed) < maxTickGap {
+	if s := c.silences.Load(); now.Sub(s.looked) > longPause || now.Sub(s.resumed) < maxTickGap {
 		told.All = time.Time{} // After a pause, peers that are alive seem dead for a moment.
 	}
 	relayed, seen := c.sightings()
 	told.Seen = seen
 	told.Most, told.Outage = c.mostAnswered(live, now), c.outage(live, now)
-	c.f.relayed.Store(relayed)
-	c.f.settlement.NoteTold(told)
+	c.relayed.Store(relayed)
+	c.settlement().NoteTold(told)
 }
 
 func earliest(a, b time.Time) time.Time { return slices.MinFunc([]time.Time{a, b}, time.Time.Compare) }
 
 // sightings returns those that still count: the peers' own, and all.
-func (c *canvass) sightings() (own, all []watch.Sighting) {
+func (c *canvass) sightings() (own, all []Sighting) {
 	state := c.replica.Load().State
 	for _, p := range c.peers {
-		p.seen, p.peersSaw = c.f.settlement.Standing(state, p.seen, p.given), c.f.settlement.Standing(state, p.peersSaw, p.given)
+		p.seen, p.peersSaw = c.settlement().Standing(state, p.seen, p.given), c.settlement().Standing(state, p.peersSaw, p.given)
 		own, all = append(own, p.seen...), slices.Concat(all, p.seen, p.peersSaw)
 	}
 	return own, all
@@ -210,7 +209,7 @@ func (c *canvass) mostAnswered(live []*canvassed, now time.Time) time.Time {
 
 // outage returns what the validators say of an outage of settlement. One that has no quorum is heard, and is not waited for.
 func (c *canvass) outage(live []*canvassed, now time.Time) verdict.Outage {
-	if c.f.settlement.Reaches(now) {
+	if c.settlement().Reaches(now) {
 		return verdict.Outage{}
 	}
 	var voters, others []verdict.Testimony
@@ -221,16 +220,16 @@ func (c *canvass) outage(live []*canvassed, now time.Time) verdict.Outage {
 			others = append(others, t)
 		}
 	}
-	c.f.listener.with(func(l *verdict.Listener, now time.Time) { count(l.Testify(now), c.votes(nil)) })
+	c.listener.with(func(l *verdict.Listener, now time.Time) { count(l.Testify(now), c.votes(nil)) })
 	asked := now
 	for _, p := range live {
 		switch follows := len(p.word.Sources) > 0; {
-		case c.health.PeerIsCutOff(p.addr):
+		case c.Health.PeerIsCutOff(p.addr):
 			if follows {
 				count(verdict.Testimony{Unreached: p.word.Settlement.Unreached}, false)
 			}
 			continue
-		case p.asked.IsZero() || p.err != nil && !errors.Is(p.err, errPeerGone):
+		case p.asked.IsZero() || p.err != nil && !errors.Is(p.err, cluster.ErrPeerGone):
 			return verdict.Outage{}
 		case follows:
 			count(p.word.Settlement, c.votes(p))

@@ -1,4 +1,4 @@
-package validator
+package diagnosis
 
 import (
 	"fmt"
@@ -10,9 +10,9 @@ import (
 	"github.com/meridian-network/belay/internal/safety"
 )
 
-// askAboutRivals puts first in a diagnosis the question which of two posted blocks fell, for each restored chain that has such rivals.
+// AskAboutRivals puts first in a diagnosis the question which of two posted blocks fell, for each restored chain that has such rivals.
 // Until that is answered, any chain that is catching up may only be waiting for it. So no other void, and no abandon, is advised for those.
-func askAboutRivals(state *safety.State, troubles []api.Trouble) []api.Trouble {
+func AskAboutRivals(state *safety.State, troubles []api.Trouble) []api.Trouble {
 	var questions []api.Trouble
 	for i := range state.Network().Chains {
 		if rivals := state.Rivals(i); rivals != nil {

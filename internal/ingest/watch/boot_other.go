@@ -1,6 +1,6 @@
 //go:build !linux
 
-package validator
+package watch
 
 import "time"
 

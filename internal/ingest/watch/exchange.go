@@ -1,0 +1,161 @@
+package watch
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/meridian-network/belay/internal/base/latest"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/verdict"
+)
+
+const (
+	// wordPath gives a [word]. loanPath, with a source's place in [Sources.Watchers], gives a [verdict.Loan].
+	wordPath, loanPath = "/word", "/loan/"
+	// passed is the query that has a peer borrow the loan in turn.
+	passed = "passed"
+	// standbyPace is how often a validator that needs no word asks for it. A peer may need it to pass a loan on, or may die with what it has read.
+	standbyPace = time.Second
+)
+
+// Exchange tells the other validators what this one's watchers hear, and asks what theirs do.
+type Exchange struct {
+	cluster.Asker
+	config  *config.Config
+	replica *cluster.Replica
+	// sources is nil until the validator follows the chains.
+	sources      atomic.Pointer[Sources]
+	silences     atomic.Pointer[silences]
+	listener     listener
+	heardByPeers heardByPeers
+	// relayed has the peers' sightings, which the validator passes on.
+	relayed latest.Value[[]Sighting]
+}
+
+// Sources is what a validator follows.
+type Sources struct {
+	// Watchers returns settlement's watcher, and then each chain's.
+	Watchers func() []*Watcher
+	// HasReadSettlement reports whether the validator has read settlement to its head since it started.
+	HasReadSettlement func() bool
+	// Life differs whenever the validator may have forgotten what it had read.
+	Life       uint64
+	settlement *Watcher
+}
+
+// NewExchange returns an exchange that serves the peers on mux.
+func NewExchange(cfg *config.Config, replica *cluster.Replica, asker cluster.Asker, mux *http.ServeMux) *Exchange {
+	e := &Exchange{Asker: asker, config: cfg, replica: replica}
+	e.silences.Store(new(silences))
+	mux.HandleFunc("GET "+hearingPath, e.serveHearing)
+	mux.HandleFunc("GET "+wordPath, e.serveWord)
+	mux.HandleFunc("GET "+loanPath+"{source}", e.serveLoan)
+	return e
+}
+
+// Follow gives the exchange its sources. It comes before any of the Keep methods.
+func (e *Exchange) Follow(sources Sources) {
+	sources.settlement = sources.Watchers()[0]
+	e.sources.Store(&sources)
+}
+
+func (e *Exchange) follows() bool        { return e.sources.Load() != nil }
+func (e *Exchange) watchers() []*Watcher { return e.sources.Load().Watchers() }
+func (e *Exchange) settlement() *Watcher { return e.sources.Load().settlement }
+
+// word is one validator's. It has no sources until the validator follows the chains.
+type word struct {
+	// Life is [Sources.Life].
+	Life uint64
+	// Sources is in the order of [Sources.Watchers].
+	Sources    []Word
+	Settlement verdict.Testimony
+	// Unheard has, in the same order, how long ago it last heard each source.
+	Unheard []time.Duration
+	// Seen is [Watcher.Sightings]. PeersSaw has those that its peers last gave, for a validator which cannot ask them.
+	Seen, PeersSaw []Sighting
+}
+
+// listener is a [verdict.Listener] that goroutines can share.
+type listener struct {
+	mu sync.Mutex
+	verdict.Listener
+}
+
+func (l *listener) with(use func(*verdict.Listener, time.Time)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	use(&l.Listener, time.Now())
+}
+
+func (e *Exchange) word() (said word) {
+	if !e.follows() {
+		return said
+	}
+	said.Life = e.sources.Load().Life
+	for _, at := range e.silences.Load().heard {
+		said.Unheard = append(said.Unheard, time.Since(at))
+	}
+	for _, w := range e.watchers() {
+		said.Sources = append(said.Sources, w.Word(time.Now()))
+	}
+	e.listener.with(func(l *verdict.Listener, now time.Time) { said.Settlement = l.Testify(now) })
+	said.Seen, said.PeersSaw = e.settlement().Sightings(e.replica.Load().State), e.relayed.Load()
+	return said
+}
+
+func (e *Exchange) serveWord(w http.ResponseWriter, _ *http.Request) {
+	_ = json.NewEncoder(w).Encode(e.word()) // The asker notices a short body.
+}
+
+func (e *Exchange) serveLoan(w http.ResponseWriter, r *http.Request) {
+	place, err := strconv.Atoi(r.PathValue("source"))
+	if err != nil || !e.follows() || place < 0 || place >= len(e.watchers()) {
+		w.WriteHeader(http.StatusNotFound)
+		return
+	}
+	lend := e.watchers()[place].Lend
+	if r.URL.RawQuery == passed {
+		lend = e.watchers()[place].Pass
+	}
+	loan, err := lend(r.Context())
+	if err != nil {
+		w.WriteHeader(http.StatusBadGateway)
+		return
+	}
+	_ = json.NewEncoder(w).Encode(loan)
+}
+
+// Borrow is [Shared.Borrow].
+func (e *Exchange) Borrow(ctx context.Context, peer string, index int, passes bool) (loan verdict.Loan, err error) {
+	path := loanPath + strconv.Itoa(index-verdict.OfSettlement)
+	if passes {
+		path += "?" + passed
+	}
+	err = e.Ask(ctx, peer, path, &loan)
+	return loan, err
+}
+
+// KeepListening times for how long settlement has been out of this validator's reach.
+func (e *Exchange) KeepListening(ctx context.Context) {
+	for ok := true; ok; ok = sleep.For(ctx, hearingPace) {
+		tried := e.settlement().Tried(time.Now())
+		reaches := e.settlement().CountsAsReached(time.Now())
+		e.listener.with(func(l *verdict.Listener, now time.Time) { l.Look(reaches, tried, now) })
+	}
+}
+
+func (e *Exchange) takeWord(peer string, said word, asked time.Time) {
+	watchers := e.watchers()
+	for k := range min(len(watchers), len(said.Sources)) {
+		watchers[k].TakeWord(peer, said.Sources[k], asked, time.Now())
+	}
+	e.listener.with(func(l *verdict.Listener, now time.Time) { l.Hear(said.Settlement, now) })
+}
