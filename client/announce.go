@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
@@ -12,11 +13,14 @@ import (
 
 var errNoNumberLeft = errors.New("belay: the chain has given an announcement the highest possible number")
 
+// An announcement goes to two validators at once, so that it loses no time if one has just died or is paused.
+var announcing = delivery{copies: 2, widenEvery: 100 * time.Millisecond, pause: 50 * time.Millisecond}
+
 // Rewind names the blocks that a sequencer has dropped.
 type Rewind struct {
 	First, Last api.Block
 	// Unsent says that none of them was given to the batcher, or will be. Belay may act on that without reading
-	// settlement, so set it only if you are sure.
+	// settlement, so set it only if you are sure. [SentBlocks] works it out.
 	Unsent bool
 }
 
@@ -48,7 +52,7 @@ func (c *Client) Announce(ctx context.Context, chain message.ChainID, dropped Re
 	for a.last.Load() < math.MaxUint64 {
 		call.Number = a.last.Load() + 1
 		var reply api.AnnounceReply
-		if err := c.insist(ctx, &reply, "belay_announceRewind", call.Params(chain)...); err != nil {
+		if err := c.record(ctx, announcing, &reply, "belay_announceRewind", call.Params(chain)...); err != nil {
 			return api.AnnounceReply{}, err
 		}
 		if uint64(reply.LastAnnouncement) < call.Number {
@@ -83,8 +87,6 @@ func (c *Client) announcerOf(chain message.ChainID) *announcer {
 }
 
 func (a *announcer) note(recorded uint64) {
-	for last := a.last.Load(); last < recorded; last = a.last.Load() {
-		a.last.CompareAndSwap(last, recorded)
-	}
+	raise(&a.last, recorded)
 	a.informed.Store(true)
 }

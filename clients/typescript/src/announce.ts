@@ -1,18 +1,45 @@
 // A sequencer's announcements of the blocks that it has dropped.
-import { setTimeout as sleep } from 'node:timers/promises'
-import type { Cluster } from './cluster.js'
+import type { Cluster, Delivery } from './cluster.js'
 import { bare, gate } from './seal.js'
-import { type AnnounceReply, type Block, decode, definite } from './wire.js'
+import { type AnnounceReply, type Block, decode } from './wire.js'
 
 /** The blocks that a sequencer has dropped. The client keeps trying to announce them until the signal aborts. */
 export type Rewind = {
   chainID: bigint
   first: Block
   last: Block
-  /** None of them was given to the batcher, or will be. Belay may act on that without reading settlement, so be sure. */
+  /** None of them was given to the batcher, or will be. Belay may act on that without reading settlement, so be sure. `SentBlocks` works it out. */
   unsent?: boolean
   signal: AbortSignal
 }
+
+/**
+ * Keeps the highest block number that a chain's batcher may have read, and so tells whether a rewind is unsent.
+ *
+ * The batcher calls `beforeRead` and then reads a block. The sequencer drops blocks and then calls `afterDrop`.
+ * However the two interleave, a block that the batcher has read is never called unsent.
+ */
+export class SentBlocks {
+  #highest: bigint
+
+  /** Takes the number of the chain's head as the sequencer starts. Any block up to that may have been sent. */
+  constructor(head: bigint) {
+    this.#highest = BigInt(head)
+  }
+
+  /** Notes that the batcher is about to read the chain's blocks up to a number. */
+  beforeRead(number: bigint) {
+    if (number > this.#highest) this.#highest = BigInt(number)
+  }
+
+  /** Returns what to announce, once the batcher can no longer read the blocks. If they are unsent, the chain must never go back to them. */
+  afterDrop(first: Block, last: Block) {
+    return { first, last, unsent: first.number > this.#highest }
+  }
+}
+
+/** An announcement goes to two validators at once, so that it loses no time if one has just died or is paused. */
+const announcing: Delivery = { copies: 2, widenEveryMs: 100, pauseMs: 100 }
 
 /** Sends an announcement once the chain's earlier ones have ended. */
 export async function announce(cluster: Cluster, rewind: Rewind): Promise<AnnounceReply> {
@@ -35,23 +62,14 @@ async function numberAndSend(cluster: Cluster, { chainID, first, last, unsent, s
     signal.throwIfAborted()
     const number = (announcer.last ?? 0n) + 1n
     const params = [chainID, bare(first), bare(last), { number, unsent }]
-    const reply = decode<AnnounceReply | null>(await insist(cluster, params, signal))
+    const reply = decode<AnnounceReply | null>(await cluster.record('belay_announceRewind', params, announcing, signal))
     if (!reply || !(reply.lastAnnouncement >= number)) throw new Error('belay: the announcement was not recorded')
     announcer.note(reply.lastAnnouncement)
     if (reply.outcome !== 'passed') return reply
   }
 }
 
-async function insist(cluster: Cluster, params: unknown, signal: AbortSignal): Promise<unknown> {
-  for (;;) {
-    const { result, error } = await cluster.race('belay_announceRewind', params, signal)
-    if (!error) return result
-    if (definite(error)) throw error
-    await sleep(100, undefined, { signal }).catch(() => Promise.reject(error))
-  }
-}
-
-function unlessAborted<T>(promise: Promise<T>, signal: AbortSignal): Promise<T> {
+export function unlessAborted<T>(promise: Promise<T>, signal: AbortSignal): Promise<T> {
   return new Promise((resolve, reject) => {
     const abort = () => reject(signal.reason)
     signal.addEventListener('abort', abort)

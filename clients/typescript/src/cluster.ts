@@ -34,8 +34,16 @@ const maxDoubts = 3
 const hedgePrice = 10
 const maxHedgeDebt = 32 * hedgePrice
 const unpaidMs = 250
-/** After each failure but the first, `inTurn` waits this long. */
-const turnPauseMs = 250
+
+/** How `record` sends a call. */
+export type Delivery = {
+  /** How many validators are asked at once. */
+  copies: number
+  /** How often one more is asked while there is no answer. */
+  widenEveryMs?: number
+  /** The wait before a validator is asked again. */
+  pauseMs: number
+}
 
 const doubts = ['unconfirmed', 'not-indexed']
 const unfitness = ['no-quorum', 'overloaded']
@@ -133,22 +141,39 @@ export class Cluster {
   }
 
   /**
-   * Asks one validator at a time, until one takes a call or refuses it for good, or the signal aborts. It is for a call that waits for
-   * the agreed log. In a race that would count as slow: it would draw copies, and turn checks away from a sound validator.
+   * Sends a call until a validator takes it or refuses it for good, or the signal aborts. When one fails, the next is asked. It is for
+   * a call that waits for the agreed log. In a race that would count as slow, and turn checks away from a sound validator.
    */
-  async inTurn(method: string, params: unknown, signal: AbortSignal): Promise<unknown> {
+  record(method: string, params: unknown, { copies, widenEveryMs, pauseMs }: Delivery, signal: AbortSignal): Promise<unknown> {
     const body = encodeRequest(method, params)
-    const order = this.#trustedFirst()
-    signal.throwIfAborted()
-    for (let tries = 0; ; tries++) {
-      try {
-        return await this.#post(order[tries % order.length].url, body, this.timeoutMs)
-      } catch (error) {
-        if (definite(error as Error)) throw error
-        if (tries > 0 && !signal.aborted) await sleep(turnPauseMs)
-        if (signal.aborted) throw error
+    const idle = this.#trustedFirst()
+    const asked = new Set<Validator>()
+    const ended = new AbortController()
+    let widening: NodeJS.Timeout | undefined
+    return new Promise((resolve, reject) => {
+      let failure: unknown
+      const askNext = async () => {
+        const next = idle.shift()
+        if (!next || signal.aborted || ended.signal.aborted) return
+        try {
+          if (asked.has(next)) await sleep(pauseMs, undefined, { signal: ended.signal })
+          asked.add(next)
+          resolve(await this.#post(next.url, body, this.timeoutMs))
+        } catch (error) {
+          if (definite(error)) return reject(error)
+          failure = error
+          idle.push(next)
+          void askNext()
+        }
       }
-    }
+      signal.throwIfAborted()
+      signal.addEventListener('abort', () => reject(failure ?? signal.reason), { signal: ended.signal })
+      for (let k = 0; k < copies; k++) void askNext()
+      if (widenEveryMs) widening = setInterval(askNext, widenEveryMs)
+    }).finally(() => {
+      ended.abort()
+      clearInterval(widening)
+    })
   }
 
   /** Says how long a race waits for its next reply, before it asks another validator or gives up on the stragglers. */

@@ -4,14 +4,17 @@ import { createClient, createTransport, type EIP1193RequestFn, rpcSchema, type T
 import { announce, type Rewind } from './announce.js'
 import { check } from './check.js'
 import { Cluster, type Options } from './cluster.js'
+import { announceLost, type Lost } from './lost.js'
 import { type FollowNotices, followNotices, type FollowRebuilds, followRebuilds } from './notices.js'
 import { beforeSeal, type Declaration, declareLinks, type Draft, gate } from './seal.js'
 import { type Check, decode, type Notice } from './wire.js'
 
+export { SentBlocks } from './announce.js'
+export { BlockDraft } from './draft.js'
 export { toMessage } from './wire.js'
 export type { AnnounceReply, Answer, Block, ChainBlock, Check, Fall, Gate, Halt, Level, Message, Notice, Rebuild } from './wire.js'
 export type { Decision, Declaration, Draft } from './seal.js'
-export type { FollowNotices, FollowRebuilds, Options, Rewind }
+export type { FollowNotices, FollowRebuilds, Lost, Options, Rewind }
 
 /** Belay's actions, for `extend` on any viem client. They go to the validators at `urls`, and not through that client's transport. */
 export function belayActions(urls: string[], options?: Options) {
@@ -45,6 +48,11 @@ function actions(cluster: Cluster) {
     announce: (rewind: Rewind) => announce(cluster, rewind),
     /** Is `announce`, without the reply. */
     announceRewind: async (rewind: Rewind): Promise<void> => void (await announce(cluster, rewind)),
+    /**
+     * Announces the blocks that Belay has of a chain, and that its sequencer has lost in a crash, and returns them if there are any.
+     * Call it as the sequencer starts: after its node has recovered all that it will, and before it builds. If it throws, build anyway.
+     */
+    announceLost: (lost: Lost) => announceLost(cluster, lost),
     /** Tells Belay which blocks a block that has just been published consumes from. It needs that chain's key, and no second try. */
     declareLinks: (declaration: Declaration) => declareLinks(cluster, declaration),
     /** Returns the next few notices after a number. There are more until it returns none. */
