@@ -73,7 +73,7 @@ func (w *world) obeyBySibling() bool {
 		sibling := w.newBlock(c, target.parent)
 		w.note("%s goes to %v, on its way to %v", c.name, sibling, target)
 		w.count("path: a chain is on a sibling of its target")
-		target.sidesteppedAt = now()
+		w.noteSidestep(target)
 		if replaced.departures == 0 && replaced.undone() {
 			target.merelyLeftFor = sibling
 		}

@@ -17,6 +17,8 @@ type doubt struct {
 	// sidesteppedAt, unless zero, is when its chain left it for a branch that a notice had replaced, or for a
 	// sibling while it owed a rebuild on it.
 	sidesteppedAt time.Duration
+	// madeBefore counts the blocks that there were by then. A chain may build another in the same instant.
+	madeBefore int
 	// merelyLeftFor, unless nil, is the head for which it did, if that surely proves nothing.
 	merelyLeftFor *block
 	// droppedAfterBreak: the sequencer's node shows a lower head, and answered no validator for a second between the
@@ -60,12 +62,14 @@ func (w *world) noteReturn(tip *block) {
 		return
 	}
 	for _, b := range head.above(fork) {
-		b.sidesteppedAt = now()
+		w.noteSidestep(b)
 		if tip.undone() && !w.mayHaveReturned(first) {
 			b.merelyLeftFor = tip
 		}
 	}
 }
+
+func (w *world) noteSidestep(left *block) { left.sidesteppedAt, left.madeBefore = now(), len(w.blocks) }
 
 // noteDeparture is called as a chain moves to another head.
 func (c *chain) noteDeparture(to *block) {
@@ -154,7 +158,7 @@ func (w *world) doubtEnded(b *block) time.Duration {
 	if b.announcedAt >= doubted {
 		ended = min(ended, b.announcedAt)
 	}
-	return min(ended, w.nextBlockAfter(c, max(b.sidesteppedAt+1, doubted)))
+	return min(ended, nextBlockAmong(w.blocks[b.madeBefore:], c, doubted))
 }
 
 // postedRival returns the first block at which the settled branch differs from the block's own, or nil.
@@ -185,8 +189,12 @@ func (b *block) lowAfterBreakAt() time.Duration {
 
 // nextBlockAfter returns when a chain first made a block that it has published or posted, from some time on, or never.
 func (w *world) nextBlockAfter(c *chain, at time.Duration) time.Duration {
+	return nextBlockAmong(w.blocks, c, at)
+}
+
+func nextBlockAmong(blocks []*block, c *chain, at time.Duration) time.Duration {
 	first := never
-	for _, b := range slices.Backward(w.blocks) {
+	for _, b := range slices.Backward(blocks) {
 		if b.born < at {
 			break
 		}

@@ -60,9 +60,10 @@ func (w *world) judgeProof(k claim) {
 // whyUnproved returns the rule that forbids a rollback of a block, if its chain has done only what proves nothing.
 func (w *world) whyUnproved(b *block) string {
 	c := b.chain
+	builtSince := nextBlockAmong(w.blocks[b.madeBefore:], c, b.sidesteppedAt) != never
 	switch {
 	case b.departures != 1 || b.announcedAt > 0 || b.postedRival() != nil:
-	case b.merelyLeftFor == c.head && w.nextBlockAfter(c, b.sidesteppedAt+1) == never && !b.isAboveLastingLowHead():
+	case b.merelyLeftFor == c.head && !builtSince && !b.isAboveLastingLowHead():
 		return "a block falls for a sibling or a return that has no child, and is not posted"
 	case b.droppedAfterBreak && b.holds(c.head) && w.nextBlockAfter(c, b.leftAt) == never:
 		return "a block falls for a low head after a break"
