@@ -340,7 +340,8 @@ guard 'Nodes: every one is recorded as having shown a block' verdict/rule.go 'r.
 guard 'Nodes: one that gets the agreed head late is not recorded' verdict/rule.go ' && !l.lateHolder(shown)' '' internal/verdict .
 guard 'Nodes: one that gets the agreed head is recorded again and again' verdict/rule.go ' && !c.ShownBy(r.Node, top)' ' && c == c' internal/verdict .
 guard 'Nodes: one that showed a block long ago, and has left it, is not recorded' verdict/reading.go 'max(peak, latest)' 'max(0*peak, latest)' internal/verdict .
-guard "Nodes: a sequencer's that stays behind casts doubt while the replicas rise" verdict/nodes.go ' || n.roseTo(first, Lately(own.Asked), now)' '' internal/verdict .
+guard "Nodes: a sequencer's that stays behind casts doubt while the replicas rise" verdict/nodes.go ' || n.roseTo(agreed, first, Lately(own.Asked), now)' '' internal/verdict .
+guard "Nodes: replicas that get a dropped block late keep it valid" verdict/nodes.go ' && !n.cameLate(agreed, r, now)' '' internal/verdict .
 guard 'Nodes: replicas that have long stood still count as rising' verdict/nodes.go ' && now.Sub(n.moved(&r.stay)) < dipLasts' '' internal/verdict .
 guard 'Nodes: replicas that have come down count as rising' verdict/nodes.go 'r.Tip.Number >= height && ' '' internal/verdict .
 guard 'Nodes: a freeze shows that there were no more blocks' verdict/nodes.go 'return n.stoodStill(w.Since.Sub(s.shown))' 'return false' internal/verdict .

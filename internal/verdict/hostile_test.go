@@ -204,6 +204,38 @@ func TestBlocksAboveALowHeadAreInDoubtUnlessEnoughReplicasRise(t *testing.T) {
 	}
 }
 
+func TestReplicasThatGetADroppedBlockLateDoNotKeepItValid(t *testing.T) {
+	const lag = 4 * time.Second
+	for _, then := range []string{"stays low", "dies", "is watched afresh"} {
+		t.Run("the sequencer's node "+then, func(t *testing.T) {
+			s := newSceneOfThree(t, 1)
+			low := s.blocks[1]
+			dropped := s.child(low, s.now)
+			replicasShow := func(head *treeBlock, span time.Duration) {
+				for range span / tick {
+					own := s.nodes.Readings[0]
+					if s.eachShows(tick, low, head, head); then == "dies" {
+						s.nodes.Readings[0] = own
+					}
+				}
+			}
+			s.eachShows(tick, dropped, low, low)
+			replicasShow(low, lag)
+			replicasShow(dropped, dipLasts+MaxLag-lag-2*tick)
+			if s.nodes.undipped(s.agreed(), s.now) != dropped.Number {
+				t.Error("it is in doubt before healthy replicas must have had it for 8 s")
+			}
+			if then == "is watched afresh" {
+				s.nodes.Readings[0] = &Reading{Node: s.nodes.Readings[0].Node}
+			}
+			replicasShow(dropped, 3*tick)
+			if s.nodes.undipped(s.agreed(), s.now) >= dropped.Number {
+				t.Error("it is not in doubt 9 s after it was dropped")
+			}
+		})
+	}
+}
+
 // The sequencer's node shows a block and leaves it. Only then do the replicas get it, so that it is agreed.
 func TestANodeIsRecordedAsHavingShownABlockThatItHasLeft(t *testing.T) {
 	for name, leave := range map[string]func(*scene){

@@ -82,7 +82,7 @@ func (b *block) isAboveLastingLowHead() bool {
 // is taken back, unless a sound child of last was reported before the notice."
 func (m *machine) judgeAnnouncement(first, last *block, number uint64, reply api.AnnounceReply) {
 	m.count("path: an announcement's outcome is " + string(reply.Outcome))
-	wasReported := last.level > 0
+	wasReported := last.level > 0 && !last.reportedOnlyOnItsReturn()
 	isTrue := func() bool {
 		switch reply.Outcome {
 		case api.OutcomePassed:
@@ -106,6 +106,15 @@ func (m *machine) judgeAnnouncement(first, last *block, number uint64, reply api
 	}
 	m.holdAgainst(judge, true, func() string {
 		return fmt.Sprintf("%s says %+v of %v to %v", m.name, reply, first, last)
+	})
+}
+
+// reportedOnlyOnItsReturn reports whether a block was first reported after it was announced, and then posted or built
+// on. A slow reply may tell of a moment before that, when no notice was needed.
+func (b *block) reportedOnlyOnItsReturn() bool {
+	between := func(at time.Duration) bool { return b.announcedSince < at && at < b.reportedSince }
+	return between(b.firstPostedAt) || slices.ContainsFunc(b.children, func(child *block) bool {
+		return child.everPublished && between(child.born)
 	})
 }
 

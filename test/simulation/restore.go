@@ -194,7 +194,9 @@ func (w *world) forgetSinceBackup() {
 		// A restore lists a posted block only if its chain shows another at that height. A dead one could not obey.
 		head := b.chain.head
 		hasNoRival, couldNotObey := b.everPosted && b != head && b.holds(head), b.chain.dead() && head.holds(b)
-		if b.invalid && b.invalidAt >= w.restoration.from.takenAt && (hasNoRival || couldNotObey) {
+		// A restore skips a dead chain, so only a rival's batch could show that it had left a posted block.
+		leftNoTrace := b.chain.dead() && b.everPosted && b.parent != nil && !b.hasPostedSibling()
+		if b.invalid && b.invalidAt >= w.restoration.from.takenAt && (hasNoRival || couldNotObey || leftNoTrace) {
 			b.said = said{}
 		}
 		if b.level < api.Finalized {
@@ -207,6 +209,10 @@ func (w *world) forgetSinceBackup() {
 			c.abandonedUntil = never // It may be so in the backup.
 		}
 	}
+}
+
+func (b *block) hasPostedSibling() bool {
+	return slices.ContainsFunc(b.parent.children, func(other *block) bool { return other != b && other.everPosted })
 }
 
 func (w *world) approveVoids(all []provision.Left) error {
