@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"math"
 	"sync"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/rpc/rpctest"
+	"github.com/meridian-network/belay/message"
 )
 
 // announceAs announces a block, and demands that it falls under a given number.
@@ -68,5 +70,49 @@ func TestAnnouncementsMadeTogetherEachCountOnce(t *testing.T) {
 	calls.Wait()
 	if notices, _ := cluster.Notices(t.Context(), 0); len(notices) != 8 || cluster.Announced().Number != 8 {
 		t.Errorf("there are %d notices, and the last announcement is %+v", len(notices), cluster.Announced())
+	}
+}
+
+// AnnounceRewind is held up while the validator is paused.
+func (v *validator) AnnounceRewind(
+	ctx context.Context, chain message.ChainID, a api.Announcement,
+) (api.AnnounceReply, error) {
+	v.announcements.Add(1)
+	v.wait()
+	return v.Backend.AnnounceRewind(ctx, chain, a)
+}
+
+func TestAnAnnouncementGoesOnPastTwoPausedValidators(t *testing.T) {
+	cluster := startCluster(t, 5)
+	belay := cluster.connect(t, client.Options{Key: rpctest.SequencerKey})
+	announceAs(t, belay, 90, 1)
+	cluster.validators[0].pause(t)
+	cluster.validators[1].pause(t)
+	announceAs(t, belay, 91, 2)
+}
+
+func TestBlocksAreUnsentOnlyAboveAllThatTheBatcherMayHaveRead(t *testing.T) {
+	sent := client.NewSentBlocks(5)
+	unsentFrom := func(first uint64) bool { return sent.AfterDrop(*rpctest.Block(first), *rpctest.Block(9)).Unsent }
+	if unsentFrom(5) || !unsentFrom(6) {
+		t.Error("the head at the start is not the limit")
+	}
+	sent.BeforeRead(7)
+	sent.BeforeRead(6)
+	if unsentFrom(7) || !unsentFrom(8) {
+		t.Error("the highest block read is not the limit")
+	}
+}
+
+// The first validator answers at once, so nothing but a copy that went out with the call can reach a second.
+func TestAnAnnouncementGoesToTwoValidatorsAtOnce(t *testing.T) {
+	cluster := startCluster(t, 2)
+	belay := cluster.connect(t, client.Options{Key: rpctest.SequencerKey})
+	announceAs(t, belay, 90, 1)
+	belay.Close()
+	for k, v := range cluster.validators {
+		if got := v.announcements.Load(); got != 1 {
+			t.Errorf("validator %d got %d copies", k, got)
+		}
 	}
 }

@@ -27,8 +27,8 @@ type validator struct {
 	events sync.Map
 	// unknownGates is how many more times the gate is to know no chain.
 	unknownGates atomic.Int64
-	// declarations counts those that have come.
-	declarations atomic.Int64
+	// These count the calls that have come.
+	declarations, announcements atomic.Int64
 
 	mu      sync.Mutex
 	batches []int

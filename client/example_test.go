@@ -54,7 +54,10 @@ func ExampleClient_BeforeSeal() {
 	defer cancel()
 
 	var checks []api.Check
+	var sources []api.ChainBlock
 	for _, block := range []uint64{80, 85, 95} {
+		// The source block's hash comes with the log.
+		sources = append(sources, api.ChainBlock{ChainID: rpctest.Chain, Block: *rpctest.Block(block)})
 		checks = append(checks, api.Check{
 			Messages:  []message.Message{rpctest.Message(block, 0)},
 			MinLevel:  api.CrossUnsafe,
@@ -64,18 +67,15 @@ func ExampleClient_BeforeSeal() {
 	answers, _ := belay.CheckAll(ctx, checks) // What got no answer is retry, and waits for the next block.
 	draft := client.Draft{ChainID: rpctest.Chain}
 	for i, answer := range answers {
-		if answer.Verdict != api.Valid {
-			continue
+		if answer.Verdict == api.Valid {
+			draft.Add(sources[i], answer)
 		}
-		if len(draft.Sources) == 0 || uint64(answer.Notice) < draft.Notice {
-			draft.Notice = uint64(answer.Notice)
-		}
-		draft.Sources = append(draft.Sources, checks[i].Messages[0].Identifier.ChainID)
 	}
 
 	switch decision := belay.BeforeSeal(ctx, draft); {
 	case decision.MaySeal(blockTime):
-		fmt.Println("seal with", len(draft.Sources), "messages")
+		declaration := decision.Declaration(*rpctest.Block(101)) // It is for DeclareLinks.
+		fmt.Println("seal with", uint64(declaration.Messages), "messages")
 	case decision.Action == client.Rebuild:
 		fmt.Println("rewind to", decision.Rebuild.RebuildOn)
 	case decision.Action == client.Recheck:

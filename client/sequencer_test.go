@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -189,5 +190,31 @@ func TestADeclarationGoesToOneValidatorAtATimeUntilItIsRecorded(t *testing.T) {
 		if got := cluster.validators[k].declarations.Load(); got != want {
 			t.Errorf("validator %d got %d copies, want %d", k, got, want)
 		}
+	}
+}
+
+func TestADraftDeclaresTheHighestBlockThatItDrewOnOfEachOtherChain(t *testing.T) {
+	cluster := startCluster(t, 1)
+	cluster.Publish(api.Fall{ChainID: rpctest.Chain})
+	belay := cluster.connect(t, client.Options{})
+	own, other := rpctest.Chain, message.ChainIDFromUint64(2)
+	leftOut, unhashed := message.ChainIDFromUint64(3), message.ChainIDFromUint64(4)
+	from := func(chain message.ChainID, number uint64) api.ChainBlock {
+		return api.ChainBlock{ChainID: chain, Block: *rpctest.Block(number)}
+	}
+	draft := client.Draft{ChainID: own}
+	draft.Add(from(other, 7), api.Answer{Notice: 2})
+	draft.Add(from(other, 6), api.Answer{Notice: 1})
+	for _, source := range []api.ChainBlock{from(own, 8), from(leftOut, 8), {ChainID: unhashed}} {
+		draft.Add(source, api.Answer{Notice: 2})
+	}
+	draft.LeaveOut([]message.ChainID{leftOut})
+	if draft.Notice != 1 || !slices.Equal(draft.Sources, []message.ChainID{other, own, unhashed}) {
+		t.Fatalf("the draft is %+v", draft)
+	}
+	sealed := *rpctest.Block(9)
+	want := api.Declaration{Block: sealed, Messages: 4, Links: []api.ChainBlock{from(other, 7)}, NextNotice: 2}
+	if got := belay.BeforeSeal(t.Context(), draft).Declaration(sealed); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

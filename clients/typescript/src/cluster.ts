@@ -160,14 +160,15 @@ export class Cluster {
           asked.add(next)
           resolve(await this.#post(next.url, body, this.timeoutMs))
         } catch (error) {
-          if (definite(error)) return reject(error)
+          if (definite(error) || signal.aborted) return reject(error)
           failure = error
           idle.push(next)
           void askNext()
         }
       }
       signal.throwIfAborted()
-      signal.addEventListener('abort', () => reject(failure ?? signal.reason), { signal: ended.signal })
+      // The first attempt is heard out, as it may succeed.
+      signal.addEventListener('abort', () => failure && reject(failure), { signal: ended.signal })
       for (let k = 0; k < copies; k++) void askNext()
       if (widenEveryMs) widening = setInterval(askNext, widenEveryMs)
     }).finally(() => {

@@ -1,12 +1,12 @@
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
 import { toHex } from 'viem'
-import { createBelayClient } from '../src/index.js'
-import { block, cluster, refuses, type Request, type Script } from './validator.js'
+import { createBelayClient, SentBlocks } from '../src/index.js'
+import { block, cluster, refuses, type Request, type Script, silent, wireBlock } from './validator.js'
 
 const patient = { timeoutMs: 60_000 }
 const rewind = (n = 9, signal = new AbortController().signal) => ({ chainID: 1n, first: block(8), last: block(n), signal })
-const numbers = (asked: Request[]) => asked.filter((r) => r.method !== 'belay_gate').map((r) => Number(r.params[3].number))
+const numbers = (asked: Request[]) => asked.filter((r) => r.method === 'belay_announceRewind').map((r) => Number(r.params[3].number))
 
 /** Takes each number once, as a validator does. `first` may answer an announcement in its place. */
 function numbering(state: { last: number }, first?: Script): Script {
@@ -68,4 +68,49 @@ test('no announcement is sent once the signal has aborted', async (t) => {
   assert.deepEqual(numbers(validators[0].asked), [1], 'it aborted in the pause')
   await assert.rejects(belay.announceRewind(rewind(9, stop.signal)), { name: 'AbortError' })
   assert.deepEqual(numbers(validators[0].asked), [1], 'it had aborted before the call')
+})
+
+test('an announcement goes to two validators at once', async (t) => {
+  t.mock.timers.enable({ apis: ['setInterval'] })
+  const script = numbering({ last: 0 })
+  const { urls, validators } = await cluster(t, (request) => (request.method === 'belay_gate' ? script(request) : undefined), script, script)
+  assert.equal((await createBelayClient(urls, patient).announce(rewind())).outcome, 'rolled-back')
+  assert.ok(validators.some((v) => numbers(v.asked).length === 0), 'it went to all three')
+})
+
+test('an announcement goes on past two silent validators', async (t) => {
+  const script = numbering({ last: 0 })
+  const paused: Script = (request) => (request.method === 'belay_gate' ? script : silent)(request)
+  const { urls } = await cluster(t, paused, paused, script)
+  assert.equal((await createBelayClient(urls, patient).announce(rewind())).outcome, 'rolled-back')
+})
+
+test('blocks are unsent only above all that the batcher may have read', () => {
+  const sent = new SentBlocks(5n)
+  const unsentFrom = (first: number) => sent.afterDrop(block(first), block(9)).unsent
+  assert.deepEqual([5, 6].map(unsentFrom), [false, true])
+  sent.beforeRead(7n)
+  sent.beforeRead(6n)
+  assert.deepEqual([7, 8].map(unsentFrom), [false, true])
+})
+
+test('a sequencer announces just the blocks that it has lost', async (t) => {
+  const [final, top] = [10, 21]
+  const announced = numbering({ last: 0 })
+  const { urls, validators } = await cluster(t, (request) => {
+    if (request.method === 'belay_status') return { result: { chains: [{ chainID: '0x1', heads: { finalized: wireBlock(final) } }] } }
+    if (request.method !== 'belay_block') return announced(request)
+    const number = Number(request.params[1])
+    return { result: { block: wireBlock(number), status: number <= top ? 'live' : 'unknown' } }
+  })
+  const belay = createBelayClient(urls, patient)
+  const from = (head: number) => belay.announceLost({ chainID: 1n, onBranch: ({ number }) => number <= head })
+  assert.equal(await from(top), undefined)
+  await assert.rejects(belay.announceLost({ chainID: 1n, onBranch: () => Promise.reject(new Error('no node')) }), /no node/)
+  await assert.rejects(belay.announceLost({ chainID: 2n, onBranch: () => false }), /not followed/)
+  assert.deepEqual(numbers(validators[0].asked), [])
+  for (let head = final; head < top; head++) {
+    assert.deepEqual(await from(head), { first: block(head + 1), last: block(top) })
+    assert.deepEqual(validators[0].asked.at(-1)!.params.slice(1), [wireBlock(head + 1), wireBlock(top), { number: toHex(head - final + 1) }])
+  }
 })
