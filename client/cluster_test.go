@@ -27,6 +27,7 @@ type validator struct {
 	events sync.Map
 	// unknownGates is how many more times the gate is to know no chain.
 	unknownGates atomic.Int64
+	doubt        atomic.Pointer[[]api.ChainBlock]
 	// These count the calls that have come.
 	declarations, announcements atomic.Int64
 
@@ -89,7 +90,11 @@ func (v *validator) Gate(ctx context.Context, chain message.ChainID, sources ...
 	if v.unknownGates.Add(-1) >= 0 {
 		return api.Gate{}, &api.Error{Code: api.CodeUnknownChain, Message: "unknown chain"}
 	}
-	return v.Backend.Gate(ctx, chain, sources...)
+	gate, err := v.Backend.Gate(ctx, chain, sources...)
+	if doubt := v.doubt.Load(); doubt != nil {
+		gate.Doubt = *doubt
+	}
+	return gate, err
 }
 
 func (v *validator) AwaitNotices(ctx context.Context, after uint64) ([]api.Notice, error) {

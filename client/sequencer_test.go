@@ -218,3 +218,18 @@ func TestADraftDeclaresTheHighestBlockThatItDrewOnOfEachOtherChain(t *testing.T)
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
+
+func TestADoubtIsPassedOnAndChangesNoAction(t *testing.T) {
+	cluster, source := startCluster(t, 1), message.ChainIDFromUint64(2)
+	cluster.validators[0].doubt.Store(&[]api.ChainBlock{
+		{ChainID: rpctest.Chain, Block: *rpctest.Block(9)}, {ChainID: source, Block: *rpctest.Block(5)},
+	})
+	belay := cluster.connect(t, client.Options{})
+	for head, hold := range map[uint64]bool{8: false, 9: true} {
+		onBranch := func(b api.Block) bool { return b.Number <= head }
+		d := belay.BeforeSeal(t.Context(), client.Draft{ChainID: rpctest.Chain, OnBranch: onBranch})
+		if d.Action != client.Seal || d.Hold != hold || d.Doubts(source, 4) || !d.Doubts(source, 5) {
+			t.Errorf("on block %d, got %+v", head, d)
+		}
+	}
+}

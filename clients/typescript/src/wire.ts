@@ -33,7 +33,8 @@ export type Answer =
 export type Rebuild = { firstReplaced: Block; rebuildOn: Block; notice: bigint }
 /** A halt with no chain covers them all. */
 export type Halt = { number: bigint; chainID?: bigint; by: string; at: string; reason: string }
-export type Gate = { notice: bigint; sourcesNotice: bigint; halts: Halt[]; rebuild: Rebuild | null; lastAnnouncement: bigint }
+/** `doubt` warns of the first block that will probably fall, of the asker's chain and of each source that has one. */
+export type Gate = { notice: bigint; sourcesNotice: bigint; halts: Halt[]; rebuild: Rebuild | null; lastAnnouncement: bigint; doubt?: ChainBlock[] }
 
 /** What became of the blocks that a sequencer has announced. `notice` is the one that replaced them, if any did. */
 export type AnnounceReply = {
