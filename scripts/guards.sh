@@ -34,21 +34,21 @@ guard 'A check is answered from an unconfirmed state' check/inquiry.go 'confirme
 guard 'A confirmation may be older than the question' cluster/tally.go 't.began.Before(q.Arrived)' 't.began.Before(q.Arrived.Add(-500 * time.Millisecond))' internal/cluster .
 guard 'A validator need not catch up with the voters' cluster/tally.go '!t.reaches(q.first.mark)' 't.secured == nil' internal/cluster .
 guard 'A restarted voter counts before it has recovered' cluster/barrier.go 'serving.RosterAt, index)' '0*serving.RosterAt, index)' internal/cluster .
-guard 'A halt is acknowledged unconfirmed' validator/halt.go $'if snapshot, err = v.read(ctx); err != nil {\n\t\treturn nil, errOutcomeUnknown' \
-	$'if snapshot = v.replica.Load(); false {\n\t\treturn nil, errOutcomeUnknown' test/stories HaltIsNotAcknowledged
-guard 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error) {\n\tsnapshot, err := v.read(ctx)' \
+guard 'A halt is acknowledged unconfirmed' quorum/change.go $'if snapshot, err = a.Read(ctx); err != nil {\n\t\treturn nil, ErrOutcomeUnknown' \
+	$'if snapshot = a.Replica.Load(); false {\n\t\treturn nil, ErrOutcomeUnknown' test/stories HaltIsNotAcknowledged
+guard 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error) {\n\tsnapshot, err := v.quorum.Read(ctx)' \
 	$'([]api.Notice, error) {\n\tsnapshot, err := v.replica.Load(), error(nil)' test/stories CutOffFromTheQuorum
 guard 'A notice needs no seal' safety/seal.go 'before.Rules() >= Rules2' 'false' test/stories APlainStartKeepsNoRollback
-guard 'A recovery keeps an unsealed notice' validator/saved_log.go 'state, _ = unsealed.Drop(state)' '' test/stories ACountOfAnotherNotice
+guard 'A recovery keeps an unsealed notice' recovery/saved_log.go 'state, _ = unsealed.Drop(state)' '' test/stories ACountOfAnotherNotice
 guard "Log copy: a start ignores the archive's count" raftlog/counts.go ', l.cfg.Counted)' ')' test/stories ThoughTheWholeMachineWentBack
-guard 'Log copy: a restore ignores it' validator/restore_copy.go 'r.Copy == NoCopy,' 'true,' test/stories DeadChainsLastBlocksFinalizes
-guard 'Log copy: it never shows that no restore came between' validator/restore_copy.go 'len(all) == 1' 'false' test/stories FallsThoughItIsFinalWith
+guard 'Log copy: a restore ignores it' recovery/restore_copy.go 'r.Copy == NoCopy,' 'true,' test/stories DeadChainsLastBlocksFinalizes
+guard 'Log copy: it never shows that no restore came between' recovery/restore_copy.go 'len(all) == 1' 'false' test/stories FallsThoughItIsFinalWith
 guard "Log copy: a drill deletes the real cluster's" logcopy/whole.go 's[0].restore != restore' 'false' internal/logcopy OldCopiesAreDeleted
-guard 'A diverged validator answers' validator/validator.go ' && !v.health.Diverged()' '' test/stories ADivergedReplica
+guard 'A diverged validator answers' quorum/read.go ' && !a.Health.Diverged()' '' test/stories ADivergedReplica
 
 # Formats and upgrades.
 guard 'Formats: a replica skips a later record' cluster/replica.go 'errors.Is(err, format.ErrLater)' 'false && errors.Is(err, format.ErrLater)' internal/cluster StopsAtALater
-guard 'Formats: a start reads no record first' validator/validator.go 'held.Checkpoint, held.Records' 'held.Checkpoint, nil' test/stories StopsAtALaterFormat
+guard 'Formats: a start reads no record first' recovery/log.go 'held.Checkpoint, held.Records' 'held.Checkpoint, nil' test/stories StopsAtALaterFormat
 guard 'Formats: a later backup is restored' raftlog/backup.go 'json.RejectUnknownMembers(true)' 'json.RejectUnknownMembers(false)' test/stories NoBackupOfAnother
 guard 'Formats: a side file has no version' notes/file.go 'versioned.Format > version' 'false' test/stories StopsAtALaterFormat
 guard 'Formats: a mark is ignored' base/format/marks.go 'version > latest' 'false' test/stories StopsAtALaterArchive
@@ -70,7 +70,7 @@ guard 'Timestamps: a peer lends no headers' ingest/watch/peers.go 'w.source.RawH
 guard 'Archive: any table is believed' logindex/object.go 'sha256.Sum256(data) != digest' 'false' internal/logindex ClustersKey
 guard 'Archive: any leaf is believed' logindex/object.go 'leaf[pathStart:]) != t.root' 'leaf[pathStart:]) == (common.Hash{})' internal/logindex NoChangeToAnObject
 guard 'Archive: a corrected page stays cached' logindex/archive.go ' && p.digest == a.digest(id.segment())' '' internal/logindex NoLongerBelieved
-guard "Archive: a drill's digests are offered" validator/lost_digests.go 'return n.reached[head] == head' 'return true' test/stories ADrillsNote
+guard "Archive: a drill's digests are offered" recovery/lost_digests.go 'return n.reached[head] == head' 'return true' test/stories ADrillsNote
 guard 'Archive: a reply may be huge' bucket/read.go '8 << 10' '64 << 20' internal/bucket FarLonger
 guard 'Archive: all keys are one account' logindex/lane.go 'Asker{keyed, account}' 'Asker{class: keyed}' internal/logindex OneKeyCannot
 guard 'Archive: accounts take no turns' logindex/lane.go $'\t\t\tl.turns = append(l.turns, q)\n\t\t}\n\t\tq.serving++' \
@@ -103,7 +103,7 @@ guard 'Index: a record passes for a copy' logindex/scrub.go 's.verified.Load(r);
 guard 'Index: only copies are not scrubbed' logindex/filler.go 'f.keepScrubbing(c)' '' internal/logindex TheScrubMends
 guard 'Index: a new disk is ready before it has synced' logindex/sync.go ' && x.syncChain(chain)' '' internal/logindex OutlastALossOfPower
 guard 'Index: only copies are not synced' logindex/index.go 'x.workers.Go(x.keepSyncing)' '' internal/logindex SyncedUnasked
-guard 'Abandon: a forced one needs no settlement after a restart' validator/abandon.go 'case f.digester.HasReadSettlement():' 'case true:' test/stories AForcedAbandonOnAnOldDisk
+guard 'Abandon: a forced one needs no settlement after a restart' operator/abandon.go 'case f.Digester.HasReadSettlement():' 'case true:' test/stories AForcedAbandonOnAnOldDisk
 guard "Abandon: an old disk's fells a consumer" ingest/digest/abandoned.go ' && m.HasReadSettlement()' '' test/stories AnOldDisksAbandon
 guard 'Room: only the lowest segment is offered' logindex/room.go 'if !x.archived(t.last()) {' 'if false {' internal/logindex MakesRoomForWhatTheArchiveLacks
 guard 'Room: what the archive lacks goes by age' logindex/room.go 'case x.archive == nil ||' 'case true ||' internal/logindex AStoppedChainsLastBlocks
@@ -356,7 +356,7 @@ guard 'Reading: a voter makes do with its own' ingest/digest/witness.go 'member.
 guard 'Reading: one waits for the other' ingest/digest/reread.go 'go func() { absence' 'func() { absence' internal/ingest/digest .
 guard 'Silence: it counts while settlement is unheard' ingest/watch/hearing.go ' && !silent[0]' '' internal/ingest/watch .
 guard 'Silence: it counts through a pause' ingest/watch/hearing.go $'\t\tnext.awake = now\n' '' internal/ingest/watch .
-guard 'Silence: it counts before settlement is seen to move' validator/abandon.go ' || settlement.Nodes().Unsure(time.Now())' '' test/stories BeforeSettlementIsSeenToMove
+guard 'Silence: it counts before settlement is seen to move' operator/abandon.go ' || settlement.Nodes().Unsure(time.Now())' '' test/stories BeforeSettlementIsSeenToMove
 
 # One chain's waiting blocks.
 guard 'Turns: a block that has long waited takes none' ingest/digest/block.go ' && time.Since(began) < longWait' '' internal/ingest/digest Turn
@@ -391,13 +391,13 @@ guard 'A block falls with what a backup had' ingest/digest/task.go 'state.AnySta
 guard 'A conflict is taken on trust' verdict/rule.go ' && l.placed(posted)' '' internal/verdict .
 
 # What the validators recollect after a restore.
-guard 'Recollections: no peer is heeded' validator/lost_chains.go 'return all, nil' 'return all[:1], nil' test/stories LearnsOfItFromItsPeers
-guard 'Recollections: a voter need not answer' validator/lost_chains.go '!slices.ContainsFunc(answers' 'false && !slices.ContainsFunc(answers' internal/validator WordOfEveryMember
-guard 'Recollections: a lost chain holds up no confirmation' validator/decree.go 'len(lost) == 0' 'len(lost) >= 0' test/stories LearnsOfItFromItsPeers
-guard 'Recollections: a lost chain takes any anchor' validator/lost_chains.go 'case found && !sameAnchor(old, anchored(*spec))' 'case false' test/stories LearnsOfItFromItsPeers
-guard 'Recollections: the first of two anchors wins' validator/lost_chains.go '!sameAnchor(first, chain)' 'false' test/stories TwoAnchorsInTheNotes
-guard 'Recollections: a note may differ from the restored anchor' validator/lost_chains.go 'found && !sameAnchor(noted, anchored(spec))' 'found && false' test/stories TookAnOldAnchor
-guard 'Recollections: the restored anchor is written over a note' validator/lost_chains.go 'found && state.Confirmation() != nil' 'found && false' test/stories TookAnOldAnchor
+guard 'Recollections: no peer is heeded' recovery/lost_chains.go 'return all, nil' 'return all[:1], nil' test/stories LearnsOfItFromItsPeers
+guard 'Recollections: a voter need not answer' recovery/lost_chains.go '!slices.ContainsFunc(answers' 'false && !slices.ContainsFunc(answers' internal/recovery WordOfEveryMember
+guard 'Recollections: a lost chain holds up no confirmation' recovery/lost_chains.go 'len(lost) == 0' 'len(lost) >= 0' test/stories LearnsOfItFromItsPeers
+guard 'Recollections: a lost chain takes any anchor' recovery/lost_chains.go 'case found && !sameAnchor(old, anchored(*spec))' 'case false' test/stories LearnsOfItFromItsPeers
+guard 'Recollections: the first of two anchors wins' recovery/lost_chains.go '!sameAnchor(first, chain)' 'false' test/stories TwoAnchorsInTheNotes
+guard 'Recollections: a note may differ from the restored anchor' recovery/lost_chains.go 'found && !sameAnchor(noted, anchored(spec))' 'found && false' test/stories TookAnOldAnchor
+guard 'Recollections: the restored anchor is written over a note' recovery/lost_chains.go 'found && state.Confirmation() != nil' 'found && false' test/stories TookAnOldAnchor
 guard 'Recollections: a lost retirement sets no floor' safety/floor.go 'floor.highest(s.lost.Floor.lowest(s.newestTimes()))' 'floor' test/stories MissedALostRetirement
 guard 'Recollections: a checkpoint loses that floor' safety/checkpoint.go ' lost: saved.Lost,' '' internal/safety .
 
@@ -406,16 +406,16 @@ guard 'Restore: a takeover is not read' safety/settlement.go 't.readTakeovers(b.
 guard 'Restore: the old cluster goes on reporting' validator/follow.go 'snapshot.TakenOver()' 'false' test/stories RunsUnseen/hears_settlement
 guard 'Restore: a finalized log needs no settlement' check/evidence.go '!e.ReadsSettlement()' 'false' test/stories RunsUnseen/cut_off
 guard 'Restore: a gate needs no settlement' validator/taken_over.go 'q.ReadsSettlement()' 'true' test/stories RunsUnseen/cut_off
-guard 'Restore: a halt is acknowledged at once' validator/halt.go 'v.mayAcknowledge(ctx, snapshot.State, halt)' 'error(nil)' test/stories RecoverGaveUp
+guard 'Restore: a halt is acknowledged at once' operator/halt.go 'o.Takeover.MayAcknowledge(ctx, o.sources.Load().SettlementRPC, snapshot.State, halt)' 'error(nil)' test/stories RecoverGaveUp
 guard 'Restore: a dropped takeover still counts' safety/settlement.go 't.succession.unpost()' '' internal/safety DropsItsTakeover
 guard 'Restore: a takeover that names a low head is ignored' safety/takeover.go 'isNew && postedSinceRestore' 'false && postedSinceRestore' internal/safety NamesTooLowAHead
 guard 'Restore: old blocks are a sign of life' verdict/reading.go ' || r.isOld(tip, agreed)' '' internal/verdict RisesThroughAgreedBlocks
-guard 'Restore: the confirmation needs no takeover' validator/decree.go 'snapshot.AwaitsTakeover()' 'false' test/stories AppliesAHalt
+guard 'Restore: the confirmation needs no takeover' operator/decree.go 'snapshot.AwaitsTakeover()' 'false' test/stories AppliesAHalt
 guard 'Restore: frozen nodes get no time' verdict/takeover.go 'frozenAfterBlocks*settlementBlockTime' '0' test/stories TakeoverOutwaits
-guard 'Restore: the notices are dropped' validator/restore.go ', KeepThrough: state.LatestNotice()' '' test/stories KeepsItsBackupsNotices
+guard 'Restore: the notices are dropped' recovery/restore.go ', KeepThrough: state.LatestNotice()' '' test/stories KeepsItsBackupsNotices
 
 # A replacement that is repeated.
-guard 'Repeat: it is refused' validator/members.go 'member.Voter && request.Replaces != ""' 'false' test/stories IsDoneSucceedsAgain
+guard 'Repeat: it is refused' operator/members.go 'member.Voter && request.Replaces != ""' 'false' test/stories IsDoneSucceedsAgain
 guard 'Repeat: any name was replaced' raftlog/members.go 'if !slices.Contains(view.Membership.Removed, old)' 'if false' test/stories IsDoneSucceedsAgain
-guard 'Repeat: the old voter need not be shut out' validator/members.go 'v.noRemovalIsUnfinished("")' 'nil' test/stories IsDoneSucceedsAgain
+guard 'Repeat: the old voter need not be shut out' operator/members.go 'o.noRemovalIsUnfinished("")' 'nil' test/stories IsDoneSucceedsAgain
 exit "$survivors"

@@ -76,11 +76,11 @@ echo '|---|---|'
 defect 'A check is answered from an unconfirmed state' check/inquiry.go 'confirmed.State != q.State' 'false && confirmed != nil'
 defect 'A confirmation may be older than the question' cluster/tally.go 't.began.Before(q.Arrived)' 't.began.Before(q.Arrived.Add(-500 * time.Millisecond))'
 defect 'A validator need not catch up with the voters' cluster/tally.go '!t.reaches(q.first.mark)' 't.secured == nil'
-defect 'A halt is acknowledged unconfirmed' validator/halt.go $'if snapshot, err = v.read(ctx); err != nil {\n\t\treturn nil, errOutcomeUnknown' \
-	$'if snapshot = v.replica.Load(); false {\n\t\treturn nil, errOutcomeUnknown' '^halt$'
-defect 'A diverged validator answers' validator/validator.go ' && !v.health.Diverged()' ''
+defect 'A halt is acknowledged unconfirmed' quorum/change.go $'if snapshot, err = a.Read(ctx); err != nil {\n\t\treturn nil, ErrOutcomeUnknown' \
+	$'if snapshot = a.Replica.Load(); false {\n\t\treturn nil, ErrOutcomeUnknown' '^halt$'
+defect 'A diverged validator answers' quorum/read.go ' && !a.Health.Diverged()' ''
 defect 'Cross-safe ignores settlement' check/evidence.go $'api.CrossSafe:\n\t\treturn e.SettlementStands()' $'api.CrossSafe:\n\t\treturn true'
-defect 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error) {\n\tsnapshot, err := v.read(ctx)' \
+defect 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error) {\n\tsnapshot, err := v.quorum.Read(ctx)' \
 	$'([]api.Notice, error) {\n\tsnapshot, err := v.replica.Load(), error(nil)'
 
 # The gate, with one of its steps left out.

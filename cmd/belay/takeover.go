@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
-	"github.com/meridian-network/belay/internal/validator"
+	"github.com/meridian-network/belay/internal/recovery"
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
@@ -20,7 +20,7 @@ The cluster can be confirmed, and acknowledges halts, from %v after it has seen 
 those voters have stopped, post nothing, and give --voters-stopped to "belay chains confirm".`
 
 // takeover says how to stop the voters that a restore or a recovery has given up.
-func (o *output) takeover(r validator.Restoration, code hexutil.Bytes) {
+func (o *output) takeover(r recovery.Restoration, code hexutil.Bytes) {
 	if code == nil {
 		o.line("\n%s", noTakeover)
 		return

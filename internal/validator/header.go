@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/lookup"
+	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/message"
 )
@@ -14,7 +16,7 @@ import (
 func (v *Validator) Header(ctx context.Context, chain message.ChainID, b api.Block, withParent bool) (rpc.Header, error) {
 	snapshot, following := v.replica.Load(), v.following.Load()
 	if following == nil {
-		return rpc.Header{}, errNoQuorum
+		return rpc.Header{}, quorum.ErrNoQuorum
 	}
 	source := following.settlementSource
 	if i, known := snapshot.IndexOf(chain); known {
@@ -27,11 +29,11 @@ func (v *Validator) Header(ctx context.Context, chain message.ChainID, b api.Blo
 		}
 		chains := following.chains()
 		if i >= len(chains) {
-			return rpc.Header{}, errNoQuorum
+			return rpc.Header{}, quorum.ErrNoQuorum
 		}
 		source = chains[i].RPC
 	}
-	header, err := lookUp(ctx, source, b.Hash)
+	header, err := lookup.Header(ctx, source, b.Hash)
 	if err != nil {
 		return rpc.Header{}, &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("no node of chain %s has given the header of block %v", chain, b)}
 	}

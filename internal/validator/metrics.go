@@ -80,7 +80,7 @@ func (v stateCollector) Collect(out chan<- prometheus.Metric) {
 		}
 		out <- prometheus.MustNewConstMetric(fillDesc, prometheus.GaugeValue, p.Share, p.Chain.String())
 	}
-	g.flag(copyDesc, v.logCopy.Failing())
+	g.flag(copyDesc, v.logCopy.Writer.Failing())
 	g.flag(divergeDesc, v.health.Diverged())
 	expiry := math.Inf(1)
 	if at := v.transport.CertificateExpiry(); !at.IsZero() {

@@ -2,7 +2,6 @@ package validator
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -13,20 +12,6 @@ import (
 
 // A cluster that has read its successor's takeover answers nothing. One that cannot read settlement may have missed
 // a takeover, so it says nothing valid, and opens no gate.
-
-func takenOverText(state *safety.State) string {
-	return fmt.Sprintf("a restored cluster has taken over from this one, in settlement's block %d, so it answers nothing more. "+
-		"Stop this validator, or have it join that cluster. If there is none, stop them all and run `belay recover`",
-		state.TakenOverIn().Number)
-}
-
-// errUnconfirmed says why there is no snapshot to answer from.
-func (v *Validator) errUnconfirmed() error {
-	if state := v.replica.Load().State; state.TakenOver() {
-		return &api.Error{Code: api.CodeRetry, Message: takenOverText(state)}
-	}
-	return errNoQuorum
-}
 
 // closedWithoutSettlement closes a gate unless this validator has lately read settlement.
 //

@@ -15,6 +15,8 @@ import (
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/quorum"
+	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
@@ -49,7 +51,7 @@ func lookupError(chain message.ChainID, err error) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, ethrpc.ErrOversize):
-		return refused("that block of chain %s is too large to read", chain)
+		return rpc.Refused("that block of chain %s is too large to read", chain)
 	case errors.Is(err, ethrpc.ErrRationed):
 		return &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("the nodes of chain %s have had their ration of lookups; ask again in a second", chain)}
 	}
@@ -61,14 +63,14 @@ func (v *Validator) nodesOf(i int) (*ethrpc.Chain, error) {
 	if chains := v.following.Load().chains(); i < len(chains) {
 		return chains[i].RPC, nil
 	}
-	return nil, errNoQuorum
+	return nil, quorum.ErrNoQuorum
 }
 
 // Transaction reports on the messages that a transaction sent or consumed, less the first skip.
 // Nothing is indexed by transaction, so the chain's nodes are asked where it is.
 func (v *Validator) Transaction(ctx context.Context, chain message.ChainID, hash common.Hash, skip uint64) (api.TransactionReport, error) {
 	report := api.TransactionReport{ChainID: chain, Hash: hash, Standing: api.Unknown, Messages: []api.MessageReport{}}
-	snapshot, i, err := v.readChain(ctx, chain)
+	snapshot, i, err := v.quorum.ReadChain(ctx, chain)
 	if err != nil {
 		return report, err
 	}
@@ -93,7 +95,7 @@ func (v *Validator) Transaction(ctx context.Context, chain message.ChainID, hash
 			err = q.knowsAllBlocks(i)
 		}
 	}) {
-		return report, errNoQuorum
+		return report, quorum.ErrNoQuorum
 	}
 	if err == nil && report.Standing != api.Live {
 		err = lookUpFor(ctx, func(ctx context.Context) error { return confirmNotLive(ctx, nodes, state.Chain(i), hash, found.named) })
@@ -120,7 +122,7 @@ func forgetsUndoneBlocks(state *safety.State, i int) bool {
 func (q *inquiry) knowsAllBlocks(i int) error {
 	switch c := q.State.Chain(i); {
 	case c.Behind():
-		return errCatchingUp
+		return quorum.ErrCatchingUp
 	case c.Pending():
 		return &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("chain %s has posted blocks that are yet to be recorded, and may hold that transaction", c.ID())}
 	case !c.Abandoned() && !q.Hears(i): // Frozen nodes answer, and have the agreed head, for it stopped with them.

@@ -11,6 +11,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/rpc"
 )
 
 // The bounds of a page of undone transactions.
@@ -22,13 +23,13 @@ const (
 // Undone lists a page of the transactions that a notice undid. It follows parent links down from
 // each chain's last replaced block, so it needs only the notice, and nodes that still serve the blocks.
 func (v *Validator) Undone(ctx context.Context, number uint64, cursor *api.UndoneCursor) (page api.UndonePage, err error) {
-	snapshot, err := v.read(ctx)
+	snapshot, err := v.quorum.Read(ctx)
 	if err != nil {
 		return page, err
 	}
 	notices, kept := noticesAfter(snapshot, number-1)
 	if number == 0 || !kept || len(notices) == 0 {
-		return page, refused("there is no notice %d; those from %d to %d are kept", number, snapshot.OldestNotice(), snapshot.LatestNotice())
+		return page, rpc.Refused("there is no notice %d; those from %d to %d are kept", number, snapshot.OldestNotice(), snapshot.LatestNotice())
 	}
 	err = lookUpFor(ctx, func(ctx context.Context) (err error) {
 		page, err = v.undonePage(ctx, snapshot, notices[0], cursor)
@@ -76,7 +77,7 @@ func (v *Validator) listUndone(ctx context.Context, snapshot *cluster.Snapshot, 
 		return f.ChainID == at.ChainID && f.FirstReplaced.Number <= at.Block.Number && at.Block.Number <= f.LastReplaced.Number
 	})
 	if k < 0 {
-		return listed, nil, refused("the cursor is not of that notice")
+		return listed, nil, rpc.Refused("the cursor is not of that notice")
 	}
 	i, _ := snapshot.IndexOf(at.ChainID)
 	nodes, err := v.nodesOf(i)

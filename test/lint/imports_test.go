@@ -47,6 +47,14 @@ var rules = []rule{
 		func(pkg string) bool { return under(pkg, "internal", "cmd", "meridian") }},
 	{"belay does not import the simulator", []string{"cmd/belay", "internal/validator"},
 		func(pkg string) bool { return under(pkg, simulator...) }},
+	{"only the commands use the shell, which joins the other packages", []string{"internal/operator", "internal"},
+		func(pkg string) bool { return pkg == "internal/validator" }},
+	{"the configuration only describes a validator", []string{"internal/config"},
+		func(pkg string) bool { return under(pkg, "internal") && !under(pkg, "internal/base") }},
+	{"side files are kept with no knowledge of what they mean", []string{"internal/notes"},
+		func(pkg string) bool {
+			return under(pkg, "internal") && !under(pkg, "internal/base", "internal/config")
+		}},
 	{"the simulator knows a validator only by its configuration and its API", simulator,
 		func(pkg string) bool {
 			// It borrows Keccak for speed. After each run, go-ethereum checks a sample of what that gave.
@@ -165,6 +173,9 @@ func TestEachRuleCanBeBroken(t *testing.T) {
 		"stand alone":     {"client": imports("internal/rpc")},
 		"the simulator":   {"cmd/belay": imports("internal/rpc"), "internal/rpc": imports("meridian/internal/chain")},
 		"and its API":     {"meridian/internal/entry": imports("internal/safety")},
+		"use the shell":   {"internal/operator": imports("internal/validator")},
+		"only describes":  {"internal/config": imports("internal/provision")},
+		"side files":      {"internal/notes": imports("internal/safety")},
 		"the judge knows": {"meridian/internal/judge": imports("meridian/internal/sequencer")},
 	} {
 		root := fstest.MapFS{}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/meridian-network/belay/internal/validator"
+	"github.com/meridian-network/belay/internal/recovery"
 )
 
 // chooseWayBack returns the voter on which the command is to run. Some go on from that voter's own log, with `belay recover`.
@@ -26,7 +26,7 @@ func (w *world) chooseWayBack() *machine {
 }
 
 // goBack runs the command once.
-func (w *world) goBack(r validator.Restoration) error {
+func (w *world) goBack(r recovery.Restoration) error {
 	if !w.restoration.recovers {
 		return r.FromBackup(context.Background(), bytes.NewReader(w.restoration.from.data))
 	}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/provision"
-	"github.com/meridian-network/belay/internal/validator"
+	"github.com/meridian-network/belay/internal/recovery"
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
@@ -120,7 +120,7 @@ func (m *machine) runRestore() {
 		}
 	})
 	m.process.Go(func() {
-		r := validator.Restoration{Config: m.configured(), Logger: slog.New(tracer{m: m}), Approve: w.approveVoids, Skipped: w.deadChains()}
+		r := recovery.Restoration{Config: m.configured(), Logger: slog.New(tracer{m: m}), Approve: w.approveVoids, Skipped: w.deadChains()}
 		err := w.goBack(r)
 		for err != nil && w.overcome(err) {
 			err = w.goBack(r)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/provision"
+	"github.com/meridian-network/belay/internal/recovery"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/validator"
 	"github.com/meridian-network/belay/test/proctest"
@@ -200,7 +201,7 @@ func restore(backupPath, configPath string) error {
 		}
 		return nil
 	}
-	r := validator.Restoration{Config: cfg, By: "a story", Logger: slog.Default(), Approve: approve}
+	r := recovery.Restoration{Config: cfg, By: "a story", Logger: slog.Default(), Approve: approve}
 	r.Takeover, r.Drill = printTakeover, os.Getenv(drillVariable) != ""
 	r.Copy = os.Getenv(copyVariable)
 	return r.FromBackup(context.Background(), backup)

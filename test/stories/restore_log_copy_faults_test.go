@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/validator"
+	"github.com/meridian-network/belay/internal/recovery"
 	"github.com/meridian-network/belay/test/s3test"
 )
 
@@ -114,7 +114,7 @@ func TestRestoreThatSkippedTheArchiveReplacesItsCopyOnlyOnceConfirmed(t *testing
 	v, store, backup := backedUpWithStore(t)
 	lost := v.haltAndStop("only in the archive", store)
 	store.Kill()
-	v.mustRestore(backup, validator.NoCopy)
+	v.mustRestore(backup, recovery.NoCopy)
 	v.start().status()
 	wantCode(t, v.admin.Call(t.Context(), nil, "admin_confirmChains", votersStopped), api.CodeRetry)
 	store.Restart()
@@ -126,7 +126,7 @@ func TestRestoreThatSkippedTheArchiveReplacesItsCopyOnlyOnceConfirmed(t *testing
 	}
 	v.stop()
 
-	v.mustRestore(backup, validator.NoCopy)
+	v.mustRestore(backup, recovery.NoCopy)
 	v.start().confirm()
 	v.haltAndStop("after the confirmation", store)
 	if v.mustRestore(backup, ""); !v.start().hasHalt("after the confirmation") {

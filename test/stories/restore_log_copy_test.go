@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/validator"
+	"github.com/meridian-network/belay/internal/recovery"
 )
 
 func TestRestoreTakesWhatTheArchiveHadASecondBeforeEveryDiskWasLost(t *testing.T) {
@@ -84,7 +84,7 @@ func TestRestore_OnlyAConfirmationWaitsForAnArchiveThatIsDown(t *testing.T) {
 	if said, err := v.tryRestore(backup, ""); err == nil || !strings.Contains(said, "--copy none") {
 		t.Fatalf("a restore that cannot look for a later copy ends with %v, having said: %s", err, said)
 	}
-	_, err := v.tryRestore(backup, validator.NoCopy)
+	_, err := v.tryRestore(backup, recovery.NoCopy)
 	must(t, err)
 	v.start().status()
 	wantCode(t, v.admin.Call(t.Context(), nil, "admin_confirmChains", api.ConfirmRequest{VotersStopped: true}), api.CodeRetry)

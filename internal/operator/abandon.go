@@ -1,0 +1,193 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/ingest/watch"
+	"github.com/meridian-network/belay/internal/quorum"
+	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
+	"github.com/meridian-network/belay/message"
+)
+
+// settlementTimeout is how long an abandon waits for settlement to be read, before it is refused.
+const settlementTimeout = 4 * time.Second
+
+// abandonPace is how often the silences are held against abandon_after.
+const abandonPace = 100 * time.Millisecond
+
+// Abandon stops the waiting for a chain, and returns the number of the notice.
+func (o *Operator) Abandon(ctx context.Context, request api.AbandonRequest) (uint64, error) {
+	return o.abandon(ctx, request, 0)
+}
+
+// PreviewAbandon returns what [Operator.Abandon] would undo.
+func (o *Operator) PreviewAbandon(ctx context.Context, request api.AbandonRequest) (api.Exposure, error) {
+	snapshot, record, err := o.judgeAbandon(ctx, request, 0)
+	if err != nil {
+		return api.Exposure{}, err
+	}
+	return preview(snapshot, record, alreadyAbandoned(snapshot, record))
+}
+
+// abandon abandons a chain by force, or if no voter has heard it for some time.
+func (o *Operator) abandon(ctx context.Context, request api.AbandonRequest, silentFor time.Duration) (uint64, error) {
+	snapshot, record, err := o.judgeAbandon(ctx, request, silentFor)
+	if err == nil {
+		_, err = preview(snapshot, record, alreadyAbandoned(snapshot, record))
+	}
+	if err != nil {
+		return 0, err
+	}
+	after, err := o.Quorum.Change(ctx, record)
+	if err == nil {
+		notice, _ := after.Chain(int(record.Chain)).Abandonment()
+		return notice, nil
+	}
+	// The abandon may have been made, and be over already, as the chain has returned or been readmitted. Nothing ends a retirement.
+	last := o.abandons.last(int(record.Chain))
+	if last.notice <= snapshot.LatestNotice() || record.Force && !last.forced || record.Retire {
+		return 0, err
+	}
+	if _, err := o.Quorum.Read(ctx); err != nil {
+		return 0, quorum.ErrOutcomeUnknown
+	}
+	return last.notice, nil
+}
+
+// abandons has each chain's last abandon, by the chain's index. The core forgets one as soon as it ends.
+type abandons struct{ byChain sync.Map }
+
+type pastAbandon struct {
+	notice uint64
+	forced bool
+}
+
+// NoteNotice is given each notice, with the state just after its record.
+func (o *Operator) NoteNotice(after *safety.State, notice api.Notice) {
+	if i, known := after.IndexOf(notice.Fault.ChainID); known && after.Chain(i).Abandoned() {
+		number, _ := after.Chain(i).Abandonment()
+		o.abandons.byChain.Store(i, pastAbandon{number, after.Chain(i).Forced()})
+	}
+}
+
+func (a *abandons) last(chain int) pastAbandon {
+	stored, _ := a.byChain.Load(chain)
+	last, _ := stored.(pastAbandon)
+	return last
+}
+
+func alreadyAbandoned(snapshot *cluster.Snapshot, record *safety.Abandon) error {
+	c := snapshot.Chain(int(record.Chain))
+	notice, _ := c.Abandonment()
+	return rpc.Refused("chain %s is already abandoned, by notice %d. A block that waits for its posted logs can be voided",
+		c.ID(), notice)
+}
+
+// judgeAbandon returns the record of an abandon, with the state that it was judged on.
+func (o *Operator) judgeAbandon(ctx context.Context, request api.AbandonRequest, silentFor time.Duration) (*cluster.Snapshot, *safety.Abandon, error) {
+	snapshot, i, err := o.Quorum.ReadChain(ctx, request.ChainID)
+	if err != nil {
+		return nil, nil, err
+	}
+	c := snapshot.Chain(i)
+	record := &safety.Abandon{
+		Chain: uint32(i), Basis: snapshot.Basis(i), Last: c.At(c.Top()).Block,
+		Force: request.Force, Retire: request.Retire, Act: quorum.Act(request.By, request.Reason),
+	}
+	if request.Force {
+		err = o.awaitPostings(ctx, snapshot, c.ID())
+	} else if !c.Abandoned() {
+		err = o.confirmSilence(ctx, snapshot, i, silentFor)
+	}
+	return snapshot, record, err
+}
+
+// awaitPostings gives settlement a moment to be read before a forced abandon, as posted blocks need not fall.
+// A decree needs only a quorum, unless the log may be a backup's or an old disk's, and so lack batches that are final.
+func (o *Operator) awaitPostings(ctx context.Context, snapshot *cluster.Snapshot, id message.ChainID) error {
+	const unread = "the %s cluster has yet to read settlement, so nobody can tell which of chain %s's blocks are posted"
+	f := o.sources.Load()
+	brief, cancel := context.WithTimeout(ctx, 2*verdict.MaxLag)
+	defer cancel()
+	switch {
+	case f.Settlement.AwaitRead(brief) == nil:
+		return nil
+	case snapshot.SettlementStale():
+		return rpc.Refused(unread, "restored", id)
+	case f.Digester.HasReadSettlement():
+		return nil
+	}
+	hearings, _ := o.Exchange.AskVoters(ctx, snapshot.Voters)
+	if !slices.ContainsFunc(hearings, func(all []watch.Heard) bool { return len(all) > 0 && all[0].Read }) {
+		return rpc.Refused(unread+". Bring back a node of settlement, or void the blocks that wait", "restarted", id)
+	}
+	return nil
+}
+
+// confirmSilence makes sure that a chain has been silent to every voter that is alive, and that all its batches are known.
+func (o *Operator) confirmSilence(ctx context.Context, snapshot *cluster.Snapshot, chain int, silentFor time.Duration) error {
+	id, settlement := snapshot.Chain(chain).ID(), o.sources.Load().Settlement
+	stillSilent := func() error {
+		hearings, errs := o.Exchange.AskVoters(ctx, snapshot.Voters)
+		return silentToAll(snapshot.Voters, hearings, errs, chain, id, silentFor)
+	}
+	if err := stillSilent(); err != nil {
+		return err
+	}
+	reading, cancel := context.WithTimeout(ctx, settlementTimeout)
+	defer cancel()
+	if settlement.Silent(time.Now()) || settlement.AwaitRead(reading) != nil || settlement.Nodes().Unsure(time.Now()) {
+		return rpc.Refused("settlement is not heard either, so nobody can tell which of chain %s's blocks are posted", id)
+	}
+	if settlement.AwaitUnseen(reading, chain) != nil {
+		return rpc.Refused("a validator has read a batch of chain %s that is not yet agreed. To abandon it all the same, use force", id)
+	}
+	return stillSilent() // The wait for settlement may have outlasted an outage of both.
+}
+
+// silentToAll refuses unless the voters' hearings, or their reasons for giving none, show that a chain has been silent for some time.
+// A voter that follows no chain yet hears none. One that follows the others, but not this one, is about to listen to it.
+func silentToAll(voters []config.Voter, hearings [][]watch.Heard, errs []error, chain int, id message.ChainID, silentFor time.Duration) error {
+	unasked := slices.ContainsFunc(errs, func(err error) bool { return err != nil })
+	for k, all := range hearings {
+		switch name := voters[k].Name; {
+		case errs[k] != nil && !errors.Is(errs[k], cluster.ErrPeerGone), len(all) > 0 && len(all) <= 1+chain:
+			return rpc.Refused("%s is alive, and has not said whether it hears chain %s. To abandon it all the same, use force", name, id)
+		case len(all) == 0:
+		case !all[1+chain].Silent || all[1+chain].Silence < silentFor:
+			return rpc.Refused("chain %s is not silent: %s hears it. To abandon it all the same, use force", id, name)
+		case unasked && all[1+chain].Nearby:
+			return rpc.Refused("chain %s is not silent: a validator that %s reaches hears it. To abandon it all the same, use force", id, name)
+		}
+	}
+	return nil
+}
+
+// AbandonWhenSilent abandons each chain that has been silent for as long as the configuration
+// allows. Every voter tries, and the core takes the first.
+func (o *Operator) AbandonWhenSilent(ctx context.Context) {
+	after := o.Config.AbandonAfter
+	for after > 0 && sleep.For(ctx, abandonPace) {
+		state := o.Replica.Load().State
+		for k, lasted := range o.Exchange.Silences() {
+			if k == 0 || lasted < after || state.Chain(k-1).Abandoned() {
+				continue
+			}
+			request := api.AbandonRequest{ChainID: state.Chain(k - 1).ID(), By: "belay", Reason: fmt.Sprintf("silent for %v", after)}
+			if notice, err := o.abandon(ctx, request, after); err == nil {
+				o.Logger.Error("abandoned a silent chain", "chain", request.ChainID.String(), "notice", notice)
+			}
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/provision"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
+)
+
+// A retired chain's finalized head does not rise, so a new chain's anchor may be far later. The blocks in between are read instead:
+// one that consumed from above that head rests on what will never be final. So may one that consumed a later log of any other chain,
+// unless that log is finalized: its block may have fallen with the retired chain's. They may be too many for one call, so the next goes on from there.
+
+const (
+	// retiredReadingTurn is how long one call reads them.
+	retiredReadingTurn = 2 * time.Second
+	// maxRetiredReadings bounds the chains whose reading can be under way at once.
+	maxRetiredReadings = 256
+	// maxSourceBlocks bounds the source blocks that one call keeps, of those that the log index lacks.
+	maxSourceBlocks = 64
+)
+
+// retiredReading says that a chain's blocks from its anchor down to next rest on nothing above those heads.
+type retiredReading struct {
+	heads map[message.ChainID]uint64
+	next  ethrpc.Header
+}
+
+// restsOnRetired fails unless all that an anchor and the blocks below it may have drawn from retired chains, at any distance, is finalized.
+func (o *Operator) restsOnRetired(ctx context.Context, state *safety.State, nodes *ethrpc.Chain, anchor ethrpc.Header) (err error) {
+	reading, from := retiredReading{map[message.ChainID]uint64{}, anchor}, uint64(provision.AnyTime)
+	for i := range state.Network().Chains {
+		if c := state.Chain(i); c.Retired() {
+			reading.heads[c.ID()], from = c.Height(api.Finalized), min(from, c.At(c.Height(api.Finalized)).Time)
+		}
+	}
+	if last, begun := o.retiredReadings.Get(anchor.Hash); begun && maps.Equal(last.heads, reading.heads) {
+		reading = last
+	}
+	sources := finalLogs{o.sources.Load(), state, lru.NewBasicLRU[sourceHeight, sourceBlock](maxSourceBlocks)}
+	began, errTurnOver := time.Now(), errors.New("the turn is over")
+	err = provision.EachConsumed(ctx, nodes, reading.next, from, func(header ethrpc.Header, consumed []ethrpc.Consumed) error {
+		for _, m := range consumed {
+			if head, retired := reading.heads[m.ChainID]; retired && !m.Malformed && m.BlockNumber > head {
+				return fmt.Errorf("its block %d consumes from block %d of chain %v, which is retired, and finalized only up to block %d. "+
+					"Unless that rises, the chain can be added only once it has replaced its block %[1]d", header.Number, m.BlockNumber, m.ChainID, head)
+			}
+			source, known := state.IndexOf(m.ChainID)
+			if !known || m.Malformed || m.Timestamp <= from {
+				continue
+			}
+			if final, err := sources.have(ctx, source, m.Claim); err != nil {
+				return fmt.Errorf("reading block %d of chain %v, from which its block %d consumes: %w", m.BlockNumber, m.ChainID, header.Number, err)
+			} else if !final {
+				return fmt.Errorf("its block %d consumes a log that finalized block %d of chain %v lacks, and that may have rested on a retired chain. "+
+					"The chain can be added only once it has replaced its block %[1]d", header.Number, m.BlockNumber, m.ChainID)
+			}
+		}
+		if header.Hash != reading.next.Hash && time.Since(began) > retiredReadingTurn {
+			reading.next = header
+			return errTurnOver
+		}
+		return nil
+	})
+	if errors.Is(err, errTurnOver) {
+		o.retiredReadings.Add(anchor.Hash, reading)
+		return &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("%s, and has come down to its block %d", api.StillReading, reading.next.Number)}
+	}
+	return err
+}
+
+// finalLogs compares messages with the finalized blocks of a state.
+type finalLogs struct {
+	*Sources
+	state *safety.State
+	read  lru.BasicLRU[sourceHeight, sourceBlock]
+}
+
+type sourceHeight struct {
+	chain  int
+	number uint64
+}
+
+type sourceBlock struct {
+	time   uint64
+	hashes []common.Hash
+}
+
+// have reports whether a chain has finalized the log that a claim names. Unless the index has it, the chain's nodes are asked, as it may have expired.
+func (f *finalLogs) have(ctx context.Context, chain int, claim message.Claim) (bool, error) {
+	c := f.state.Chain(chain)
+	final := c.At(c.Height(api.Finalized)).Block
+	if claim.BlockNumber > final.Number {
+		return false, nil
+	}
+	if hash, known := f.Index.FinalAt(claim.Position); known && f.Index.Match(hash, claim) == logindex.Matches {
+		return true, nil
+	}
+	if chain >= len(f.Chains()) {
+		return false, errors.New("that chain has only just been added; try again")
+	}
+	nodes, at := f.Chains()[chain].RPC, sourceHeight{chain, claim.BlockNumber}
+	b, kept := f.read.Get(at)
+	if !kept {
+		header, err := nodes.FinalHeader(ctx, claim.BlockNumber, final)
+		if err != nil {
+			return false, err
+		}
+		logs, err := nodes.Logs(ctx, header)
+		if err != nil {
+			return false, err
+		}
+		b = sourceBlock{header.Time, logs.Hashes}
+		f.read.Add(at, b)
+	}
+	return b.time == claim.Timestamp && int(claim.LogIndex) < len(b.hashes) && claim.Position.Checksum(b.hashes[claim.LogIndex]) == claim.Checksum, nil
+}

@@ -1,0 +1,139 @@
+package operator
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/lookup"
+	"github.com/meridian-network/belay/internal/quorum"
+	"github.com/meridian-network/belay/internal/recovery"
+	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// preview returns what a record would undo, or else the error noNews if it would do nothing.
+func preview(snapshot *cluster.Snapshot, record safety.Record, noNews error) (api.Exposure, error) {
+	after, err := snapshot.Apply(record)
+	if errors.Is(err, safety.ErrNoNews) {
+		return api.Exposure{}, noNews
+	} else if err != nil {
+		return api.Exposure{}, rpc.Refused("%v", err)
+	}
+	exposure := api.Exposure{Chains: []api.Fall{}}
+	notices, _ := after.Notices(snapshot.LatestNotice())
+	for _, notice := range notices {
+		exposure.Chains = append(exposure.Chains, notice.Chains...)
+	}
+	return exposure, nil
+}
+
+// Readmit ends a forced abandon, or any that a restore has brought back.
+func (o *Operator) Readmit(ctx context.Context, request api.ReadmitRequest) error {
+	snapshot, i, err := o.Quorum.ReadChain(ctx, request.ChainID)
+	if err != nil {
+		return err
+	}
+	if c := snapshot.Chain(i); !c.Forced() && (!c.Abandoned() || snapshot.Confirmation() == nil) {
+		return rpc.Refused("chain %s has not been abandoned by force, so there is nothing to end", request.ChainID)
+	}
+	notice, _ := snapshot.Chain(i).Abandonment()
+	if _, err = o.Quorum.Change(ctx, &safety.Readmit{Chain: uint32(i), Notice: notice}); err == nil {
+		o.Logger.Warn("readmitted a chain", "chain", request.ChainID.String(), "by", request.By, "reason", request.Reason)
+	}
+	return err
+}
+
+// Void makes a block invalid, and returns the number of the notice.
+func (o *Operator) Void(ctx context.Context, request api.VoidRequest) (uint64, error) {
+	if _, err := o.PreviewVoid(ctx, request); err != nil {
+		return 0, err
+	}
+	before := o.Replica.Load().LatestNotice()
+	snapshot, err := o.Quorum.Change(ctx, voidOf(request))
+	if err != nil {
+		return 0, err
+	}
+	notices, _ := snapshot.Notices(before)
+	for _, notice := range notices {
+		if notice.Cause == api.CauseVoided && notice.Fault.Block.Hash == request.Hash {
+			return uint64(notice.Number), nil
+		}
+	}
+	return 0, rpc.Refused("block %v became invalid meanwhile, for another cause", request.Hash)
+}
+
+// PreviewVoid returns what [Operator.Void] would undo.
+func (o *Operator) PreviewVoid(ctx context.Context, request api.VoidRequest) (api.Exposure, error) {
+	snapshot, i, err := o.Quorum.ReadChain(ctx, request.ChainID)
+	if err != nil {
+		return api.Exposure{}, err
+	}
+	if o.belowFinality(ctx, snapshot, i, request.Hash) {
+		return api.Exposure{}, rpc.Refused("chain %s has no block %v above its finalized head", request.ChainID, request.Hash)
+	}
+	return preview(snapshot, voidOf(request), rpc.Refused("block %v is already invalid, so that would do nothing", request.Hash))
+}
+
+// belowFinality reports whether a chain's nodes put a block below its finalized head. The core has forgotten
+// those, and after a restore it would take one for a block that it has yet to see.
+func (o *Operator) belowFinality(ctx context.Context, snapshot *cluster.Snapshot, i int, hash common.Hash) bool {
+	chains := o.sources.Load().Chains()
+	if snapshot.Confirmation() == nil || i >= len(chains) {
+		return false
+	}
+	header, err := lookup.Header(ctx, chains[i].RPC, hash)
+	return err == nil && header.Number < snapshot.Chain(i).Height(api.Finalized)
+}
+
+func voidOf(request api.VoidRequest) *safety.Void {
+	return &safety.Void{ChainID: request.ChainID, Hash: request.Hash, Act: quorum.Act(request.By, request.Reason)}
+}
+
+// ConfirmChains ends the wait after a restore.
+func (o *Operator) ConfirmChains(ctx context.Context, request api.ConfirmRequest) error {
+	snapshot, err := o.Quorum.Read(ctx)
+	if err != nil {
+		return err
+	}
+	record := snapshot.Confirmation()
+	if record == nil {
+		return o.confirmAgain(ctx, snapshot.State, request)
+	}
+	record.Unvouched = !request.VotersStopped
+	from, err := o.LostChains.Recollections(ctx, snapshot.State)
+	if err != nil {
+		return err
+	}
+	if err := recovery.MayConfirm(snapshot.State, from, request.StillAbandoned); err != nil {
+		return rpc.Refused("%v", err)
+	}
+	if snapshot.AwaitsTakeover() && !request.VotersStopped {
+		return o.Takeover.ErrAwaited(snapshot.State)
+	}
+	if err := o.LogCopy.StoreRestore(ctx); err != nil {
+		return err
+	}
+	if _, err = o.Quorum.Change(ctx, record); err == nil {
+		o.Logger.Warn("the chains have been confirmed", "by", request.By, "reason", request.Reason, "voters_stopped", request.VotersStopped)
+	}
+	return err
+}
+
+// confirmAgain takes the operator's word for a cluster that was confirmed by a takeover which is not final.
+func (o *Operator) confirmAgain(ctx context.Context, state *safety.State, request api.ConfirmRequest) error {
+	switch {
+	case !state.MayAwaitTakeover(), !state.AwaitsTakeover() && !request.VotersStopped:
+		return rpc.Refused("the cluster is not waiting for its chains to be confirmed")
+	case !request.VotersStopped:
+		return o.Takeover.ErrAwaited(state)
+	}
+	_, err := o.Quorum.Change(ctx, &safety.ConfirmChains{NoticeBase: state.NoticeBase()})
+	if err == nil {
+		o.Logger.Warn("an operator says that the old voters have stopped", "by", request.By, "reason", request.Reason)
+	}
+	return err
+}

@@ -1,0 +1,78 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/quorum"
+	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// Halts returns every halt there has been.
+func (o *Operator) Halts(ctx context.Context) ([]api.Halt, error) {
+	snapshot, err := o.Quorum.Read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return append([]api.Halt{}, snapshot.Halts()...), nil
+}
+
+// Halt begins a halt, and returns its number once no validator can answer without it.
+// A request whose key and scope are those of a halt in force gets that halt.
+func (o *Operator) Halt(ctx context.Context, request api.HaltRequest) (uint64, error) {
+	record := &safety.Halt{Key: cmp.Or(request.Key, rand.Text()), ChainID: request.ChainID, Act: quorum.Act(request.By, request.Reason)}
+	ctx, cancel := context.WithTimeout(ctx, quorum.ChangeTimeout)
+	defer cancel()
+	snapshot, err := o.Quorum.Read(ctx)
+	// It goes round again only if a concurrent request took the key, or resumed the halt at once.
+	for err == nil {
+		if halt, inForce := snapshot.HaltInForce(record.Key, record.ChainID); inForce {
+			if err := o.Takeover.MayAcknowledge(ctx, o.sources.Load().SettlementRPC, snapshot.State, halt); err != nil {
+				return 0, err
+			}
+			return uint64(halt.Number), nil
+		}
+		if over := request.LastResumed(snapshot.Halts()); request.After != nil && over > *request.After {
+			return 0, rpc.Refused("it would be a second halt: the same request gave halt %d, which somebody has resumed", over)
+		}
+		record.After = uint64(len(snapshot.Halts()))
+		snapshot, err = o.Quorum.Change(ctx, record)
+	}
+	return 0, err
+}
+
+// Resume ends one halt.
+func (o *Operator) Resume(ctx context.Context, request api.ResumeRequest) error {
+	_, err := o.Quorum.Change(ctx, &safety.Resume{Halt: uint64(request.Halt), Act: quorum.Act(request.By, request.Reason)})
+	return err
+}
+
+// HaltWhenTripped begins the halt that the tripwire asks for. Every validator does, under one key,
+// which works only once: a slow validator must not halt again after the resume.
+func (o *Operator) HaltWhenTripped(ctx context.Context) error {
+	for {
+		if err := o.Tripwire.Await(ctx); err != nil {
+			return err
+		}
+		// A validator that is replaying the log may be about to find the halt in it.
+		if _, err := o.Quorum.Read(ctx); err == nil {
+			if request := o.Tripwire.Due(); request != nil {
+				if _, err := o.Quorum.Change(ctx, &safety.Halt{Key: request.Key, Act: quorum.Act(request.By, request.Reason)}); err == nil {
+					o.Logger.Error("halted automatically", "key", request.Key, "reason", request.Reason)
+					o.Tripwire.Done(request)
+				}
+			}
+		}
+		time.Sleep(retryPause)
+	}
+}
+
+// OwesAHalt reports whether this validator has yet to begin a halt that the tripwire asks for. A reader cannot.
+func (o *Operator) OwesAHalt(snapshot *cluster.Snapshot) bool {
+	return o.Tripwire.Due() != nil && snapshot.HasVoter(o.Config.Name)
+}

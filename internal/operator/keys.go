@@ -1,0 +1,73 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/quorum"
+	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
+)
+
+// Key says whose a bearer token is, by this validator's own copy of the agreed state.
+func (o *Operator) Key(token []byte) (api.Key, bool) {
+	return o.Replica.Load().KeyInForce(sha256.Sum256(token))
+}
+
+func (o *Operator) serveKeys(server *rpc.Server) {
+	server.HandleAdmin("admin_issueKey", rpc.WithParam(o.issueKey))
+	server.HandleAdmin("admin_keys", rpc.WithoutParams(o.keys))
+	server.HandleAdmin("admin_revokeKey", command(o.revokeKey))
+}
+
+// unknownField refuses a field of [api.KeyRequest] that only the other method takes.
+func unknownField(name string) error {
+	return &api.Error{Code: api.CodeMalformed, Message: fmt.Sprintf("parameter 0: unknown field %q", name)}
+}
+
+// issueKey makes a key of 128 random bits, which is why a plain hash can stand for it.
+func (o *Operator) issueKey(ctx context.Context, request api.KeyRequest) (api.IssuedKey, error) {
+	if request.Hash != (common.Hash{}) {
+		return api.IssuedKey{}, unknownField("hash")
+	}
+	token := "belay_" + rand.Text()
+	record := &safety.IssueKey{Name: request.Name, ChainID: request.ChainID, Hash: sha256.Sum256([]byte(token)), Act: quorum.Act(request.By, "")}
+	if _, err := o.Quorum.Change(ctx, record); err != nil {
+		return api.IssuedKey{}, err
+	}
+	return api.IssuedKey{Name: request.Name, ChainID: request.ChainID, Key: token}, nil
+}
+
+func (o *Operator) keys(ctx context.Context) ([]api.Key, error) {
+	snapshot, err := o.Quorum.Read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.Keys(), nil
+}
+
+func (o *Operator) revokeKey(ctx context.Context, request api.KeyRequest) error {
+	if request.ChainID != (message.ChainID{}) {
+		return unknownField("chainID")
+	}
+	snapshot, err := o.Quorum.Read(ctx)
+	if err != nil {
+		return err
+	}
+	hash, found := snapshot.KeyNamed(request.Name)
+	if !found {
+		return rpc.Refused("no key is named %.64q", request.Name)
+	}
+	if key, inForce := snapshot.KeyInForce(request.Hash); inForce && key.Name != request.Name {
+		return rpc.Refused("the key with that hash is named %q", key.Name)
+	}
+	_, err = o.Quorum.Change(ctx, &safety.RevokeKey{Hash: cmp.Or(request.Hash, hash), Act: quorum.Act(request.By, "")})
+	return err
+}

@@ -1,0 +1,153 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/crashpoint"
+	"github.com/meridian-network/belay/internal/quorum"
+	"github.com/meridian-network/belay/internal/raftlog"
+	"github.com/meridian-network/belay/internal/rpc"
+)
+
+const (
+	// operationTimeout bounds a change of members or chains.
+	operationTimeout = 2 * time.Minute
+	// stoppedAfter is the silence after which a former voter is taken to have stopped.
+	stoppedAfter = 3 * time.Second
+)
+
+// addVoter makes a voter of a running reader, perhaps in place of another.
+func (o *Operator) addVoter(ctx context.Context, request api.VoterRequest) error {
+	switch member, found := o.member(request.Name); {
+	case member.Voter && request.Replaces != "": // The same command, after an answer that was lost.
+		return o.changeMembers(ctx, func(ctx context.Context) error {
+			if err := o.Log.AwaitReplaced(ctx, request.Replaces, request.Name); err != nil {
+				return err
+			}
+			return o.noRemovalIsUnfinished("")
+		})
+	case member.Voter:
+		return rpc.Refused("%s is a voter already", request.Name)
+	case !found || !member.Alive:
+		return rpc.Refused("no reader named %q is heard; start it first", request.Name)
+	default:
+		if err := o.CheckCopied(ctx, member); err != nil {
+			return err
+		}
+	}
+	return o.changeMembers(ctx, func(ctx context.Context) error {
+		if err := o.noRemovalIsUnfinished(request.Replaces); err != nil {
+			return err
+		}
+		if request.Replaces != "" {
+			return o.Log.ReplaceVoter(ctx, request.Replaces, request.Name)
+		}
+		return o.Log.AddVoter(ctx, request.Name)
+	})
+}
+
+// noRemovalIsUnfinished fails if a former voter has stopped and is not shut out, as when its replacement
+// was interrupted. With a new voter added the work would look done, and whoever started the old folder would be a member.
+func (o *Operator) noRemovalIsUnfinished(except string) error {
+	for _, m := range o.Log.FormerVoters() {
+		if m.Name != except && !o.Health.Describe(m).Alive {
+			return fmt.Errorf("%s is no longer a voter and is not heard, but has not been shut out; start or remove %[1]s first", m.Name)
+		}
+	}
+	return nil
+}
+
+// removeMember makes a reader of a running voter, and shuts out any member that has stopped.
+func (o *Operator) removeMember(ctx context.Context, name string) error {
+	switch member, found := o.member(name); {
+	case !found:
+		return rpc.Refused("there is no member named %q", name)
+	case member.Voter:
+		return o.changeMembers(ctx, func(ctx context.Context) error { return o.Log.RemoveVoter(ctx, name) })
+	case member.Alive:
+		return rpc.Refused("%s is a running reader; stop it first, or shut it out with `belay members revoke`", name)
+	}
+	return o.revokeMember(ctx, name)
+}
+
+// RevokeIfStopped shuts out a former voter, unless it is heard to go on as a reader.
+func (o *Operator) RevokeIfStopped(ctx context.Context, name string) error {
+	for began := time.Now(); time.Since(began) < stoppedAfter; time.Sleep(retryPause) {
+		if member, _ := o.member(name); member.Alive {
+			return nil
+		}
+	}
+	crashpoint.Reach("mid-removal")
+	return o.Log.Revoke(ctx, name)
+}
+
+// revokeMember shuts out a validator that is no voter, whether it is running or has ever joined.
+// It changes no list of voters, and so needs no read barrier, which a thief with that name may have stopped.
+func (o *Operator) revokeMember(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	if o.Log.Problem() != "" {
+		return quorum.ErrNoQuorum
+	}
+	if err := o.Log.Revoke(ctx, name); err != nil {
+		return failedChange(err)
+	}
+	o.Logger.Info("revoked a member", "name", name)
+	return nil
+}
+
+func (o *Operator) member(name string) (member api.Member, found bool) {
+	members := o.Node().Members
+	if k := slices.IndexFunc(members, func(m api.Member) bool { return m.Name == name }); k >= 0 {
+		return members[k], true
+	}
+	return member, false
+}
+
+func (o *Operator) changeMembers(ctx context.Context, change func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	if _, err := o.Quorum.Read(ctx); err != nil {
+		return err
+	}
+	if rpc.CallerLeft(ctx) {
+		return quorum.ErrOutcomeUnknown
+	}
+	if err := change(ctx); err != nil {
+		return failedChange(err)
+	}
+	if err := o.ConfirmVoters(ctx); err != nil {
+		return fmt.Errorf("the change is made, but %w", err)
+	}
+	o.Logger.Info("the members have changed", "voters", len(o.Replica.Load().Voters))
+	return nil
+}
+
+// failedChange says "refused" only of a change of the members that has surely not been made.
+func failedChange(err error) error {
+	if errors.Is(err, raftlog.ErrUnfinished) {
+		return &api.Error{Code: api.CodeInternal, Message: fmt.Sprintf("%v. `belay members` shows how far it got, and the same command finishes it", err)}
+	}
+	return rpc.Refused("%v", err)
+}
+
+// ConfirmVoters confirms a snapshot with the latest list of voters, trying until ctx ends.
+// It runs before and after each change of the voters. Majorities of consecutive lists meet, but
+// not those of lists further apart, so each list must be known to a majority before the next.
+func (o *Operator) ConfirmVoters(ctx context.Context) error {
+	for ; ctx.Err() == nil; time.Sleep(retryPause) {
+		latest, err := o.Replica.CatchUp(ctx)
+		if err != nil {
+			continue
+		}
+		if confirmed, err := o.Quorum.Read(ctx); err == nil && confirmed.VotersSince >= latest.VotersSince {
+			return nil
+		}
+	}
+	return quorum.ErrNoQuorum
+}

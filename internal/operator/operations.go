@@ -1,0 +1,45 @@
+package operator
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/meridian-network/belay/internal/rpc"
+)
+
+// ServeOperations adds to the admin listener what changes or saves the cluster itself.
+func (o *Operator) ServeOperations(server *rpc.Server) {
+	server.HandleAdmin("admin_addVoter", command(o.addVoter))
+	server.HandleAdmin("admin_removeMember", command(o.removeMember))
+	server.HandleAdmin("admin_revokeMember", command(o.revokeMember))
+	server.HandleAdmin("admin_addChain", command(o.addChain))
+	server.HandleAdmin("admin_finalizedTime", rpc.WithoutParams(o.finalizedTime))
+	server.HandleAdmin("admin_lostChains", rpc.WithoutParams(o.listLostChains))
+	o.serveKeys(server)
+	server.MountAdmin("GET /backup", http.HandlerFunc(o.serveBackup))
+}
+
+// command makes a method that takes one parameter, and returns null.
+func command[P any](run func(context.Context, P) error) rpc.Method {
+	return func(ctx context.Context, params rpc.Params) (any, error) {
+		var param P
+		if err := params.Decode(1, &param); err != nil {
+			return nil, err
+		}
+		return nil, run(ctx, param)
+	}
+}
+
+func (o *Operator) serveBackup(w http.ResponseWriter, r *http.Request) {
+	if _, err := o.Quorum.Read(r.Context()); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	w.Header().Set("Content-Type", "application/gzip")
+	index, err := o.Log.Backup(r.Context(), w)
+	if err != nil {
+		o.Logger.Warn("a backup failed", "error", err)
+		panic(http.ErrAbortHandler) // so that what was sent is not taken for the whole
+	}
+	o.Logger.Info("gave a backup", "index", index)
+}

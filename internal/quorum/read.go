@@ -1,0 +1,97 @@
+// Package quorum reads and changes the agreed state on a caller's behalf. Each state that it returns has been
+// confirmed with a quorum since the call began, and each error is worded for that caller.
+package quorum
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/check"
+	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/logcopy"
+	"github.com/meridian-network/belay/internal/rpc/admit"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
+)
+
+// Access is one validator's way to the agreed state.
+type Access struct {
+	Replica   *cluster.Replica
+	Confirmer *cluster.Confirmer
+	Health    *cluster.Health
+	// LogCopy is nil without an archive.
+	LogCopy *logcopy.Writer
+	// Ready reports whether the validator follows the chains. Until then every read fails.
+	Ready func() bool
+}
+
+// ErrNoQuorum is the answer of a validator that has no confirmed state.
+var ErrNoQuorum = &api.Error{Code: api.CodeRetry, Message: "this validator cannot confirm its state with a quorum"}
+
+// ErrCatchingUp is the answer about a chain of which a backup knows too little.
+var ErrCatchingUp = &api.Error{Code: api.CodeRetry, Message: "the cluster has been restored, and has yet to catch up with that chain"}
+
+// Read returns a snapshot confirmed as of now.
+func (a *Access) Read(ctx context.Context) (*cluster.Snapshot, error) {
+	arrived := time.Now()
+	if a.Ready() {
+		a.Confirmer.Demand()
+		if snapshot, ok := a.Confirmed(ctx, arrived); ok {
+			return snapshot, nil
+		}
+	}
+	return nil, a.ErrUnconfirmed()
+}
+
+// ReadChain is Read, for a question about one chain.
+func (a *Access) ReadChain(ctx context.Context, id message.ChainID) (*cluster.Snapshot, int, error) {
+	snapshot, err := a.Read(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	i, known := snapshot.IndexOf(id)
+	if !known && snapshot.Confirmation() != nil {
+		return nil, 0, ErrCatchingUp
+	} else if !known {
+		return nil, 0, &api.Error{Code: api.CodeUnknownChain, Message: fmt.Sprintf("unknown chain %s", id)}
+	}
+	return snapshot, i, nil
+}
+
+// Confirmed returns a snapshot to answer a question from, given that the confirmer's
+// Demand has been called since it arrived. ok is false if there is none to be had.
+func (a *Access) Confirmed(ctx context.Context, arrived time.Time) (snapshot *cluster.Snapshot, ok bool) {
+	// If the quorum has answered already, the caller keeps its turn.
+	snapshot, err := a.Confirmer.Await(noWait, arrived)
+	if err != nil {
+		defer admit.Pause(ctx).Resume()
+		ctx, cancel := context.WithDeadline(ctx, arrived.Add(check.QuorumTimeout))
+		defer cancel()
+		snapshot, err = a.Confirmer.Await(ctx, arrived)
+	}
+	return snapshot, err == nil && snapshot.Network() != nil && !a.Health.Diverged() && !snapshot.TakenOver()
+}
+
+// noWait has ended, so that a wait with it only looks.
+var noWait = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
+// ErrUnconfirmed says why there is no snapshot to answer from.
+func (a *Access) ErrUnconfirmed() error {
+	if state := a.Replica.Load().State; state.TakenOver() {
+		return &api.Error{Code: api.CodeRetry, Message: TakenOverText(state)}
+	}
+	return ErrNoQuorum
+}
+
+// TakenOverText tells the operator why a cluster that has read its successor's takeover answers nothing.
+func TakenOverText(state *safety.State) string {
+	return fmt.Sprintf("a restored cluster has taken over from this one, in settlement's block %d, so it answers nothing more. "+
+		"Stop this validator, or have it join that cluster. If there is none, stop them all and run `belay recover`",
+		state.TakenOverIn().Number)
+}

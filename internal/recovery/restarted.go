@@ -1,0 +1,43 @@
+package recovery
+
+import (
+	"math/rand/v2"
+
+	"github.com/meridian-network/belay/internal/raftlog"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// restarted returns the first record of a cluster, and the first after every voter has stopped.
+func restarted(counts []raftlog.Count) []byte {
+	var seen []safety.NoticeRun
+	for _, count := range counts {
+		seen = append(seen, safety.NoticeRun(count))
+	}
+	return safety.Encode(safety.NewRestarted(rand.Uint64(), seen))
+}
+
+// countNotices notes the latest notice outside the data folder, before anyone can be given it.
+func (c *LogCopy) countNotices(state *safety.State) {
+	if state.Network() != nil {
+		c.agreed.Count(raftlog.Count(state.NoticeRun()))
+	}
+}
+
+// Observe is given each change of the state before any question can see it.
+// It also notes the numbers that a leap has passed over, of which only one other voter may have known.
+func (c *LogCopy) Observe(before, after *safety.State) {
+	c.hurryCopy(before, after)
+	was, is := before.NoticeRun(), after.NoticeRun()
+	if was.From != is.From {
+		c.agreed.Count(raftlog.Count{From: was.From, Latest: is.From})
+	}
+	if was != is || before.Network() == nil {
+		c.countNotices(after)
+	}
+}
+
+// TakeCheckpoint is [LogCopy.Observe] for a state that comes from a checkpoint.
+func (c *LogCopy) TakeCheckpoint(state *safety.State) {
+	c.Writer.Hurry(raftlog.Count(state.NoticeRun()))
+	c.countNotices(state)
+}

@@ -1,0 +1,194 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/chainspec"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/provision"
+	"github.com/meridian-network/belay/internal/quorum"
+	"github.com/meridian-network/belay/internal/raftlog"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
+)
+
+// Restoration takes a stopped cluster back to an earlier state of its log. The cluster
+// comes up halted, and decides nothing until its chains are confirmed.
+type Restoration struct {
+	Config *config.Config
+	By     string
+	Logger *slog.Logger
+	// Skipped lists chains that are not to be compared with their batches, as their nodes are down. Settlement stands for all.
+	Skipped []message.ChainID
+	// Drill is set for a rehearsal beside the real cluster, which it must not harm.
+	Drill bool
+	// ForgetSecrets has the cluster heed no takeover that an earlier admin secret signs.
+	ForgetSecrets bool
+	// Takeover, unless nil, is given the data of the transaction that stops the old voters, or nil if none can.
+	Takeover func(code hexutil.Bytes)
+	// Copy names the archive's copy of the log to go on from, or is [NoCopy]. If it is empty, the latest is taken.
+	Copy string
+	// Approve is given the posted branches that the chains have left. They are voided if it returns nil, and otherwise nothing changes.
+	Approve func([]provision.Left) error
+
+	// sole is [safety.Restored.Sole]. It is known once the log has been chosen.
+	sole bool
+}
+
+// FromBackup makes a backup the cluster's log, or a later copy from the archive.
+func (r Restoration) FromBackup(ctx context.Context, backup io.Reader) error {
+	return raftlog.Restore(ctx, r.fromLatestCopy(), backup, r.amend(ctx, "restored from a backup"))
+}
+
+// FromVoter goes on from one voter's log after most voters are lost.
+func (r Restoration) FromVoter(ctx context.Context) (raftlog.Loss, error) {
+	return raftlog.Recover(ctx, r.fromLatestCopy(), r.amend(ctx, "recovered from a lost majority"))
+}
+
+// PlanRecovery says what [Restoration.FromVoter] may lose, and changes nothing.
+func (r Restoration) PlanRecovery(ctx context.Context) (raftlog.Loss, error) {
+	return raftlog.PlanRecovery(ctx, r.fromLatestCopy())
+}
+
+func (r *Restoration) amend(ctx context.Context, what string) raftlog.Amend {
+	return func(saved raftlog.Contents) (raftlog.Contents, error) {
+		state, err := stateOf(saved)
+		if err == nil {
+			state = state.WithCommonRules()
+			record := restoredRecord(state, quorum.Act(r.By, what+"; later halts and notices may be lost"))
+			record.Sole = r.sole && !state.TakenOver()
+			record.Provisional = r.Copy != "" || r.Config.Archive == nil
+			state, err = state.Apply(record)
+		}
+		if err == nil {
+			state, err = r.addLaterChains(ctx, state)
+		}
+		if err == nil {
+			state, err = r.voidWhatWasLeft(ctx, state)
+		}
+		if err == nil {
+			state, err = r.withTakeover(ctx, state)
+		}
+		if err != nil {
+			return raftlog.Contents{}, err
+		}
+		r.warnOfMissingIndex(state)
+		return raftlog.Contents{Checkpoint: state.Checkpoint()}, nil
+	}
+}
+
+// warnOfMissingIndex is for an operator who has moved the whole data folder away. It cannot refuse, as the disk may well be lost, or another have the logs.
+func (r Restoration) warnOfMissingIndex(state *safety.State) {
+	dir := r.Config.IndexDir()
+	if _, err := os.Stat(dir); err == nil {
+		return
+	}
+	for i := range state.Network().Chains {
+		if c := state.Chain(i); c.Abandoned() || c.Retired() {
+			r.Logger.Warn("this voter has no index, and no node may have this chain's logs; if no other validator or archive has them, put an old index back before you start", "chain", c.ID().String(), "folder", dir)
+		}
+	}
+}
+
+func restoredRecord(state *safety.State, by safety.Act) *safety.Restored {
+	base := raftlog.Beyond(state.LatestNotice())
+	return &safety.Restored{Act: by, NoticeBase: base, HaltNumber: base, KeepThrough: state.LatestNotice()}
+}
+
+// compares reports whether the chain with an index is compared with its batches.
+func (r Restoration) compares(state *safety.State, index int) bool {
+	c := state.Chain(index)
+	return !c.Retired() && !slices.Contains(r.Skipped, c.ID()) && !slices.Contains(r.Skipped, r.Config.Network.Settlement.ID)
+}
+
+// addLaterChains adds the configured chains that the saved log lacks. No validator would start with that configuration otherwise.
+func (r Restoration) addLaterChains(ctx context.Context, state *safety.State) (*safety.State, error) {
+	for _, chain := range r.Config.Network.Chains {
+		if _, known := state.IndexOf(chain.ID); known {
+			continue
+		}
+		r.Logger.Info("adding a chain that the configuration names, and the saved log does not", "chain", chain.ID.String())
+		record, err := r.addition(ctx, state, chain)
+		if err == nil {
+			state, err = state.Apply(record)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("adding chain %v, which `belay chains add` can do later if it is taken out of the configuration: %w\nIf its nodes are down, --skip %[1]v adds it without them", chain.ID, err)
+		}
+	}
+	return state, chainspec.SameNetwork(r.Config.Network, state.Network())
+}
+
+func (r Restoration) addition(ctx context.Context, state *safety.State, chain config.Chain) (*safety.AddChain, error) {
+	settlement, find := r.Config.Network.Settlement, provision.SettledBy
+	if slices.Contains(r.Skipped, chain.ID) {
+		find = provision.SettledByUnasked
+	}
+	spec := chainspec.WithNodes(chain)
+	if _, err := AsBefore(state, &spec, false, recollect(r.Config)); err != nil {
+		return nil, err
+	}
+	settledBy, err := find(ctx, settlement, chain, r.Logger)
+	if err != nil {
+		return nil, err
+	}
+	nodes := ethrpc.New(settlement.Chain, r.Logger)
+	defer nodes.Close()
+	search := provision.NewBatchSearch(api.ChainRequest{ChainID: chain.ID, SettledBy: hexutil.Uint64(settledBy)})
+	return search.Record(ctx, nodes, state, spec)
+}
+
+// voidWhatWasLeft voids the posted blocks that fell in the history which the saved log lacks.
+func (r Restoration) voidWhatWasLeft(ctx context.Context, state *safety.State) (*safety.State, error) {
+	if slices.Contains(r.Skipped, r.Config.Network.Settlement.ID) {
+		return state, r.Approve(nil)
+	}
+	network := r.undecided(state)
+	if err := provision.AwaitSettlement(ctx, network, r.Logger); err != nil {
+		return nil, fmt.Errorf("%w\n--skip %v goes on without comparing any chain", err, network.Settlement.ID)
+	}
+	found, final, err := provision.FindLeftAndFinal(ctx, network, r.Logger)
+	if err != nil {
+		return nil, fmt.Errorf("looking for posted blocks that the chains have left: %w\nIf its nodes are down, --skip CHAIN goes on without it", err)
+	}
+	var left []provision.Left
+	for _, l := range found {
+		void := &safety.Void{ChainID: l.ChainID, Hash: l.First.Hash, Number: l.First.Number, Act: quorum.Act(r.By, "posted, and left by its chain")}
+		next, err := state.Apply(&safety.Dated{Record: void, UnixMilli: void.UnixMilli})
+		if err == nil {
+			state, left = next, append(left, l)
+		} else if !errors.Is(err, safety.ErrNoNews) {
+			return nil, err
+		}
+	}
+	return state.WithSettlementFloor(final), r.Approve(left)
+}
+
+// undecided returns the network, anchored at what the state has finalized.
+func (r Restoration) undecided(state *safety.State) config.Network {
+	network := config.Network{Settlement: r.Config.Network.Settlement}
+	_, final, _ := state.SettlementHeads()
+	since := final.Number
+	for i, spec := range state.Network().Chains {
+		if c := state.Chain(i); r.compares(state, i) {
+			chain, _ := chainspec.Endpoints(r.Config.Network, spec)
+			chain.Anchor = config.Anchor{Number: c.Height(api.Finalized)}
+			network.Chains = append(network.Chains, chain)
+			if oldest, found := c.OldestBatch(); found { // It may be final, and still wait for its sources.
+				since = min(since, oldest.Number-1)
+			}
+		}
+	}
+	network.Settlement.Anchor = config.Anchor{Number: since}
+	return network
+}

@@ -1,0 +1,126 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/meridian-network/belay/internal/base/format"
+	"github.com/meridian-network/belay/internal/logcopy"
+	"github.com/meridian-network/belay/internal/raftlog"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// NoCopy, as [Restoration.Copy], has the archive's copies of the log ignored.
+const NoCopy = "none"
+
+// fromLatestCopy returns a configuration by which the restoration goes on from the latest copy of the log.
+func (r *Restoration) fromLatestCopy() raftlog.Config {
+	cfg := LogConfig(r.Config)
+	cfg.Latest = func(ctx context.Context, own *raftlog.Copy) (*raftlog.Copy, error) {
+		switch {
+		case r.Copy == NoCopy, r.Copy == "" && r.Config.Archive == nil:
+			return own, nil
+		case r.Config.Archive == nil:
+			return nil, errors.New("--copy names a copy in the archive, and the configuration has no archive")
+		}
+		latest, err := r.latestCopy(ctx, own)
+		if err != nil && !errors.Is(err, format.ErrLater) {
+			err = fmt.Errorf("looking in the archive for a later copy of the log: %w\n"+
+				"--copy %s goes on without one, and loses what only the archive has", err, NoCopy)
+		}
+		return latest, err
+	}
+	return cfg
+}
+
+// latestCopy chooses between the archive's copies, and a backup or a voter's own log.
+func (r *Restoration) latestCopy(ctx context.Context, own *raftlog.Copy) (*raftlog.Copy, error) {
+	state, err := stateOf(own.Contents())
+	if err != nil {
+		return nil, err
+	}
+	store, err := logcopy.Open(r.Config.Archive, r.Config.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	defer store.Close()
+	if r.Copy != "" {
+		named, err := store.Named(ctx, state.Network().Key, r.Copy)
+		if err != nil {
+			return nil, err
+		}
+		// The name only says which cluster is the real one.
+		if order, _ := own.Compare(named.Copy); order > 0 && named.Restore == state.NoticeBase() {
+			return own, nil
+		}
+		return r.take(named), nil
+	}
+	return r.choose(ctx, store, own, state)
+}
+
+// choose fails unless one copy is known to be the latest. state is that of own.
+func (r *Restoration) choose(
+	ctx context.Context, store *logcopy.Store, own *raftlog.Copy, state *safety.State,
+) (*raftlog.Copy, error) {
+	all, err := store.Latest(ctx, state.Network().Key)
+	if unreadable, is := errors.AsType[*logcopy.UnreadableError](err); is && len(unreadable.Others) > 0 {
+		return nil, fmt.Errorf("%w; to give up what it held, name another:%s", err, offer(unreadable.Others))
+	} else if err != nil {
+		return nil, err
+	}
+	rivals := slices.DeleteFunc(slices.Clone(all), func(c logcopy.Found) bool { return len(all) > 1 && wasTakenOver(c) })
+	if len(all) == 0 {
+		return own, nil
+	} else if len(rivals) != 1 {
+		return nil, errRivalCopies(all)
+	}
+	stored := rivals[0]
+	order, ordered := own.Compare(stored.Copy)
+	if order > 0 {
+		return own, nil
+	}
+	// Another restore has replaced only what the archive held. If own has more, the two may have run side by side.
+	if ordered && stored.Restore != state.NoticeBase() {
+		if ordered, err = store.HasPassed(ctx, state.Network().Key, state.NoticeBase(), own); err != nil {
+			return nil, err
+		}
+	}
+	if !ordered {
+		return nil, errRivalCopies(rivals)
+	}
+	r.sole = len(all) == 1
+	return r.take(stored), nil
+}
+
+func (r *Restoration) take(c logcopy.Found) *raftlog.Copy {
+	r.Logger.Info("taking the archive's copy of the log", "copy", c.String(), "last_entry", c.Index)
+	if c.Lacks > 0 {
+		r.Logger.Warn("that copy's last entries are lost, as an object is missing or damaged", "entries", c.Lacks)
+	}
+	return c.Copy
+}
+
+func wasTakenOver(c logcopy.Found) bool {
+	state, err := stateOf(c.Contents())
+	return err == nil && state.TakenOver()
+}
+
+func errRivalCopies(rivals []logcopy.Found) error {
+	return fmt.Errorf("clusters have run side by side, as in a drill, or a restore that was given --copy "+
+		"was never confirmed, so name the copy to go on from:%s", offer(rivals))
+}
+
+// offer lists some copies for the operator.
+func offer(copies []logcopy.Found) string {
+	var list strings.Builder
+	for _, c := range copies {
+		fmt.Fprintf(&list, "\n  --copy %v", c)
+		if state, err := stateOf(c.Contents()); err == nil && state.Confirmation() != nil {
+			list.WriteString(" (restored, and never confirmed)")
+		}
+	}
+	return list.String()
+}
