@@ -179,6 +179,8 @@ func TestAClusterWaitsAgainIfSettlementDropsItsTakeover(t *testing.T) {
 	droppedEarly := mustApply(t, waited, &safety.TakeoverDropped{In: waited.TakeoverPostedIn()})
 	live := settle(t, mustApply(t, waited, unvouched), own)
 	dropped := reorganize(t, live)
+	shortening := nextSettlementBlock(live)
+	shortening.Replaces, shortening.Base, shortening.Blocks = shortening.Base, live.SettlementAt(0), nil
 	again := settle(t, dropped, own)
 	afterLateRecord, _ := again.Apply(waitedIn(common.Hash{1}))
 	offBranch := mustApply(t, mustApply(t, restored, waitedIn(common.Hash{9})), unvouched)
@@ -189,6 +191,7 @@ func TestAClusterWaitsAgainIfSettlementDropsItsTakeover(t *testing.T) {
 		"it stands":                            {settle(t, live), false},
 		"a later block is dropped":             {reorganize(t, settle(t, live, own)), false},
 		"it is dropped":                        {dropped, true},
+		"it is dropped, and not yet replaced":  {mustApply(t, live, shortening), true},
 		"it is dropped before confirmation":    {droppedEarly, true},
 		"it is dropped before it is read":      {settle(t, offBranch), true},
 		"it is posted again":                   {again, true},
