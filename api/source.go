@@ -86,10 +86,14 @@ const (
 	ProblemInDoubt ProblemKind = "in-doubt"
 	// ProblemUnreadRival: a batch differs from the published blocks, and no node serves the header that would prove it.
 	ProblemUnreadRival ProblemKind = "unread-rival"
+	// ProblemNoSafeHead: too few of a derived chain's nodes say which of its blocks are safe.
+	ProblemNoSafeHead ProblemKind = "no-safe-head"
+	// ProblemSafeInvalid: a derived chain's nodes call a block safe that is invalid.
+	ProblemSafeInvalid ProblemKind = "safe-invalid"
 )
 
 // ProblemKinds lists the kinds of problem.
 var ProblemKinds = [...]ProblemKind{
 	ProblemSilent, ProblemNoAgreement, ProblemUnrecordable, ProblemUnreadable, ProblemOversize, ProblemBacklog,
-	ProblemAwaitsSettlement, ProblemInDoubt, ProblemUnreadRival,
+	ProblemAwaitsSettlement, ProblemInDoubt, ProblemUnreadRival, ProblemNoSafeHead, ProblemSafeInvalid,
 }

@@ -130,7 +130,7 @@ guard 'Room: a refused block is waited for though it is listed' logindex/onlycop
 guard 'Support is reused for another state' check/support.go 's.state == state && ' '' internal/check .
 guard 'Invalid ignores settlement' verdict/proof.go 'f.Outcome == Found || settlement.IsRecorded(w)' 'true' internal/verdict .
 guard 'Cross-safe ignores settlement' check/evidence.go 'e.SettlementStands() || e.restsOnWhatStands(i, b)' 'true' test/stories SilentSettlementStops
-guard 'A posted block proves a log absent before it is sound' verdict/proof.go 'min(c.Posted(), c.Height(api.CrossUnsafe))' 'c.Posted()' test/stories MayBeInvalidProves
+guard 'A posted block proves a log absent before it is sound' verdict/proof.go 'min(lastingOf(c), c.Height(api.CrossUnsafe))' 'c.Posted()' test/stories MayBeInvalidProves
 guard 'A check may execute on an unknown chain' check/evidence.go 'e.State.IndexOf(on); !known' 'e.State.IndexOf(on); false && known' test/stories OnAnUnknownChain
 
 # The gate: asking again.
@@ -214,8 +214,8 @@ guard 'Gate: a node on a head that has fallen need not move' verdict/rule.go ' |
 guard 'Gate: frozen nodes show that a height is unbuilt' verdict/proof.go 'f.unbuilt(agreed, nodes, moving)' 'f.unbuilt(agreed, nodes, w)' internal/verdict .
 
 # The gate: the wait for settlement.
-guard 'Gate: a rival does not wait for settlement' verdict/drops.go 'l.unposted(&d.Suspicion) &&' '(l.unposted(&d.Suspicion) || !d.overdue) &&' internal/verdict .
-guard 'Gate: a low head does not wait for settlement' verdict/drops.go 'l.unposted(&d.Suspicion) &&' '(l.unposted(&d.Suspicion) || d.overdue) &&' internal/verdict .
+guard 'Gate: a rival does not wait for settlement' verdict/drops.go 'l.mayFall(d) &&' '(l.unposted(&d.Suspicion) || !d.overdue) &&' internal/verdict .
+guard 'Gate: a low head does not wait for settlement' verdict/drops.go 'l.mayFall(d) &&' '(l.unposted(&d.Suspicion) || d.overdue) &&' internal/verdict .
 guard 'Gate: an announcement falls before a restored chain is read' verdict/drops.go ' || c.Stale()' '' internal/verdict .
 guard 'Gate: unreached settlement shows that announced blocks are posted' verdict/drops.go 'r.InPart = seemsPosted' 'r.InPart = false && seemsPosted' test/stories UnpostedPartOfAnAnnouncement
 guard 'Index: logs expire by their own chain' logindex/expiry.go 'min(e.lowestInService(),' 'min(e.finalTimes[chain],' internal/logindex Expiry

@@ -85,7 +85,7 @@ defect 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error
 
 # The gate, with one of its steps left out.
 defect 'Nothing waits for a sign of life' verdict/nodes.go 'w.MovedSince = since' '_ = since'
-defect 'A rollback does not ask settlement' verdict/drops.go 'l.unposted(&d.Suspicion) && ' '' 'under a batch'
+defect 'A rollback does not ask settlement' verdict/drops.go 'l.mayFall(d) && ' '' 'under a batch'
 defect 'A chain is sent back without asking settlement' verdict/astray.go 'l.settlement.HeadStands(l.settlementLive(&s.Suspicion)) && ' ''
 defect 'Finality is not asked for again' verdict/rule.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))' 'about finality'
 

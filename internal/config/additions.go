@@ -3,6 +3,8 @@ package config
 import (
 	"errors"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/message"
 )
 
@@ -10,5 +12,7 @@ import (
 func (c *Config) CheckChain(chain Chain) error {
 	var p problems
 	p.chain("chain", chain, map[message.ChainID]bool{c.Network.Settlement.ID: true})
+	p.require(chain.Derived || c.Network.Settlement.Inbox != common.Address{}, "chain.derived",
+		"the network has no inbox, so every chain must be derived")
 	return errors.Join(p...)
 }

@@ -52,6 +52,8 @@ func (p pace) patience() time.Duration {
 	return max(overdueFactor*slices.Max(p.waits), minPatience)
 }
 
-func (p pace) overdue(now time.Time) bool {
-	return !p.since.IsZero() && now.Sub(p.since) > p.patience()
+func (p pace) overdue(now time.Time) bool { return p.hasTaken(p.patience(), now) }
+
+func (p pace) hasTaken(patience time.Duration, now time.Time) bool {
+	return !p.since.IsZero() && now.Sub(p.since) > patience
 }

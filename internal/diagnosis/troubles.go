@@ -162,6 +162,9 @@ var problemAdvice = map[api.ProblemKind]string{
 		"Until then Belay cannot see whether the block is posted",
 	api.ProblemInDoubt: "compare the heads in `belay nodes`. If the chain has dropped those blocks, " +
 		"its sequencer can say so with `belay_announceRewind`, or an operator can void the first",
+	api.ProblemNoSafeHead: "repair its rollup nodes, which `belay doctor` tests",
+	api.ProblemSafeInvalid: "its sequencer cannot rewind below a safe block. Belay judges the block afresh if its " +
+		"source builds again. Otherwise the chain's own consensus must replace it. `belay why CHAIN BLOCK` has the cause",
 	api.ProblemUnreadRival: "add a node that has the posted block, with `belay nodes add CHAIN URL`",
 	api.ProblemBacklog:     "see that its posted blocks can be read, and that settlement finalizes",
 }
@@ -264,6 +267,15 @@ func notPosting(name names, c api.ChainStatus, p pace) api.Trouble {
 		Kind: api.TroubleNotPosting, ChainID: c.ChainID, Since: p.since,
 		Text:   sentence("%s is late in posting blocks %d to %d on settlement%s", name(c.ChainID), c.Posted.Number+1, p.goal, usually(p)),
 		Advice: "Have its operator look at its batcher. If it has never posted, `belay doctor` tests the inbox's address.",
+	}
+}
+
+func neverPosted(name names, c api.ChainStatus, p pace) api.Trouble {
+	return api.Trouble{
+		Kind: api.TroubleNotPosting, ChainID: c.ChainID, Since: p.since,
+		Text: sentence("%s has posted nothing since its anchor, so its blocks stop at cross-unsafe", name(c.ChainID)),
+		Advice: "Have its operator look at its batcher. A stock rollup emits no BatchPosted, and must be derived. " +
+			"`belay doctor` tests for that, and the inbox's address.",
 	}
 }
 

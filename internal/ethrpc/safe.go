@@ -25,6 +25,8 @@ type SafeHead struct {
 	// Origin is the settlement block that the node is deriving from, and SettlementHead the newest that it knows.
 	// The safe tag gives neither.
 	Origin, SettlementHead api.Block
+	// Lowered is set by a reader that has put ancestors in the place of the node's blocks.
+	Lowered bool
 }
 
 // blockRef is a block as optimism_syncStatus gives it.

@@ -392,6 +392,36 @@ methods:
     params: *accessListParams
     result: { $ref: "#/components/contentDescriptors/nothing" }
     errors: *accessListErrors
+  - name: interop_getBlockHashByNumber
+    summary: The hash of a chain's live block with a number, or of the latest.
+    tags: [{ name: op-stack }]
+    paramStructure: by-position
+    params:
+      - $ref: "#/components/contentDescriptors/chainID"
+      - name: number
+        required: true
+        schema: { anyOf: [{ $ref: "#/components/schemas/Quantity" }, { enum: [latest] }] }
+    result: { name: hash, schema: { $ref: "#/components/schemas/Hash" } }
+  - name: heartbeat_check
+    summary: Four random bytes, if the validator has a quorum.
+    tags: [{ name: op-stack }]
+    params: []
+    result: { name: bytes, schema: { type: string } }
+  - name: supernode_syncStatus
+    summary: What supervisor_syncStatus gives, in op-supernode's shape.
+    tags: [{ name: op-stack }]
+    params: []
+    result:
+      name: status
+      schema:
+        type: object
+        properties:
+          chains: { type: object }
+          chain_ids: { type: array, items: { type: string } }
+          current_l1: { type: object }
+          local_safe_timestamp: { type: integer }
+          safe_timestamp: { type: integer }
+          finalized_timestamp: { type: integer }
   - name: supervisor_syncStatus
     summary: Every chain's heads, keyed by its ID in decimal.
     tags: [{ name: op-stack }]

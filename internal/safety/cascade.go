@@ -27,7 +27,8 @@ func (t *step) rollBack(i int, first uint64, cause api.Cause) {
 			c.remember(&block{
 				Block: b.Block, Time: b.Time, Messages: b.Messages, Fate: cmp.Or(c.fateOf(b.Block), rolledBack),
 				Shown: b.Shown, ShownBy: b.ShownBy, Serial: b.Serial, Lived: b.Lived, Parent: c.at(n - 1).Hash, Links: t.linksOf(i, n), Moment: t.moment, Unsure: b.Unsure,
-				Aside: append([]Link(nil), b.Links...), Doom: b.Doom, // Never empty but not nil, which a checkpoint would tell apart.
+				WasSafe: b.WasSafe,
+				Aside:   append([]Link(nil), b.Links...), Doom: b.Doom, // Never empty but not nil, which a checkpoint would tell apart.
 			})
 		} else {
 			c.putBackAhead(b)
@@ -39,6 +40,7 @@ func (t *step) rollBack(i int, first uint64, cause api.Cause) {
 	}
 	c.fallTo(min(c.live(), first-1))
 	c.branch = c.branch.Slice(0, int(first-c.final()))
+	c.Derivation.keepUpTo(first - 1)
 }
 
 // linksOf returns the blocks of other chains that a live block reaches, less those that are final or that its parent reaches.
@@ -108,7 +110,9 @@ func (c *chain) fallTo(height uint64) {
 	c.Matched, c.unmatched, c.edged = min(c.Matched, height), c.unmatched.within(0, height), c.edged.within(0, height)
 	c.Sound, c.Unmoved = min(c.Sound, height), min(c.Unmoved, height)
 	c.Revision++
-	if height < c.Posted {
+	if height < c.Posted && c.derived {
+		c.unpostAbove(height)
+	} else if height < c.Posted {
 		c.retakeFrom(c.batchOf(height + 1))
 	}
 }

@@ -24,8 +24,9 @@ type reprieve struct {
 }
 
 // isUnreported reports whether a gone block is invalid only by a link, and has had no notice for that.
+// A derived chain's needs no reprieve, as it is judged afresh once it is safe.
 func (c *chain) isUnreported(gone *block) bool {
-	return gone.Fate.Invalid && gone.Fate.Notice == 0 && !slices.Contains(c.voided, gone.Hash)
+	return gone.Fate.Invalid && gone.Fate.Notice == 0 && !slices.Contains(c.voided, gone.Hash) && !c.derived
 }
 
 // unreportedUpTo returns those that are above the finalized head, and no higher than a number.

@@ -41,6 +41,9 @@ func (v *Validator) survey() (survey diagnosis.Survey, ok bool) {
 	for i := range chains {
 		c := state.Chain(i)
 		survey.Restoring = survey.Restoring || c.Behind()
+		if c.Posted() == state.Network().Chains[i].Anchor.Number && !c.Behind() {
+			survey.NeverPosted = append(survey.NeverPosted, c.ID())
+		}
 		status.Chains = append(status.Chains, api.ChainStatus{
 			ChainID: c.ID(), Heads: c.Heads(), Posted: new(c.At(c.Posted()).Block), Rebuild: f.order(state, i),
 			Abandoned: c.Abandoned(), Retired: c.Retired(), Forced: c.Forced() && !c.Retired(),

@@ -98,7 +98,7 @@ func Reopens(state *safety.State, head *safety.Head, closed func(chain int) uint
 	}
 	after, err := state.Apply(head)
 	for i := 0; err == nil && i < len(state.Network().Chains); i++ {
-		if first := closed(i); i != own && first > state.Chain(i).Posted() {
+		if first := closed(i); i != own && first > state.Chain(i).Firm() {
 			c, open := after.Chain(own), after.Without(i, first-1)[own]
 			if open < c.Height(api.LocalUnsafe) && c.JoinedAfter(c.At(open+1).Block, state.Newest()) {
 				return true

@@ -25,10 +25,10 @@ type Chain struct {
 	// moving is held while the head is chosen and set, so that no block is replaced by chance.
 	moving sync.Mutex
 
-	mu          sync.Mutex
-	head, final *Block
-	byHash      map[common.Hash]*Block
-	byNumber    map[uint64][]*Block
+	mu                sync.Mutex
+	head, safe, final *Block
+	byHash            map[common.Hash]*Block
+	byNumber          map[uint64][]*Block
 }
 
 // Block is a block that was built, whether or not it was ever published.
@@ -50,7 +50,7 @@ type Block struct {
 func New(name string, id, genesisTime uint64) *Chain {
 	c := Empty(name, id)
 	c.head = c.build(nil, genesisTime, nil)
-	c.final = c.head
+	c.safe, c.final = c.head, c.head
 	return c
 }
 
@@ -96,6 +96,13 @@ func (c *Chain) moveFrom(next func(head *Block) *Block) *Block {
 	defer c.mu.Unlock()
 	c.head = head
 	return head
+}
+
+// MakeSafe moves the safe tag. With nil, no block has it.
+func (c *Chain) MakeSafe(b *Block) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.safe = b
 }
 
 // Finalize moves the finalized tag.

@@ -88,7 +88,10 @@ func (e *Endpoint) view() View {
 	c, stuck := e.chain.Load(), e.stuckAt()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return View{Chain: c, Head: cmp.Or(stuck, c.head), Final: cmp.Or(e.final.Load(), c.final), Stuck: stuck != nil}
+	return View{
+		Chain: c, Head: cmp.Or(stuck, c.head), Safe: c.safe, Final: cmp.Or(e.final.Load(), c.final),
+		Stuck: stuck != nil,
+	}
 }
 
 // Hold keeps back the replies to some calls until the fault ends. They are then

@@ -1,6 +1,7 @@
 package chaintest
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -75,6 +76,10 @@ func (eth) GetBlockByNumber(ctx context.Context, number rpc.BlockNumber, _ bool)
 		return v.Head.header, v.Refusal
 	case number == rpc.FinalizedBlockNumber:
 		return v.byNumber(min(v.Final.Number, v.Head.Number)).json(), v.Refusal
+	case number == rpc.SafeBlockNumber && v.Safe == nil:
+		return nil, cmp.Or(v.Refusal, errors.New("safe block not found"))
+	case number == rpc.SafeBlockNumber:
+		return v.safe().json(), v.Refusal
 	case number < 0:
 		return nil, errors.New("unknown tag")
 	}

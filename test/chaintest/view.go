@@ -6,6 +6,8 @@ import "github.com/ethereum/go-ethereum/common"
 type View struct {
 	Chain       *Chain
 	Head, Final *Block
+	// Safe is nil if no block has that tag.
+	Safe *Block
 	// Stuck makes the node lack every block that is higher than its head.
 	Stuck bool
 	// Lacks, unless nil, picks further blocks that the node does not have.
@@ -47,6 +49,15 @@ func (v View) byHash(hash common.Hash) *Block {
 	b := v.Chain.Find(hash)
 	if b == nil || (v.Stuck && b.Number > v.Head.Number) || (v.Lacks != nil && v.Lacks(b)) {
 		return nil
+	}
+	return b
+}
+
+// safe returns the highest safe block of the node's own branch.
+func (v View) safe() *Block {
+	b := v.Safe
+	for b.Parent != nil && v.byNumber(b.Number) != b {
+		b = b.Parent
 	}
 	return b
 }

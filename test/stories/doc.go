@@ -6,7 +6,7 @@
 // `make stories RUN=^TestRestore` plays those of restores. The subject either begins the sentence, as in
 // TestRestoreKeepsItsBackupsNoticesAsHistory, or stands before an underscore. The subjects are:
 //
-//	Abandon, Access, Anchor, Announcement, Archive, Batch, Cascade, Check, Conflict, Declaration,
+//	Abandon, Access, Anchor, Announcement, Archive, Batch, Cascade, Check, Conflict, Declaration, Derived,
 //	Diagnosis, Digest, Disk, Forgery, Halt, Isolation, LowHead, Member, Node, Notice, OPStack, Report,
 //	Restore, Rollback, Settlement, Takeover, Upgrade
 //

@@ -1,0 +1,154 @@
+package safety
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// A derived chain cannot leave a safe block, whatever Belay has said of it. So a safe block that is invalid, and was
+// not voided, is judged afresh: it and its descendants become live and undigested, as if they had just been published.
+//
+// That happens whenever a new judgment could differ from the last, and not otherwise. So a forged block that becomes
+// safe simply stays invalid, and one that has failed twice gets a third try if its source changes again.
+
+// judgeAfresh does that for every chain that is due, and reports whether there was one.
+func (t *step) judgeAfresh() bool {
+	due := t.dueAfresh()
+	for _, i := range due {
+		t.revive(&t.chains[i])
+	}
+	return len(due) > 0
+}
+
+// dueAfresh lists the chains whose first invalid block is safe, and could stand if all of those did.
+// Blocks that consume from each other can only come back together.
+func (s *State) dueAfresh() (due []int) {
+	for i := range s.chains {
+		if c := &s.chains[i]; c.Derivation.Safe > c.live() && !(Chain{c}).Forced() {
+			due = append(due, i)
+		}
+	}
+	for count := 0; count != len(due); {
+		count = len(due)
+		hopeful := slices.Clone(due)
+		due = slices.DeleteFunc(due, func(i int) bool { return !s.couldStand(&s.chains[i], hopeful) })
+	}
+	return due
+}
+
+// couldStand reports whether what made a chain's first invalid block so no longer holds, if some chains are revived.
+func (s *State) couldStand(c *chain, revived []int) bool {
+	first := c.at(c.live() + 1)
+	f := first.Fate
+	if slices.Contains(c.voided, first.Hash) || (f.Via != nil && !s.hasSourceAt(*f.Via, revived)) {
+		return false
+	}
+	if len(f.Grounds) > 0 {
+		return slices.ContainsFunc(f.Grounds, s.groundHasGone)
+	}
+	sourceIsBack := f.Cause == api.CauseAbandoned && s.chains[s.indexOf[f.Origin.ChainID]].Abandoned == nil
+	return f.Via != nil || sourceIsBack
+}
+
+// hasSourceAt reports whether a block's chain has a live one at that height, if some chains are revived.
+func (s *State) hasSourceAt(lost api.ChainBlock, revived []int) bool {
+	i := s.indexOf[lost.ChainID]
+	if slices.Contains(revived, i) {
+		return lost.Block.Number <= s.chains[i].top()
+	}
+	return lost.Block.Number <= s.chains[i].live()
+}
+
+// groundHasGone reports whether one of a fate's Grounds has left its branch, or was a chain that has been added since.
+func (s *State) groundHasGone(ground api.ChainBlock) bool {
+	i, known := s.indexOf[ground.ChainID]
+	return known && (ground.Block == api.Block{} || s.chains[i].findGone(ground.Block) != nil)
+}
+
+// grounds returns the Grounds of the fate that a refutation gives.
+func (r *Refutation) grounds(c *chain) []api.ChainBlock {
+	if !c.derived || (r.Against == api.Block{} && r.Reason != api.ReasonUnknownChain) {
+		return nil
+	}
+	return []api.ChainBlock{{ChainID: r.Source, Block: r.Against}}
+}
+
+// noteRing gives a derived chain's block on a cycle its Grounds.
+func (c *chain) noteRing(at placedEdge, ring []api.ChainBlock) {
+	if !c.derived {
+		return
+	}
+	c.update(at.block, func(b *block) {
+		own := *b.Fate
+		own.Refuted, own.Grounds, b.Fate = &at.Log, ring, &own
+	})
+}
+
+// revive makes a chain's invalid blocks live, up to the first that was voided.
+func (t *step) revive(c *chain) {
+	first, serial := c.live()+1, t.Newest()
+	for n := first; n <= c.top() && !slices.Contains(c.voided, c.at(n).Hash); n++ {
+		serial++
+		c.update(n, func(b *block) {
+			*b = block{
+				Block: b.Block, Time: b.Time, Logs: b.Logs, Messages: b.Messages, Shown: b.Shown, ShownBy: b.ShownBy,
+				WasSafe: b.WasSafe, Lived: true, Serial: serial, Afresh: serial,
+			}
+		})
+		c.Heads[api.LocalUnsafe] = n
+	}
+	c.Newest, c.Owed = serial, nil
+	c.Revision++
+	c.pardonGoneAbove(first)
+	if c.live() < c.top() {
+		voided := c.fateOfVoided(c.at(c.live()+1).Block, "an operator voided it")
+		voided.Notice = t.nextNotice()
+		t.blame(voided.Cause, voided.Origin)
+		c.markInvalid(c.live()+1, &voided)
+	}
+}
+
+// pardonGoneAbove has the gone blocks that were built on revived ones, from a height up, judged afresh if they return.
+func (c *chain) pardonGoneAbove(first uint64) {
+	pardoned := map[common.Hash]bool{}
+	for b := range (Chain{c}).GoneAbove(first) {
+		gone := *c.findGone(b)
+		onRevived := pardoned[gone.Parent] || c.isLive(api.Block{Number: b.Number - 1, Hash: gone.Parent})
+		if !onRevived || slices.Contains(c.voided, b.Hash) {
+			continue
+		}
+		rolledBack := *gone.Fate
+		rolledBack.Invalid = false
+		gone.Fate, gone.Links, gone.Unsure, gone.Needs = &rolledBack, nil, nil, nil
+		c.remember(&gone)
+		pardoned[b.Hash] = true
+	}
+}
+
+// followSafe is called as a head's blocks join the branch. The chain must not be told to leave one that is due afresh.
+func (t *step) followSafe(i int, h *Head) {
+	c := &t.chains[i]
+	if c.derived && c.markSafe(min(h.Safe, c.top())) && slices.Contains(t.dueAfresh(), i) {
+		t.announceSoFar()
+		t.judgeAfresh()
+	}
+}
+
+// safeHeaders counts the headers that are safe. They join the branch even if they were rolled back, or announced.
+func (h *Head) safeHeaders(c *chain) int {
+	if !c.derived || h.Safe <= h.Base.Number {
+		return 0
+	}
+	return int(min(h.Safe-h.Base.Number, uint64(len(h.Headers))))
+}
+
+// Afresh returns a number that changes whenever a block of the branch is judged afresh. It is zero for any other block.
+func (v Chain) Afresh(b api.Block) uint64 {
+	if !v.c.derived || !v.c.has(b) {
+		return 0
+	}
+	return v.c.at(b.Number).Afresh
+}

@@ -1,0 +1,249 @@
+package safety
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+// A derived chain posts nothing that Belay can read. Its nodes read settlement for it, and call blocks safe.
+// The core turns their word into batches, so its blocks rise, fall and become final as any others do.
+//
+//	finalized    StillSafe    Posted    Safe     top
+//	    ■────────────■──────────■─────────■───────■
+//
+// Its batches follow one another, and hold only live blocks whose headers are known. So they never conflict.
+// See journal/derived.md.
+
+// derivation is what a derived chain has beside its other marks. All are heights on its branch.
+type derivation struct {
+	// Safe is the highest block that its nodes are known to call safe. It may be invalid.
+	Safe uint64
+	// StillSafe is the highest that they called safe once its settlement block was final.
+	StillSafe uint64
+	// Goal is the highest that a lost log may have finalized, or unknownGoal.
+	Goal uint64
+}
+
+const unknownGoal = math.MaxUint64
+
+// LeftFinalized is the reason of the halt that the core begins when a derived chain leaves a finalized block.
+const LeftFinalized = "a derived chain has left a finalized block"
+
+// Safe says that a derived chain's nodes call a block of its branch safe.
+type Safe struct {
+	Chain uint32
+	// Settlement is settlement's part of the [Basis].
+	Settlement uint64
+	Block      api.Block
+	// In, unless zero, is a settlement block no earlier than the one that Block was derived from.
+	// The live blocks up to Block are then posted there.
+	In api.Block
+}
+
+// StillSafe says that the nodes call a block safe and verified, now that the settlement block of its [Safe] is final.
+// Their earlier word may have rested on a batch that settlement had just dropped.
+type StillSafe struct {
+	Chain uint32
+	Block api.Block
+}
+
+// SafeGoal says, after a restore, how far the nodes call a derived chain safe and verified.
+// The chain is behind until that much may be final again.
+type SafeGoal struct {
+	Chain      uint32
+	NoticeBase uint64
+	Block      api.Block
+}
+
+// Unpost is a [Fall] of a derived chain whose nodes show a rival. It takes posted blocks too.
+type Unpost struct{ Fall }
+
+func (t *step) derivedChain(index uint32) (*chain, error) {
+	c, err := t.chain(index)
+	if err == nil && !c.derived {
+		return nil, fmt.Errorf("%w: chain %s is not derived", ErrInvalidRecord, c.id)
+	}
+	return c, err
+}
+
+func (r *Safe) apply(t *step) error {
+	c, err := t.derivedChain(r.Chain)
+	if err != nil {
+		return err
+	}
+	credits := r.In != api.Block{}
+	outOfOrder := credits && (!t.settlement.has(r.In) || c.batchesBy(r.In.Number) < c.batches.Len())
+	if r.Settlement != t.settlement.revision || !c.has(r.Block) || outOfOrder {
+		return ErrStale
+	}
+	marked := c.markSafe(r.Block.Number)
+	if last := min(r.Block.Number, c.live(), c.final()+maxPostedBlocks); credits && last > c.Posted {
+		c.credit(int(r.Chain), last, r.In)
+	} else if !marked {
+		return ErrNoNews
+	}
+	return nil
+}
+
+// markSafe notes that the branch is safe up to a height, and reports whether that is news.
+func (c *chain) markSafe(height uint64) (news bool) {
+	for n := max(c.Derivation.Safe, c.final()) + 1; n <= height; n++ {
+		c.update(n, func(b *block) { b.WasSafe = true })
+		c.Derivation.Safe, news = n, true
+	}
+	return news
+}
+
+// credit adds a batch of the blocks above the settled head, up to a height.
+func (c *chain) credit(index int, height uint64, in api.Block) {
+	batch := Batch{Chain: uint32(index), First: c.Posted + 1, Parent: c.at(c.Posted).Hash}
+	for n := batch.First; n <= height; n++ {
+		batch.Hashes = append(batch.Hashes, c.at(n).Hash)
+	}
+	c.appendBatch(postedBatch{Batch: batch, In: in})
+}
+
+// creditWhatIsSafe is for a chain that is abandoned as silent. Its nodes cannot repeat their last word, and settlement
+// has been read since.
+func (t *step) creditWhatIsSafe(i int) {
+	c := &t.chains[i]
+	if last := min(c.Derivation.Safe, c.live()); last > c.Posted {
+		c.credit(i, last, t.settlement.head())
+		t.takeBatches(i)
+	}
+}
+
+// unpostAbove takes the blocks above a height out of a derived chain's batches. They need a new [Safe] if they return.
+func (c *chain) unpostAbove(height uint64) {
+	kept := c.batchOf(height + 1)
+	if cut := *c.batches.Get(kept); cut.First <= height {
+		cut.Hashes, cut.Tally, cut.After = cut.Hashes[:height+1-cut.First], cut.Tally-(cut.After-height), height
+		c.batches = c.batches.Set(kept, &cut)
+		kept++
+	}
+	c.batches, c.Taken, c.Posted = c.batches.Slice(0, kept), uint64(kept), height
+	c.Derivation.StillSafe = min(c.Derivation.StillSafe, height)
+}
+
+// keepUpTo is called when the blocks above a height leave the branch.
+func (d *derivation) keepUpTo(height uint64) {
+	if d.Safe = min(d.Safe, height); d.Goal != unknownGoal {
+		d.Goal = min(d.Goal, height)
+	}
+}
+
+func (r *StillSafe) apply(t *step) error {
+	c, err := t.derivedChain(r.Chain)
+	switch {
+	case err != nil:
+		return err
+	case !c.has(r.Block) || r.Block.Number > c.postedBy(t.settlement.finalized().Number):
+		return ErrStale
+	case r.Block.Number <= c.stillSafe():
+		return ErrNoNews
+	}
+	c.Derivation.StillSafe = r.Block.Number
+	return nil
+}
+
+func (c *chain) stillSafe() uint64 { return max(c.Derivation.StillSafe, c.final()) }
+
+// finalCeiling returns the highest block that the chain's nodes allow to be final. An abandoned chain's have no say.
+func (c *chain) finalCeiling() uint64 {
+	unasked := c.Abandoned != nil && (c.Abandoned.Forced || !c.Behind)
+	if !c.derived || unasked {
+		return math.MaxUint64
+	}
+	return c.stillSafe()
+}
+
+func (r *SafeGoal) apply(t *step) error {
+	c, err := t.derivedChain(r.Chain)
+	switch {
+	case err != nil:
+		return err
+	case c.Derivation.Goal != unknownGoal:
+		return ErrNoNews
+	case r.NoticeBase != t.notices.base || !c.has(r.Block):
+		return ErrStale
+	}
+	c.Derivation.Goal = r.Block.Number
+	c.markSafe(r.Block.Number) // The lost log may have judged those blocks afresh.
+	return nil
+}
+
+// forgetGoal is called when a chain comes to be behind.
+func (c *chain) forgetGoal() {
+	if c.derived && c.Behind {
+		c.Derivation.Goal = unknownGoal
+	}
+}
+
+// belowGoal reports whether a lost log may have finalized more of a derived chain than may be final now.
+// Settlement does not show what such a chain had posted, so only a decree ends the wait for one that is dead.
+func (c *chain) belowGoal() bool {
+	goal := c.Derivation.Goal
+	return c.Behind && !(Chain{c}).Forced() && (goal == unknownGoal || min(goal, c.live()) > c.stillSafe())
+}
+
+func (s *State) anyBelowGoal() bool {
+	return slices.ContainsFunc(s.chains, func(c chain) bool { return c.belowGoal() })
+}
+
+func (r *Unpost) apply(t *step) error {
+	c, err := t.derivedChain(r.Chain)
+	if err != nil {
+		return err
+	}
+	first := r.First.Number
+	if !c.has(r.First) || first <= (Chain{c}).Firm() {
+		return ErrStale
+	}
+	c.Derivation.Safe = min(c.Derivation.Safe, first-1)
+	if first <= c.Posted {
+		t.keepOnlyLinksUnder(func() Cut { return t.Without(int(r.Chain), first-1) })
+		c.unpostAbove(first - 1)
+	}
+	return r.Fall.apply(t)
+}
+
+// haltForLeavingFinalized is called when a chain is sent back. A derived one has then left a finalized block.
+func (t *step) haltForLeavingFinalized(c *chain) {
+	key := "finalized-" + c.id.String()
+	if _, halted := t.HaltInForce(key, message.ChainID{}); c.derived && !halted {
+		t.beginHalt(&Halt{Key: key, Act: Act{By: "belay", Reason: LeftFinalized, UnixMilli: t.unixMilli}})
+	}
+}
+
+// Derived reports whether the chain's nodes say which of its blocks are posted.
+func (v Chain) Derived() bool { return v.c.derived }
+
+// Firm returns the highest block that the chain cannot roll back by building a rival.
+func (v Chain) Firm() uint64 {
+	if v.c.derived && !v.Forced() {
+		return v.c.final()
+	}
+	return v.c.Posted
+}
+
+// Safe returns the highest block of the branch that a derived chain's nodes are known to call safe.
+func (v Chain) Safe() uint64 { return max(v.c.Derivation.Safe, v.c.Posted) }
+
+// WasSafe reports whether a block has left the branch after it was known to be safe.
+func (v Chain) WasSafe(b api.Block) bool {
+	gone := v.c.findGone(b)
+	return gone != nil && gone.WasSafe
+}
+
+// StillSafe returns the highest block that needs no [StillSafe].
+func (v Chain) StillSafe() uint64 { return v.c.stillSafe() }
+
+// WantsGoal reports whether the chain waits for a [SafeGoal].
+func (v Chain) WantsGoal() bool { return v.c.Behind && v.c.Derivation.Goal == unknownGoal }
+
+// PostedBy returns the settled head as of the settlement block with a number.
+func (v Chain) PostedBy(settlementNumber uint64) uint64 { return v.c.postedBy(settlementNumber) }

@@ -1,0 +1,299 @@
+package verdict
+
+import (
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// A derived chain's nodes say which blocks are posted, but not reliably where. And for a while after settlement has
+// dropped a batch, they still call its blocks safe. So each conclusion has its own evidence:
+//
+//	conclusion    Agree of the chain's nodes                   settlement's nodes
+//	safe          have just begun to call the block safe       -
+//	posted        call it safe, from before settlement is      have no block that is not agreed, late
+//	              read until MaxLag afterwards
+//	  or at once  do so twice, and name only agreed blocks     have no block that is not agreed
+//	              of settlement
+//	may be final  call it verified afterwards, moving          call the block final that it is posted in
+//	unposted      do not call it safe, late, and none          -
+//	              reports less than before
+//	un-posted     show a rival, and still do MaxLag later      -
+//
+// A node that reports less than before, or nothing, undoes nothing. See journal/derived.md.
+
+// maxCredits bounds the safe heads that wait for settlement at once. Each has its own wait, as they come in bursts.
+const maxCredits = 32
+
+// derivation holds a gate's suspicions about a derived chain.
+type derivation struct {
+	credits         []*credit
+	stillSafe, goal Suspicion
+	// revision is settlement's, as of the last look. reorganized is when the gate first saw that one.
+	revision    uint64
+	reorganized time.Time
+}
+
+// credit is the suspicion that a block is safe, while it waits for a settlement block to be credited to.
+type credit struct {
+	Suspicion
+	// first has the replies that suggested it.
+	first *SafeHeads
+	// read is about the same block, and dates from when settlement had been read. It is zero until then.
+	read Suspicion
+}
+
+// derived returns the record, if any, that a derived chain's safe heads call for.
+func (l *look) derived() safety.Record {
+	if !l.agreed.chain.Derived() {
+		return nil
+	}
+	if revision := l.settlement.Agreed.Revision; revision != l.derivation.revision {
+		l.derivation = derivation{revision: revision, reorganized: l.now}
+	}
+	if l.state.SettlementStale() {
+		return nil
+	}
+	for _, record := range []safety.Record{l.safeGoal(), l.stillSafe(), l.credited(), l.newlySafe()} {
+		if record == nil {
+			continue
+		}
+		// A record that the core would refuse must not keep the chain's heads waiting.
+		if _, err := l.state.Apply(record); err == nil {
+			return record
+		}
+	}
+	return nil
+}
+
+// postedBy picks the posted heads of the nodes that were asked since a time, and pass a test, which may be nil.
+func (l *look) postedBy(since time.Time, passes func(SafeReading) bool) func(SafeReading) api.Block {
+	return func(r SafeReading) api.Block {
+		if r.Asked.Before(since) || r.derivesFromRival(l.settlement.Agreed) || (passes != nil && !passes(r)) {
+			return api.Block{}
+		}
+		return r.Posted
+	}
+}
+
+// verifiedBy is the same for their verified heads.
+func (l *look) verifiedBy(since time.Time, passes func(SafeReading) bool) func(SafeReading) api.Block {
+	return func(r SafeReading) api.Block {
+		r.Posted = r.Verified
+		return l.postedBy(since, passes)(r)
+	}
+}
+
+func (l *look) safeRecord(height uint64) *safety.Safe {
+	return &safety.Safe{Chain: uint32(l.index), Settlement: l.settlement.Agreed.Revision, Block: l.agreed.At(height)}
+}
+
+// newlySafe returns the record that more blocks are safe, or nil. That does not post them, so it need not wait.
+func (l *look) newlySafe() safety.Record {
+	height, _ := l.nodes.safeThrough(l.agreed.span(), l.postedBy(Lately(l.now).Since, l.movedSinceReorganization))
+	if height <= l.agreed.chain.Safe() {
+		return nil
+	}
+	return l.safeRecord(height)
+}
+
+// movedSinceReorganization reports whether a node's safe head has changed since it must have known of the last one.
+func (l *look) movedSinceReorganization(r SafeReading) bool {
+	return r.moved.After(l.derivation.reorganized.Add(MaxLag))
+}
+
+// safeAmong returns [safety.Head.Safe] for a branch that joins the agreed one above a base.
+func (l *look) safeAmong(shown Branch, base api.Block) uint64 {
+	if !l.agreed.chain.Derived() {
+		return 0
+	}
+	if height, _ := l.nodes.safeThrough(shown.span(), l.postedBy(Lately(l.now).Since, nil)); height > base.Number {
+		return height
+	}
+	return 0
+}
+
+// credited returns the record that posts the highest block whose credit is proven, or nil.
+func (l *look) credited() safety.Record {
+	l.noteCredits()
+	var proven safety.Record
+	for _, c := range l.derivation.credits {
+		if l.vouchedFor(c) || (l.settlementHolds(c) && l.stayedSafe(c)) {
+			record := l.safeRecord(c.About.Number)
+			record.In = l.settlement.Agreed.At(l.settlement.Agreed.Top)
+			proven = record
+		}
+	}
+	return proven
+}
+
+// noteCredits drops the credits that are needless or no longer borne out, and begins one for a higher safe head.
+func (l *look) noteCredits() {
+	d, agreed := &l.derivation, l.agreed
+	isNews := func(height uint64) bool {
+		return min(height, agreed.Live) > agreed.Posted || height > agreed.chain.Safe()
+	}
+	height, _ := l.nodes.safeThrough(agreed.span(), l.postedBy(time.Time{}, nil))
+	d.credits = slices.DeleteFunc(d.credits, func(c *credit) bool {
+		return !agreed.Has(c.About) || c.About.Number > height || !isNews(c.About.Number)
+	})
+	height, _ = l.nodes.safeThrough(agreed.span(), l.postedBy(Lately(l.now).Since, nil))
+	count := len(d.credits)
+	if isNews(height) && count < maxCredits && (count == 0 || height > d.credits[count-1].About.Number) {
+		suspicion := Suspicion{About: agreed.At(height), Since: l.now}
+		d.credits = append(d.credits, &credit{Suspicion: suspicion, first: l.nodes.Safe})
+	}
+}
+
+// vouchedFor reports whether a credit needs no wait. The nodes have just begun to call its block safe, and neither then
+// nor when asked again did they, or settlement's nodes, know of a settlement block that is not agreed.
+func (l *look) vouchedFor(c *credit) bool {
+	vouches := func(r SafeReading) bool {
+		first := c.first.of(r.Node)
+		return l.movedSinceReorganization(first) && first.Posted.Number >= c.About.Number &&
+			first.knowsOnly(l.settlement.Agreed) && r.knowsOnly(l.settlement.Agreed)
+	}
+	height, _ := l.nodes.safeThrough(l.agreed.span(), l.postedBy(l.ask(&l.Ask, &c.Suspicion, 0).Since, vouches))
+	return l.settlement.IsRecorded(l.ask(&l.AskSettlement, &c.Suspicion, 0)) && height >= c.About.Number
+}
+
+// settlementHolds reports whether the agreed branch of settlement has the block that a credit's was derived from.
+// Settlement's nodes may have frozen below that block. So they must move, unless the chain's nodes know of no more.
+func (l *look) settlementHolds(c *credit) bool {
+	if !c.read.Since.IsZero() {
+		return true
+	}
+	l.AskSettlement = append(l.AskSettlement, c.ReadDue())
+	if c.Read(l.settlement, l.now) && (l.namesOnlyAgreed(c) || l.settlement.HeadStands(l.settlementLive(&c.Suspicion))) {
+		c.read.note(c.About, l.now)
+	}
+	return !c.read.Since.IsZero()
+}
+
+func (l *look) namesOnlyAgreed(c *credit) bool {
+	return c.first.concur(func(r SafeReading) bool {
+		return r.knowsOnly(l.settlement.Agreed) && r.Posted.Number >= c.About.Number
+	})
+}
+
+// stayedSafe reports whether the nodes still call a credit's block safe, now that they must know if its batch is gone.
+// They would not know if they had frozen. So they must move, unless they had named settlement's agreed blocks.
+func (l *look) stayedSafe(c *credit) bool {
+	w := l.ask(&l.Ask, &c.read, MaxLag)
+	follows := func(r SafeReading) bool {
+		return !r.namesSettlement() || r.followed.After(c.Since) || r.knowsOnly(l.settlement.Agreed)
+	}
+	height, _ := l.nodes.safeThrough(l.agreed.span(), l.postedBy(w.Since, follows))
+	alive := l.namesOnlyAgreed(c) || l.nodes.Stands(c.About, l.nodes.moving(w, c.read.Due(MaxLag)))
+	return height >= c.About.Number && alive
+}
+
+// stillSafe returns the record that lets blocks be final whose settlement block is, or nil.
+func (l *look) stillSafe() safety.Record {
+	s, c := &l.derivation.stillSafe, l.agreed.chain
+	due := c.PostedBy(l.settlement.Agreed.Final)
+	if due <= c.StillSafe() {
+		*s = Suspicion{}
+		return nil
+	}
+	if s.About.Number <= c.StillSafe() || s.About.Number > due || !l.agreed.Has(s.About) {
+		s.note(l.agreed.At(due), l.now)
+	}
+	w := l.ask(&l.Ask, s, 0)
+	height, _ := l.nodes.safeThrough(l.agreed.span(), l.verifiedBy(w.Since, nil))
+	// Nodes that have frozen would not show a rival.
+	stands, _ := l.nodes.StandsThrough(l.agreed, l.nodes.moving(w, s.Since))
+	if height = min(height, stands); height <= c.StillSafe() {
+		return nil
+	}
+	return &safety.StillSafe{Chain: uint32(l.index), Block: l.agreed.At(min(height, s.About.Number))}
+}
+
+// safeGoal returns the record of how far a restored chain may have been finalized, or nil.
+// A node counts once it has derived all that was final on settlement at the restore, as far as it says.
+func (l *look) safeGoal() safety.Record {
+	s, c := &l.derivation.goal, l.agreed.chain
+	if !c.WantsGoal() || c.Stale() {
+		*s = Suspicion{}
+		return nil
+	}
+	if s.Since.IsZero() {
+		s.note(l.top, l.now)
+	}
+	caughtUp := func(r SafeReading) bool {
+		derivedEnough := !r.namesSettlement() || r.Origin.Number >= l.state.SettlementFloor()
+		return derivedEnough && l.agreed.Has(r.Verified) && r.Verified.Number >= c.StillSafe() && !r.Lowered
+	}
+	height, any := l.nodes.safeThrough(l.agreed.span(), l.verifiedBy(l.ask(&l.Ask, s, MaxLag).Since, caughtUp))
+	if !any {
+		return nil
+	}
+	return &safety.SafeGoal{Chain: uint32(l.index), NoticeBase: l.state.NoticeBase(), Block: l.agreed.At(height)}
+}
+
+// notCalledSafe reports whether a derived chain's block, dropped by the suspicion's time, is unposted if it seems so.
+// Settlement cannot tell, as Belay does not read such a chain's batches.
+func (l *look) notCalledSafe(s *Suspicion) bool {
+	w := l.ask(&l.Ask, s, MaxLag)
+	if s.About.Number <= l.agreed.Posted {
+		return s.Read(l.settlement, l.now) // Settlement may have dropped the block that it is credited to.
+	}
+	if s.overdue {
+		return !l.calledSafe(s.About, time.Time{}) // A low head is a rollback, even if no other node answers.
+	}
+	return !l.state.SettlementStale() && l.nodes.Safe.concur(func(r SafeReading) bool {
+		height, known := l.nodes.under(r.Posted, l.agreed.span())
+		_, callsSafe := l.nodes.under(r.Posted, spanOf(s.About))
+		return !r.Asked.Before(w.Since) && known && height >= l.agreed.chain.Safe() && !callsSafe
+	})
+}
+
+// calledSafe reports whether Agree nodes, asked since a time, call a block safe. It may be on any branch.
+func (l *look) calledSafe(b api.Block, since time.Time) bool {
+	_, called := l.nodes.safeThrough(spanOf(b), l.postedBy(since, nil))
+	return called
+}
+
+// rivalIsPosted reports whether a derived chain's nodes call a rival safe that they had not before. A stale node cannot.
+func (l *look) rivalIsPosted(rival api.Block) bool {
+	c := l.agreed.chain
+	return l.agreed.settlement == nil && c.Derived() && !c.WasSafe(rival) && l.calledSafe(rival, Lately(l.now).Since)
+}
+
+// unposts reports whether a drop is by a rival on a derived chain, and so takes its blocks whether or not they are posted.
+func (l *look) unposts(d *drop) bool { return !d.dip && l.agreed.chain.Derived() }
+
+// mayFall reports whether a drop's blocks are unposted, or need not be. The nodes must then still lack them when they
+// are asked late, as they may only have been trailing.
+func (l *look) mayFall(d *drop) bool {
+	if !l.unposts(d) {
+		return l.unposted(&d.Suspicion)
+	}
+	return !d.asked.Before(l.ask(&l.Ask, &d.Suspicion, MaxLag).due)
+}
+
+// lastingOf returns the highest block of a chain that lasts while settlement does, whatever the chain's nodes show.
+// A derived chain's may have a rival of a posted block, with a log that the block lacks.
+func lastingOf(c safety.Chain) uint64 {
+	if c.Abandoned() {
+		return c.Posted()
+	}
+	return c.Firm()
+}
+
+// mayComeBack reports whether a derived chain's nodes call a fallen block safe, and the core has yet to hear of that.
+func (n *Nodes) mayComeBack(c safety.Chain, fallen api.Block) bool {
+	if !c.Derived() || c.Abandoned() || fallen == (api.Block{}) || c.WasSafe(fallen) {
+		return false
+	}
+	if live := c.Height(api.LocalUnsafe); c.Has(fallen) {
+		if c.Safe() > live {
+			return false
+		}
+		fallen = c.At(live + 1).Block // What is built on that is judged afresh with it.
+	}
+	_, called := n.safeThrough(spanOf(fallen), func(r SafeReading) api.Block { return r.Posted })
+	return called
+}

@@ -1,0 +1,117 @@
+package verdict
+
+import (
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/ethrpc"
+)
+
+// SafeHeads is what a derived chain's nodes have told one validator of their safe heads. It is immutable.
+// They may be other nodes than those that show its blocks.
+type SafeHeads struct {
+	// Agree is more than half of the Readings.
+	Agree    int
+	Readings []SafeReading
+}
+
+// SafeReading is one node's last reply. One with only a Node is that of a node that has never answered.
+type SafeReading struct {
+	Node uint32
+	ethrpc.SafeHead
+	Asked time.Time
+	// Posted last changed after moved, and SettlementHead after followed. Each is zero until a change has been seen.
+	moved, followed time.Time
+}
+
+// Next returns the reading after one more reply.
+func (r SafeReading) Next(head ethrpc.SafeHead, asked time.Time) SafeReading {
+	if head.Posted != r.Posted {
+		r.moved = r.Asked
+	}
+	if head.SettlementHead != r.SettlementHead && r.namesSettlement() {
+		r.followed = r.Asked
+	}
+	r.SafeHead, r.Asked = head, asked
+	return r
+}
+
+// namesSettlement reports whether the node says how far it has followed settlement. The safe tag does not.
+func (r SafeReading) namesSettlement() bool { return r.SettlementHead.Hash != [32]byte{} }
+
+// derivesFromRival reports whether the node is on another branch of settlement than the agreed one.
+func (r SafeReading) derivesFromRival(settlement Agreed) bool {
+	replaced := r.Origin.Number <= settlement.Top && settlement.lacks(r.Origin)
+	return r.Origin.Hash != [32]byte{} && (replaced || settlement.dropped(r.Origin))
+}
+
+// knowsOnly reports whether the node names settlement's head, and all that it knows of settlement is agreed.
+func (r SafeReading) knowsOnly(settlement Agreed) bool {
+	return settlement.Has(r.SettlementHead) && !settlement.lacks(r.Origin)
+}
+
+// of returns the reading of a node, which is empty if it has none.
+func (s *SafeHeads) of(node uint32) SafeReading {
+	if k := slices.IndexFunc(s.Readings, func(r SafeReading) bool { return r.Node == node }); k >= 0 {
+		return s.Readings[k]
+	}
+	return SafeReading{}
+}
+
+// concur reports whether Agree nodes bear something out.
+func (s *SafeHeads) concur(bearsOut func(SafeReading) bool) bool {
+	count := 0
+	for _, r := range s.Readings {
+		if bearsOut(r) {
+			count++
+		}
+	}
+	return count >= s.Agree
+}
+
+// Answering reports whether Agree nodes have lately named a safe head.
+func (s *SafeHeads) Answering(now time.Time) bool {
+	return s.concur(func(r SafeReading) bool { return Age(r.Asked, now) < SupportAllowance && r.Posted != api.Block{} })
+}
+
+// span is a branch, agreed or shown, from one height to another.
+type span struct {
+	low, high uint64
+	at        func(uint64) api.Block
+}
+
+func (a Agreed) span() span { return span{a.Final, a.Top, a.At} }
+func (b Branch) span() span { return span{b.first, b.Head().Number, b.At} }
+
+func spanOf(b api.Block) span { return span{b.Number, b.Number, func(uint64) api.Block { return b }} }
+
+// under returns the highest block of a span that is known to be a head, or an ancestor of it.
+// Hashes link each node's branch, so one node is enough to show that.
+func (n *Nodes) under(head api.Block, s span) (height uint64, any bool) {
+	if head.Number >= s.low && head.Number <= s.high && s.at(head.Number) == head {
+		return head.Number, true
+	}
+	for _, r := range n.Readings {
+		if r.Has(head) {
+			return r.shares(s.low, min(s.high, head.Number), s.at)
+		}
+	}
+	return 0, false
+}
+
+// safeThrough returns the highest block of a span that is under the heads of Agree nodes.
+// head picks a node's, or the zero block if the node does not count.
+func (n *Nodes) safeThrough(s span, head func(SafeReading) api.Block) (height uint64, any bool) {
+	var heights []uint64
+	for _, r := range n.Safe.Readings {
+		if height, any := n.under(head(r), s); any {
+			heights = append(heights, height)
+		}
+	}
+	if len(heights) < n.Safe.Agree {
+		return 0, false
+	}
+	slices.Sort(heights)
+	return heights[len(heights)-n.Safe.Agree], true
+}

@@ -1,0 +1,127 @@
+package stories
+
+import (
+	"testing"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+// comesBack waits until some blocks that were invalid have a standing.
+func (v *node) comesBack(want string, blocks ...*block) {
+	v.t.Helper()
+	for _, b := range blocks {
+		eventually(v.t, b.String(), want, func() string { return v.standing(b) })
+	}
+}
+
+func TestDerived_ARivalUnpostsABlock(t *testing.T) {
+	n, v, _ := derived(t, 1)
+	a1, b1 := n.pair()
+	s1 := n.derive(a1)
+	v.shows("cross-safe", a1)
+	v.shows("cross-unsafe", b1)
+
+	rival := replace(a1)
+	n.A.MakeSafe(rival)
+	v.told("rollback A1: A0 B0")
+	n.S.Finalize(s1)
+	v.shows("finalized", rival)
+	v.says(a1.Message(0), "invalid rolled-back")
+}
+
+func TestDerived_ARivalOfAFinalizedBlockHalts(t *testing.T) {
+	n, v, _ := derived(t, 0)
+	a1, c1 := n.A.Add(hello), n.C.Add(hello)
+	n.S.Finalize(n.derive(a1))
+	v.shows("finalized", a1)
+
+	replace(a1)
+	waitFor(t, "a halt", func() bool { return v.status().Halt != nil })
+	v.says(c1.Message(0), "retry halted")
+	v.shows("finalized", a1)
+}
+
+func TestDerived_ASafeConsumerStandsIfItsLogReappears(t *testing.T) {
+	n, v, _ := derived(t, 1)
+	a1, b1 := n.pair()
+	b2, c1 := n.B.Add(hello), n.C.Add(consume(a1.Message(0)))
+	v.shows("cross-unsafe", b2, c1)
+	again := n.A.Move(a1.Parent.Child(hello))
+	v.told("rollback A1: A0 B0 C0")
+
+	n.S.Finalize(n.derive(again, b1))
+	v.comesBack("finalized", b1)
+	v.keeps("cross-unsafe", b2)
+	v.owes(n.B, "nothing")
+	v.shows("invalid", c1)
+	v.told("rollback A1: A0 B0 C0")
+}
+
+func TestDerived_ASafeConsumerFailsWithAnAlarmUntilItsSourceReturns(t *testing.T) {
+	n, v, _ := derived(t, 1)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	replace(a1)
+	v.told("rollback A1: A0 B0")
+
+	n.derive(b1)
+	v.told("rollback A1: A0 B0", "rollback A1: B0")
+	v.has(n.B, api.ProblemSafeInvalid)
+	v.keeps("invalid", b1)
+	v.told("rollback A1: A0 B0", "rollback A1: B0")
+
+	// A's batcher had sent A1 too. Its nodes go back to it, and nothing is built on it.
+	n.A.Move(a1)
+	n.derive(a1)
+	v.comesBack("cross-safe", a1, b1)
+}
+
+func TestDerived_ABlockThatWasLeftAsToldIsNotReportedAgainWhenItsBatchLands(t *testing.T) {
+	n, v, _ := derived(t, 1)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	again := n.A.Move(a1.Parent.Child(hello))
+	v.told("rollback A1: A0 B0")
+	v.shows("cross-unsafe", again, replace(b1))
+
+	n.derive(again, b1)
+	n.B.Move(b1)
+	v.comesBack("cross-safe", b1)
+	v.told("rollback A1: A0 B0", "rollback B1': B0")
+}
+
+func TestDerived_AVoidedOrForgedBlockStaysInvalidThoughItIsSafe(t *testing.T) {
+	n, v, _ := derived(t, 1)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	_, err := v.admin.VoidBlock(t.Context(), api.VoidRequest{ChainID: n.B.ID, Hash: b1.Hash, Reason: "a story"})
+	must(t, err)
+	c1 := n.C.Add(consume(forged(a1.Message(0))))
+	v.shows("invalid", c1)
+
+	n.S.Finalize(n.derive(a1, b1, c1))
+	v.has(n.B, api.ProblemSafeInvalid)
+	v.has(n.C, api.ProblemSafeInvalid)
+	v.keeps("invalid", b1, c1)
+	v.told("voided B1: B0", "invalid-message C1: C0")
+}
+
+// The replicas keep the blocks. While the rollup node is in a reset, nothing shows that they are not safe.
+func TestDerived_AnAnnouncementWaitsForTheSafeHead(t *testing.T) {
+	n, v, rollups := derived(t, 1)
+	a1, b1 := n.pair()
+	a2, b2 := n.pair()
+	v.shows("cross-unsafe", b2)
+	rollups[0].Distort(func(s *chaintest.SyncStatus) { s.LocalSafe, s.Safe = nil, nil })
+	n.derive(a1)
+
+	v.announces(a1, a2)
+	v.withholds(a1.Message(0))
+	waitFor(t, "the validator to have had its chance", v.hadItsChance())
+	v.told()
+
+	rollups[0].Distort(nil)
+	v.told("rollback A2: A1 B1")
+	v.shows("cross-unsafe", b1)
+}
