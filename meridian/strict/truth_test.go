@@ -88,6 +88,7 @@ func (s *sketch) post(at float64, blocks ...*history.Block) {
 func (s *sketch) notice(at float64, cause api.Cause, blocks ...*history.Block) {
 	s.notices++
 	n := api.Notice{Number: s.notices, Time: time.UnixMicro(int64(after(at))), Cause: cause}
+	n.Fault = api.ChainBlock{ChainID: s.run.Chains[blocks[0].Chain].ID, Block: *named(blocks[0])}
 	for _, b := range blocks {
 		c := s.run.Chains[b.Chain]
 		n.Chains = append(n.Chains, api.Fall{ChainID: c.ID, FirstReplaced: named(b), LastReplaced: named(b), RebuildOn: &c.Anchor, Via: s.via[b]})
@@ -244,5 +245,36 @@ func TestADoubtStartsItsClockAtTheFirstNewBlock(t *testing.T) {
 				s.want(t, map[bool]string{true: ruleOtherTold, false: ruleReported}[name == "a late consumer"], late)
 			})
 		}
+	}
+}
+
+func TestABlockThatConsumedItsOwnLogReturnsAfterARollback(t *testing.T) {
+	s := newSketch(t)
+	b := &history.Block{Number: 1, Hash: common.Hash{4}, Parent: s.run.Chains[0].Anchor.Hash, Timestamp: 1}
+	b.Logs, b.Consumed = []history.Tag{6, 7, 0}, []history.Consumed{{At: 2, Message: lastLog(0)}}
+	s.out.Write(b)
+	s.publish(1, b)
+	s.rewind(2, 0)
+	s.notice(3, api.CauseRollback, b)
+	s.publish(4, b)
+	s.post(5, b)
+	s.valid(6, 0, api.CrossSafe)
+	s.want(t, ruleSafe, false)
+}
+
+func TestOnlyAFalseWordFellsAPostedBlockAndOnlyIfItsBatchIsUnread(t *testing.T) {
+	for _, c := range []struct{ unsent, read, broken bool }{{true, false, false}, {true, true, true}, {false, false, true}} {
+		s := newSketch(t)
+		b := s.build(0)
+		s.publish(1, b)
+		s.post(2, b)
+		if c.read {
+			chains := []api.ChainStatus{{ChainID: s.run.Chains[0].ID, Posted: named(b)}}
+			s.out.Write(&history.Status{Sent: after(2.5), Received: after(2.5), Status: api.Status{Chains: chains}})
+		}
+		s.rewind(3, 0)
+		s.out.Write(&history.Announce{Sent: after(3), First: *named(b), Last: *named(b), Unsent: c.unsent})
+		s.notice(3.1, api.CauseRollback, b)
+		s.want(t, ruleContained, c.broken)
 	}
 }
