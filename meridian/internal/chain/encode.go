@@ -154,9 +154,10 @@ func (r *receipts) appendReceipt(out []byte, l layout) []byte {
 	return out
 }
 
-func (r *receipts) root(ctx context.Context) (common.Hash, error) {
+func (r *receipts) trie(ctx context.Context, begun *trieHasher) (*trieHasher, error) {
 	count := r.contents.transactionCount()
-	return trieRoot(ctx, count, logsPerPiece*count/max(1, r.contents.logCount()), func(i int, room func(int) []byte) {
+	perPiece := logsPerPiece * count / max(1, r.contents.logCount())
+	return hashTrie(ctx, begun, count, perPiece, func(i int, room func(int) []byte) {
 		l := r.layout(i)
 		r.appendReceipt(room(l.size()), l)
 	})

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"io"
 	"os"
+	"reflect"
 	"testing"
 	"time"
 
@@ -31,6 +32,22 @@ func TestGoEthereumRebuildsBlocksOfEveryShape(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestABlockThatWasBegunAheadIsTheSame(t *testing.T) {
+	plan := planWith(func(w *workload.Workload) { w.Traffic.LogsPerTransaction = 1 })
+	n := open(t, t.TempDir(), plan)
+	rapid.Check(t, func(r *rapid.T) {
+		c := busy(plan, 2, 0, rapid.IntRange(0, 40).Draw(r, "consumed"))
+		c.Logs = rapid.IntRange(leastExtended, 2*leastExtended).Draw(r, "logs")
+		begun := must(n.Begin(t.Context(), c.Block))
+		c.Leads = len(c.Consumed) > 0 && rapid.Bool().Draw(r, "changed since")
+		want := must(n.Build(t.Context(), common.Hash{}, c))
+		c.Begun = begun
+		if got := must(n.Build(t.Context(), common.Hash{}, c)); begun == nil || !reflect.DeepEqual(got.Record, want.Record) {
+			r.Fatalf("got block %s, want %s", got.Block.Hash, want.Block.Hash)
+		}
+	})
 }
 
 func TestRebuildFindsABlockThatIsNotWhatItsHeaderSays(t *testing.T) {

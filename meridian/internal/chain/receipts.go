@@ -104,9 +104,16 @@ func (r *receipts) addToBloom(bloom *types.Bloom, index int) {
 	}
 }
 
-// expand works out a block's receipts. It fills in the logs of record too, unless that is nil.
-func expand(ctx context.Context, plan *traffic.Plan, c *Contents, record *history.Block) (*receipts, error) {
-	r := &receipts{plan: plan, contents: c, plain: make([]plainLog, c.Logs), payloadBits: make([]bloomBits, len(c.Consumed))}
+// expand works out a block's receipts.
+func expand(ctx context.Context, plan *traffic.Plan, c *Contents) (*receipts, error) {
+	return expandFrom(ctx, plan, new(Draft), c, nil)
+}
+
+// expandFrom takes the plain logs from begun, if that has any. It fills in the logs of record too, unless that is nil.
+func expandFrom(
+	ctx context.Context, plan *traffic.Plan, begun *Draft, c *Contents, record *history.Block,
+) (*receipts, error) {
+	r := &receipts{plan: plan, contents: c, payloadBits: make([]bloomBits, len(c.Consumed))}
 	r.payloadHashes = c.PayloadHashes
 	if r.payloadHashes == nil {
 		r.payloadHashes = make([]common.Hash, len(c.Consumed))
@@ -114,8 +121,15 @@ func expand(ctx context.Context, plan *traffic.Plan, c *Contents, record *histor
 	if record != nil {
 		record.Logs, record.Consumed = make([]history.Tag, c.logCount()), make([]history.Consumed, len(c.Consumed))
 	}
+	done := 0
+	if begun.receipts != nil {
+		r.plain, r.bloom, done = begun.receipts.plain, begun.receipts.bloom, copy(record.Logs, begun.Record.Logs)
+	} else {
+		r.plain = make([]plainLog, c.Logs)
+	}
 	var mu sync.Mutex // guards r.bloom
-	return r, bulk.Each(ctx, c.logCount(), logsPerPiece, func(first, end int) {
+	return r, bulk.Each(ctx, c.logCount()-done, logsPerPiece, func(first, end int) {
+		first, end = done+first, done+end
 		e := &expander{receipts: r, record: record, batch: hashing.NewGroupedBatch()}
 		defer e.batch.Release()
 		for ; first < end; first += traffic.Lot {

@@ -35,7 +35,7 @@ func (hashList) item(i int, _ []byte) []byte {
 func TestTrieRootIsGoEthereums(t *testing.T) {
 	for _, list := range []hashList{0, 1, 2, 3, 16, 17, 18, 32, 33, 127, 128, 129, 130, 143, 144, 145, 256, 257, 258, 272, 4097, 9000, 65537, 66000} {
 		item := func(i int, room func(int) []byte) { _ = append(room(common.HashLength), list.item(i, nil)...) }
-		if got, want := must(trieRoot(t.Context(), list.Len(), 1000, item)), types.DeriveSha(list, trie.NewStackTrie(nil)); got != want {
+		if got, want := must(hashTrie(t.Context(), nil, list.Len(), 1000, item)).root(), types.DeriveSha(list, trie.NewStackTrie(nil)); got != want {
 			t.Errorf("%d items have the root %s, want %s", list, got, want)
 		}
 	}

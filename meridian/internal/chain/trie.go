@@ -18,21 +18,24 @@ const (
 	radix = 16
 	// leavesPerLot gives eight branches to hash together.
 	leavesPerLot = 8 * radix
+	// Once a trie has leastExtended items, more change no leaf but its last.
+	leastExtended = 256
 )
 
 // trieItem appends item i to the empty slice that it gets by calling room with the item's size.
 // Every item must be 32 bytes or longer, so that no node of the trie is embedded in its parent.
 type trieItem func(i int, room func(size int) []byte)
 
-// trieRoot returns the root of a block's transactions or receipts, as [types.DeriveSha] does. That hashes one node
-// at a time, on one core. Here the leaves and the lowest branches, which are nearly all, are hashed several at a
-// time, in pieces of about perPiece items.
-func trieRoot(ctx context.Context, count, perPiece int, item trieItem) (common.Hash, error) {
-	if count == 0 {
-		return types.EmptyRootHash, nil
+// hashTrie hashes the leaves and the lowest branches of a block's transactions or receipts, which are nearly all of
+// the trie. It hashes several at a time, in pieces of about perPiece items. begun, unless it is nil, is the trie of the
+// first leastExtended items or more.
+func hashTrie(ctx context.Context, begun *trieHasher, count, perPiece int, item trieItem) (*trieHasher, error) {
+	t, done := &trieHasher{count: count, lowest: make([]common.Hash, count/radix)}, 0
+	if begun != nil {
+		t.firstLeaves, done = begun.firstLeaves, radix*copy(t.lowest, begun.lowest[:(begun.count-1)/radix])
 	}
-	t := &trieHasher{count: count, lowest: make([]common.Hash, count/radix)}
-	err := bulk.Each(ctx, count, max(1, perPiece/radix)*radix, func(first, end int) {
+	return t, bulk.Each(ctx, count-done, max(1, perPiece/radix)*radix, func(first, end int) {
+		first, end = done+first, done+end
 		batch := hashing.NewGroupedBatch()
 		defer batch.Release()
 		leaves := make([]common.Hash, leavesPerLot)
@@ -42,10 +45,14 @@ func trieRoot(ctx context.Context, count, perPiece int, item trieItem) (common.H
 			t.hashLowest(batch, first, lot)
 		}
 	})
-	if err != nil {
-		return common.Hash{}, err
+}
+
+// root returns what [types.DeriveSha] would.
+func (t *trieHasher) root() common.Hash {
+	if t.count == 0 {
+		return types.EmptyRootHash
 	}
-	return t.hash(0, count, 0), nil
+	return t.hash(0, t.count, 0)
 }
 
 // trieHasher hashes one trie. Its methods name an item by its place in the order of the keys, unless they say index.
