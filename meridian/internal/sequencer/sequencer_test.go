@@ -248,3 +248,23 @@ func TestAFalseWordsBatchLandsAndTheChainGoesBack(t *testing.T) {
 	}
 	n.await("settling on top", func(f *facts) bool { return f.settled(0) > back.Number })
 }
+
+func TestAWarningHoldsAChainsBlocksAndKeepsOthersFromConsumingThem(t *testing.T) {
+	n := startNetwork(t, "")
+	doubted := n.awaitBlock(3).branch[0][3]
+	n.belay.set(func() { n.belay.gate.Doubt = []api.ChainBlock{{ChainID: n.Plan.Chains[0].ID, Block: ref(doubted)}} })
+	number := n.Plan.Chains[0].NumberAt(time.Now()) + 2
+	f := n.awaitBlock(number)
+	if slices.ContainsFunc(f.branch[1][number].Consumed, func(c history.Consumed) bool { return c.Chain == 0 && c.Number >= 3 }) {
+		t.Error("a block that was in doubt was consumed from")
+	}
+	n.await("a held block that consumes the rest", func(f *facts) bool {
+		return slices.ContainsFunc(f.moves[0], func(h *history.Head) bool {
+			held := h.At >= history.At(n.Plan.Chains[0].Due(h.Block.Number).Add(maxHold))
+			return held && len(f.blocks[h.Block.Hash].Consumed) > 0
+		})
+	})
+	if n.read().move(0, history.Obey) != nil {
+		t.Error("the chain rewound for a warning")
+	}
+}
