@@ -1,4 +1,4 @@
-package validator
+package query
 
 import (
 	"cmp"
@@ -59,8 +59,8 @@ func lookupError(chain message.ChainID, err error) error {
 }
 
 // nodesOf returns the reader of a chain that a snapshot knows.
-func (v *Validator) nodesOf(i int) (*ethrpc.Chain, error) {
-	if chains := v.following.Load().chains(); i < len(chains) {
+func (e *Explainer) nodesOf(i int) (*ethrpc.Chain, error) {
+	if chains := e.sources.Load().Chains(); i < len(chains) {
 		return chains[i].RPC, nil
 	}
 	return nil, quorum.ErrNoQuorum
@@ -68,13 +68,13 @@ func (v *Validator) nodesOf(i int) (*ethrpc.Chain, error) {
 
 // Transaction reports on the messages that a transaction sent or consumed, less the first skip.
 // Nothing is indexed by transaction, so the chain's nodes are asked where it is.
-func (v *Validator) Transaction(ctx context.Context, chain message.ChainID, hash common.Hash, skip uint64) (api.TransactionReport, error) {
+func (e *Explainer) Transaction(ctx context.Context, chain message.ChainID, hash common.Hash, skip uint64) (api.TransactionReport, error) {
 	report := api.TransactionReport{ChainID: chain, Hash: hash, Standing: api.Unknown, Messages: []api.MessageReport{}}
-	snapshot, i, err := v.quorum.ReadChain(ctx, chain)
+	snapshot, i, err := e.Quorum.ReadChain(ctx, chain)
 	if err != nil {
 		return report, err
 	}
-	nodes, err := v.nodesOf(i)
+	nodes, err := e.nodesOf(i)
 	if err != nil {
 		return report, err
 	}
@@ -87,7 +87,7 @@ func (v *Validator) Transaction(ctx context.Context, chain message.ChainID, hash
 		return report, err
 	}
 	state := snapshot.State
-	if !v.inquire(ctx, func(q *inquiry, _ bool) {
+	if !e.inquire(ctx, func(q *inquiry) {
 		if state, err = q.State, nil; found.header.Hash != (common.Hash{}) {
 			err = q.explainTransaction(i, found, &report)
 		}

@@ -1,4 +1,4 @@
-package validator
+package query
 
 import (
 	"cmp"
@@ -22,30 +22,30 @@ import (
 )
 
 // Block says where a block of a chain, or of settlement, stands and why. It is given a number or a hash.
-func (v *Validator) Block(ctx context.Context, chain message.ChainID, number *uint64, hash *common.Hash) (api.BlockReport, error) {
+func (e *Explainer) Block(ctx context.Context, chain message.ChainID, number *uint64, hash *common.Hash) (api.BlockReport, error) {
 	var asked api.Block
 	if hash != nil {
 		asked.Hash = *hash
 	} else {
 		asked.Number = *number
 	}
-	if chain == v.config.Network.Settlement.ID {
+	if chain == e.Settlement {
 		if hash != nil && *hash == (common.Hash{}) {
 			return api.BlockReport{ChainID: chain, Standing: api.Unknown}, nil
 		}
-		return v.settlementBlock(ctx, asked)
+		return e.settlementBlock(ctx, asked)
 	}
-	snapshot, i, err := v.quorum.ReadChain(ctx, chain)
+	snapshot, i, err := e.Quorum.ReadChain(ctx, chain)
 	if err != nil {
 		return api.BlockReport{}, err
 	}
-	chains := v.following.Load().chains()
+	chains := e.sources.Load().Chains()
 	if i >= len(chains) {
 		return api.BlockReport{}, quorum.ErrNoQuorum
 	}
 	if hash != nil {
 		var found bool
-		if asked, found, err = v.placeOf(ctx, snapshot.Chain(i), chains[i].RPC, *hash); !found {
+		if asked, found, err = e.placeOf(ctx, snapshot.Chain(i), chains[i].RPC, *hash); !found {
 			if err == nil && snapshot.Chain(i).Behind() {
 				err = quorum.ErrCatchingUp // The nodes were held only to the backup's finalized head.
 			}
@@ -57,7 +57,7 @@ func (v *Validator) Block(ctx context.Context, chain message.ChainID, number *ui
 		explain = func(q *inquiry) (api.BlockReport, error) { return q.explainNumber(i, *number) }
 	}
 	var report api.BlockReport
-	if !v.inquire(ctx, func(q *inquiry, _ bool) { report, err = explain(q) }) {
+	if !e.inquire(ctx, func(q *inquiry) { report, err = explain(q) }) {
 		return api.BlockReport{}, quorum.ErrNoQuorum
 	}
 	if err == nil && report.Standing == api.Live && report.Timestamp == 0 {
@@ -68,7 +68,7 @@ func (v *Validator) Block(ctx context.Context, chain message.ChainID, number *ui
 
 // placeOf finds which number has a hash. The core forgets final blocks, so the chain may have to say. A batch can put any
 // hash at any number, even a final block's. So its word counts only if no header and no final block says otherwise.
-func (v *Validator) placeOf(ctx context.Context, c safety.Chain, nodes *ethrpc.Chain, hash common.Hash) (b api.Block, found bool, err error) {
+func (e *Explainer) placeOf(ctx context.Context, c safety.Chain, nodes *ethrpc.Chain, hash common.Hash) (b api.Block, found bool, err error) {
 	if b, found = c.FindRead(hash); found {
 		return b, true, nil
 	}
@@ -78,7 +78,7 @@ func (v *Validator) placeOf(ctx context.Context, c safety.Chain, nodes *ethrpc.C
 	case err == nil:
 		return header.Block(), true, nil
 	case found:
-		return v.finalInPlaceOf(ctx, c, b)
+		return e.finalInPlaceOf(ctx, c, b)
 	}
 	return api.Block{Hash: hash}, false, confirmUnknown(ctx, nodes, hash, c.At(c.Height(api.Finalized)).Block, err)
 }
@@ -102,9 +102,9 @@ func confirmUnknown(ctx context.Context, nodes *ethrpc.Chain, hash common.Hash, 
 }
 
 // finalInPlaceOf returns the final block with the hash of one that is only a batch's word, or else that one.
-func (v *Validator) finalInPlaceOf(ctx context.Context, c safety.Chain, posted api.Block) (_ api.Block, found bool, err error) {
+func (e *Explainer) finalInPlaceOf(ctx context.Context, c safety.Chain, posted api.Block) (_ api.Block, found bool, err error) {
 	turn := admit.TurnOf(ctx)
-	for number, hash := range v.following.Load().logs.Index.Finals(c.ID(), c.Height(api.Finalized)) {
+	for number, hash := range e.sources.Load().Index.Finals(c.ID(), c.Height(api.Finalized)) {
 		if hash == posted.Hash && hash != (common.Hash{}) {
 			return api.Block{Number: number, Hash: hash}, true, nil
 		}
@@ -116,15 +116,15 @@ func (v *Validator) finalInPlaceOf(ctx context.Context, c safety.Chain, posted a
 }
 
 // settlementBlock reports on a block of settlement.
-func (v *Validator) settlementBlock(ctx context.Context, asked api.Block) (api.BlockReport, error) {
-	snapshot, err := v.quorum.Read(ctx)
+func (e *Explainer) settlementBlock(ctx context.Context, asked api.Block) (api.BlockReport, error) {
+	snapshot, err := e.Quorum.Read(ctx)
 	if err != nil {
 		return api.BlockReport{}, err
 	}
 	if snapshot.SettlementStale() {
 		return api.BlockReport{}, quorum.ErrCatchingUp
 	}
-	report := api.BlockReport{ChainID: v.config.Network.Settlement.ID, Block: asked, Standing: api.Unknown}
+	report := api.BlockReport{ChainID: e.Settlement, Block: asked, Standing: api.Unknown}
 	head, finalized, _ := snapshot.SettlementHeads()
 	for n := finalized.Number; n <= head.Number; n++ {
 		if b := snapshot.SettlementAt(n); b.Hash == asked.Hash || asked == (api.Block{Number: n}) {
@@ -132,11 +132,11 @@ func (v *Validator) settlementBlock(ctx context.Context, asked api.Block) (api.B
 			if b == finalized {
 				report.Level = api.Finalized
 			}
-			addHeader(ctx, &report, v.following.Load().settlementSource)
+			addHeader(ctx, &report, e.sources.Load().Settlement)
 			return report, nil
 		}
 	}
-	return olderSettlementBlock(ctx, v.following.Load().settlementSource, finalized, report)
+	return olderSettlementBlock(ctx, e.sources.Load().Settlement, finalized, report)
 }
 
 // olderSettlementBlock completes the report of a block that the core does not hold. It keeps none below the finalized one, so the nodes must say.
@@ -212,7 +212,7 @@ func (q *inquiry) explain(i int, b api.Block) (api.BlockReport, error) {
 		return api.BlockReport{}, quorum.ErrCatchingUp
 	}
 	// An announcement keeps out every block on top of its first, up to some height. Those that the chain has built since have not been rolled back.
-	if report.Standing == api.RolledBack && report.Cause == api.CauseRollback && c.UndoneBy(b) == 0 && mayBeOn(q.following.Nodes(i), b) {
+	if report.Standing == api.RolledBack && report.Cause == api.CauseRollback && c.UndoneBy(b) == 0 && mayBeOn(q.Readings.Nodes(i), b) {
 		return api.BlockReport{}, &api.Error{Code: api.CodeRetry, Message: "that block is on top of one that was announced as dropped, and the chain may have gone back to that"}
 	}
 	if report.Standing == api.Live && !q.Vouches(i, c.At(b.Number)) {

@@ -1,4 +1,4 @@
-package validator
+package query
 
 import (
 	"context"
@@ -22,28 +22,28 @@ const (
 
 // Undone lists a page of the transactions that a notice undid. It follows parent links down from
 // each chain's last replaced block, so it needs only the notice, and nodes that still serve the blocks.
-func (v *Validator) Undone(ctx context.Context, number uint64, cursor *api.UndoneCursor) (page api.UndonePage, err error) {
-	snapshot, err := v.quorum.Read(ctx)
+func (e *Explainer) Undone(ctx context.Context, number uint64, cursor *api.UndoneCursor) (page api.UndonePage, err error) {
+	snapshot, err := e.Quorum.Read(ctx)
 	if err != nil {
 		return page, err
 	}
-	notices, kept := noticesAfter(snapshot, number-1)
+	notices, kept := NoticesAfter(snapshot, number-1)
 	if number == 0 || !kept || len(notices) == 0 {
 		return page, rpc.Refused("there is no notice %d; those from %d to %d are kept", number, snapshot.OldestNotice(), snapshot.LatestNotice())
 	}
 	err = lookUpFor(ctx, func(ctx context.Context) (err error) {
-		page, err = v.undonePage(ctx, snapshot, notices[0], cursor)
+		page, err = e.undonePage(ctx, snapshot, notices[0], cursor)
 		return err
 	})
 	return page, err
 }
 
 // undonePage ends a page early, rather than fail, if a read fails after the first block.
-func (v *Validator) undonePage(ctx context.Context, snapshot *cluster.Snapshot, notice api.Notice, cursor *api.UndoneCursor) (page api.UndonePage, err error) {
+func (e *Explainer) undonePage(ctx context.Context, snapshot *cluster.Snapshot, notice api.Notice, cursor *api.UndoneCursor) (page api.UndonePage, err error) {
 	falls := slices.DeleteFunc(slices.Clone(notice.Chains), func(f api.Fall) bool { return f.FirstReplaced == nil })
 	if cursor == nil {
 		cursor = firstOf(falls)
-		page.Forgery, err = v.forgeryOf(ctx, snapshot, notice)
+		page.Forgery, err = e.forgeryOf(ctx, snapshot, notice)
 		page.Incomplete = errors.Is(err, errForgeryLost)
 		if err != nil && !page.Incomplete {
 			return page, lookupError(notice.Fault.ChainID, err)
@@ -51,7 +51,7 @@ func (v *Validator) undonePage(ctx context.Context, snapshot *cluster.Snapshot, 
 	}
 	page.Blocks, page.Next = []api.UndoneBlock{}, cursor
 	for room := maxPageTransactions; page.Next != nil && room > 0 && len(page.Blocks) < maxPageBlocks; {
-		block, next, err := v.listUndone(ctx, snapshot, falls, *page.Next, room)
+		block, next, err := e.listUndone(ctx, snapshot, falls, *page.Next, room)
 		if err != nil && len(page.Blocks) == 0 {
 			return page, err
 		} else if err != nil {
@@ -71,7 +71,7 @@ func firstOf(falls []api.Fall) *api.UndoneCursor {
 }
 
 // listUndone lists up to room transactions of the block at a cursor, and returns the cursor that follows them.
-func (v *Validator) listUndone(ctx context.Context, snapshot *cluster.Snapshot, falls []api.Fall, at api.UndoneCursor, room int) (api.UndoneBlock, *api.UndoneCursor, error) {
+func (e *Explainer) listUndone(ctx context.Context, snapshot *cluster.Snapshot, falls []api.Fall, at api.UndoneCursor, room int) (api.UndoneBlock, *api.UndoneCursor, error) {
 	listed := api.UndoneBlock{ChainBlock: at.ChainBlock, Transactions: []common.Hash{}}
 	k := slices.IndexFunc(falls, func(f api.Fall) bool {
 		return f.ChainID == at.ChainID && f.FirstReplaced.Number <= at.Block.Number && at.Block.Number <= f.LastReplaced.Number
@@ -80,7 +80,7 @@ func (v *Validator) listUndone(ctx context.Context, snapshot *cluster.Snapshot, 
 		return listed, nil, rpc.Refused("the cursor is not of that notice")
 	}
 	i, _ := snapshot.IndexOf(at.ChainID)
-	nodes, err := v.nodesOf(i)
+	nodes, err := e.nodesOf(i)
 	if err != nil {
 		return listed, nil, err
 	}
@@ -111,7 +111,7 @@ func (v *Validator) listUndone(ctx context.Context, snapshot *cluster.Snapshot, 
 var errForgeryLost = errors.New("the block with the wrong message is forgotten, or no longer served")
 
 // forgeryOf returns the transaction whose wrong message caused a notice, or nil if none did.
-func (v *Validator) forgeryOf(ctx context.Context, snapshot *cluster.Snapshot, notice api.Notice) (*api.Forgery, error) {
+func (e *Explainer) forgeryOf(ctx context.Context, snapshot *cluster.Snapshot, notice api.Notice) (*api.Forgery, error) {
 	if notice.Cause != api.CauseInvalidMessage {
 		return nil, nil
 	}
@@ -120,7 +120,7 @@ func (v *Validator) forgeryOf(ctx context.Context, snapshot *cluster.Snapshot, n
 		return nil, errForgeryLost
 	}
 	log, refuted := snapshot.Chain(i).RefutedLog(notice.Fault.Block)
-	nodes, err := v.nodesOf(i)
+	nodes, err := e.nodesOf(i)
 	if !refuted || err != nil {
 		return nil, err
 	}
@@ -133,4 +133,12 @@ func (v *Validator) forgeryOf(ctx context.Context, snapshot *cluster.Snapshot, n
 	}
 	hash, err := nodes.Emitter(ctx, header, log)
 	return &api.Forgery{ChainBlock: notice.Fault, Transaction: hash, LogIndex: hexutil.Uint64(log)}, err
+}
+
+// NoticesAfter returns the notices after a cursor. It also serves one from before the numbers leapt, up to that leap.
+func NoticesAfter(snapshot *cluster.Snapshot, after uint64) (notices []api.Notice, kept bool) {
+	if former := snapshot.FormerNotices(after); len(former) > 0 {
+		return former, true
+	}
+	return snapshot.Notices(after)
 }

@@ -1,4 +1,4 @@
-package validator
+package query
 
 import (
 	"context"
@@ -13,12 +13,12 @@ import (
 
 // Header gives a block's time and, if asked, its parent. Its hash fixes both, so they need no
 // confirming. They come from the agreed state where that has them, and else from a node.
-func (v *Validator) Header(ctx context.Context, chain message.ChainID, b api.Block, withParent bool) (rpc.Header, error) {
-	snapshot, following := v.replica.Load(), v.following.Load()
-	if following == nil {
+func (e *Explainer) Header(ctx context.Context, chain message.ChainID, b api.Block, withParent bool) (rpc.Header, error) {
+	snapshot, sources := e.Replica.Load(), e.sources.Load()
+	if sources == nil {
 		return rpc.Header{}, quorum.ErrNoQuorum
 	}
-	source := following.settlementSource
+	source := sources.Settlement
 	if i, known := snapshot.IndexOf(chain); known {
 		switch c := snapshot.Chain(i); {
 		case !c.Has(b) || c.At(b.Number).Time == 0:
@@ -27,7 +27,7 @@ func (v *Validator) Header(ctx context.Context, chain message.ChainID, b api.Blo
 		case b.Number > c.Height(api.Finalized):
 			return rpc.Header{Parent: c.At(b.Number - 1).Hash, Time: c.At(b.Number).Time}, nil
 		}
-		chains := following.chains()
+		chains := sources.Chains()
 		if i >= len(chains) {
 			return rpc.Header{}, quorum.ErrNoQuorum
 		}

@@ -1,4 +1,4 @@
-package validator
+package retention
 
 import (
 	"context"
@@ -37,10 +37,10 @@ func TestAReaderThatIsBehindTheAskerDoesNotSayWhatItHasCopied(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel() // so that it does not wait for the index
-	v := &Validator{replica: cluster.NewReplica(nil, nil, nil)}
+	k := &Keeper{Replica: cluster.NewReplica(nil, nil, nil)}
 	for index, behind := range map[string]bool{"0": false, "1": true} {
 		reply := httptest.NewRecorder()
-		v.serveCopying(reply, httptest.NewRequestWithContext(ctx, http.MethodGet, copyingPath+"?"+index, nil))
+		k.ServeCopying(reply, httptest.NewRequestWithContext(ctx, http.MethodGet, CopyingPath+"?"+index, nil))
 		if strings.Contains(reply.Body.String(), "catch up") != behind {
 			t.Errorf("asked at index %s, it says %q", index, reply.Body)
 		}

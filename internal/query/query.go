@@ -1,0 +1,46 @@
+// Package query explains blocks, transactions and rollbacks to a client. It goes by the agreed state, and asks the
+// chains' nodes for what the core does not keep.
+package query
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/meridian-network/belay/internal/check"
+	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/ingest/digest"
+	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/quorum"
+	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/message"
+)
+
+// Explainer answers those questions at one validator.
+type Explainer struct {
+	Settlement message.ChainID
+	Replica    *cluster.Replica
+	Quorum     *quorum.Access
+	Checker    *check.Checker
+
+	sources atomic.Pointer[Sources]
+}
+
+// Sources is what an [Explainer] needs of the chains.
+type Sources struct {
+	Settlement *ethrpc.Chain
+	Index      *logindex.Index
+	// Chains returns the chains followed so far, by index.
+	Chains func() []digest.Chain
+}
+
+// Follow is called once the validator follows the chains, before a read of the quorum can succeed.
+func (e *Explainer) Follow(sources *Sources) { e.sources.Store(sources) }
+
+// inquiry has the same evidence as a check.
+type inquiry struct{ *check.Inquiry }
+
+// inquire reports false if a quorum has not confirmed the state that explain was last given.
+func (e *Explainer) inquire(ctx context.Context, explain func(*inquiry)) bool {
+	return e.Checker.Inquire(ctx, rpc.Keyless(ctx), func(q *check.Inquiry, _ bool) { explain(&inquiry{q}) })
+}

@@ -1,0 +1,125 @@
+// Package retention tells the log index which logs it must keep, by the agreed state and by what the nodes show.
+// It also holds back a new disk, or a new voter, that lacks logs which only its peers have.
+package retention
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/ingest/digest"
+	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/peer"
+	"github.com/meridian-network/belay/internal/quorum"
+	"github.com/meridian-network/belay/internal/raftlog"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
+	"github.com/meridian-network/belay/message"
+)
+
+// Keeper does that for one validator.
+type Keeper struct {
+	// Name is the validator's.
+	Name      string
+	Log       *raftlog.Log
+	Replica   *cluster.Replica
+	Quorum    *quorum.Access
+	Transport *peer.Transport
+
+	sources atomic.Pointer[Sources]
+}
+
+// Sources is what a [Keeper] needs of the chains.
+type Sources struct {
+	Filler *logindex.Filler
+	// Opened is when the log index was.
+	Opened time.Time
+	// Chains returns the chains followed so far, by index.
+	Chains func() []digest.Chain
+}
+
+// Follow is called once the validator follows the chains.
+func (k *Keeper) Follow(sources *Sources) { k.sources.Store(sources) }
+
+// Unserved reports whether a chain's nodes may never serve its blocks again: it is abandoned, or none that answers
+// has its finalized head, as when they have lost their disks.
+func (k *Keeper) Unserved(chain message.ChainID) bool {
+	f, snapshot := k.sources.Load(), k.Replica.Load()
+	i, known := snapshot.IndexOf(chain)
+	if f == nil || known && i >= len(f.Chains()) {
+		return true // Its nodes have yet to be asked.
+	}
+	return known && (snapshot.Chain(i).Abandoned() || withFinalHead(f.Chains()[i].Watcher.Nodes(), snapshot.Chain(i)) == 0)
+}
+
+// withFinalHead counts the nodes that have lately shown a chain's finalized head.
+func withFinalHead(nodes *verdict.Nodes, c safety.Chain) (count int) {
+	final := c.At(c.Height(api.Finalized)).Block
+	for _, r := range nodes.Readings {
+		if time.Since(r.Asked) < verdict.MaxLag && r.Has(final) {
+			count++
+		}
+	}
+	return count
+}
+
+// Unfinalized lists a chain's finalized head, and the live blocks above it that have a digest.
+func (k *Keeper) Unfinalized(chain message.ChainID) (blocks []api.Block) {
+	snapshot := k.Replica.Load()
+	if i, known := snapshot.IndexOf(chain); known {
+		c := snapshot.Chain(i)
+		for n := c.Height(api.Finalized); n <= c.Height(api.LocalUnsafe); n++ {
+			if b := c.At(n); b.Digested || b.Level == api.Finalized {
+				blocks = append(blocks, b.Block)
+			}
+		}
+	}
+	return blocks
+}
+
+// Fallen yields a chain's blocks above its finalized head that are invalid, or have left its branch.
+func (k *Keeper) Fallen(chain message.ChainID) iter.Seq[api.Block] {
+	return func(yield func(api.Block) bool) {
+		snapshot := k.Replica.Load()
+		i, known := snapshot.IndexOf(chain)
+		if !known {
+			return
+		}
+		c := snapshot.Chain(i)
+		for n := c.Height(api.LocalUnsafe) + 1; n <= c.Top(); n++ {
+			if !yield(c.At(n).Block) {
+				return
+			}
+		}
+		c.GoneAbove(c.Height(api.Finalized))(yield)
+	}
+}
+
+// SetFinal tells the filler from where to work back. It goes by snapshots and not by
+// records, as a checkpoint raises finality with no record to observe.
+func SetFinal(filler *logindex.Filler, state *safety.State) {
+	chains := make([]safety.Chain, len(state.Network().Chains))
+	for i := range chains {
+		chains[i] = state.Chain(i)
+	}
+	final := func(c safety.Chain) safety.Block { return c.At(c.Height(api.Finalized)) }
+	// The earliest comes first, as logs expire by the earliest head that the filler knows.
+	slices.SortFunc(chains, func(a, b safety.Chain) int { return cmp.Compare(final(a).Time, final(b).Time) })
+	for _, c := range chains {
+		filler.SetFinal(c.ID(), final(c).Block, final(c).Time)
+	}
+	noteRetired(filler, state)
+}
+
+// noteRetired lets the history of retired chains expire.
+func noteRetired(filler *logindex.Filler, state *safety.State) {
+	for i := range state.Network().Chains {
+		if c := state.Chain(i); c.Retired() {
+			filler.Retire(c.ID())
+		}
+	}
+}
