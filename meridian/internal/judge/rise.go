@@ -56,6 +56,9 @@ func (r *replay) raise(level api.Level) {
 
 // willFall reports whether a block may go either way, and a notice yet to come has it fall.
 func (r *replay) willFall(b *block) bool {
+	if b.chain.Derived && b.lastPresent != never {
+		return true // Its chain will leave it, which only an order to rebuild can bring about.
+	}
 	return slices.ContainsFunc(b.named, func(n *notice) bool {
 		switch {
 		case n.issued < r.now:
