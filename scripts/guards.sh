@@ -217,7 +217,7 @@ guard 'Gate: frozen nodes show that a height is unbuilt' verdict/proof.go 'f.unb
 guard 'Gate: a rival does not wait for settlement' verdict/drops.go 'l.mayFall(d) &&' '(l.unposted(&d.Suspicion) || !d.overdue) &&' internal/verdict .
 guard 'Gate: a low head does not wait for settlement' verdict/drops.go 'l.mayFall(d) &&' '(l.unposted(&d.Suspicion) || d.overdue) &&' internal/verdict .
 guard 'Gate: an announcement falls before a restored chain is read' verdict/drops.go ' || c.Stale()' '' internal/verdict .
-guard 'Gate: unreached settlement shows that announced blocks are posted' verdict/drops.go 'r.InPart = seemsPosted' 'r.InPart = false && seemsPosted' test/stories UnpostedPartOfAnAnnouncement
+guard 'Gate: unreached settlement shows that announced blocks are posted' verdict/drops.go 'r.InPart = c.SeemsPosted(r)' 'r.InPart = false && c.SeemsPosted(r)' test/stories UnpostedPartOfAnAnnouncement
 guard 'Index: logs expire by their own chain' logindex/expiry.go 'min(e.lowestInService(),' 'min(e.finalTimes[chain],' internal/logindex Expiry
 guard 'Gate: an announcement does not wait for settlement' verdict/drops.go '!l.unposted(&a.wait) || ' '' internal/verdict .
 guard "Gate: an abandoned chain's lost batch does not wait for settlement" verdict/drops.go ' || !l.unposted(&l.unsettled)' '' internal/verdict .

@@ -39,14 +39,8 @@ func (a *Access) Change(ctx context.Context, record safety.Record) (*cluster.Sna
 	} else if err != nil {
 		return nil, rpc.Refused("%v", err)
 	}
-	// A request may have lain here through a pause. Its sender has then given up, and may since have done the opposite elsewhere.
-	if rpc.CallerLeft(ctx) {
-		return nil, ErrOutcomeUnknown
-	}
-	if _, err := a.Replica.Propose(ctx, record); errors.Is(err, raftlog.ErrRefused) {
-		return nil, rpc.Refused("%v", err)
-	} else if err != nil {
-		return nil, ErrOutcomeUnknown
+	if err := a.Propose(ctx, record); err != nil {
+		return nil, err
 	}
 	crashpoint.Reach("mid-halt")
 	a.AwaitCopy(ctx)
@@ -58,6 +52,22 @@ func (a *Access) Change(ctx context.Context, record safety.Record) (*cluster.Sna
 		return nil, rpc.Refused("another change came first: %v", err)
 	}
 	return snapshot, nil
+}
+
+// Propose appends a record for a caller, and returns once the core has taken or refused it.
+func (a *Access) Propose(ctx context.Context, record safety.Record) error {
+	ctx, cancel := context.WithTimeout(ctx, ChangeTimeout)
+	defer cancel()
+	// A request may have lain here through a pause. Its sender has then given up, and may since have done the opposite elsewhere.
+	if rpc.CallerLeft(ctx) {
+		return ErrOutcomeUnknown
+	}
+	if _, err := a.Replica.Propose(ctx, record); errors.Is(err, raftlog.ErrRefused) {
+		return rpc.Refused("%v", err)
+	} else if err != nil {
+		return ErrOutcomeUnknown
+	}
+	return nil
 }
 
 // AwaitCopy gives the archive a moment to take a notice, a halt or a resume, before it is told.

@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/api"
 )
 
 // A sequencer's announcement proves that it has dropped some blocks. It does not prove that they are unposted:
 // their batch may have landed a moment ago. So it takes two records. An [Announce] puts the blocks in doubt on every
 // validator, and waits. A [Rewind] fells them, once some validator's gate has settlement's word.
+//
+// If the sequencer says that its batcher never had the blocks, settlement has no say, and the first record fells them.
 //
 // The announcement binds its chain. The blocks fall even if the chain has gone back to them, unless it has built on the last.
 
@@ -28,12 +32,37 @@ func (a *Announce) apply(t *step) error {
 		return err
 	case a.Doubt || a.Was != api.Block{}:
 		return fmt.Errorf("%w: an announcement cannot be narrowed, nor be a doubt", ErrInvalidRecord)
+	case a.Key != (common.Hash{}) && !t.IsKeyOf(a.Key, c.id):
+		return fmt.Errorf("%w: its key is not in force", ErrStale)
 	case a.Number <= c.LastAnnouncement:
 		return ErrNoNews
 	}
 	c.LastAnnouncement, c.Announced = a.Number, announced{First: a.First, Last: a.Last}
-	return c.wait(r)
+	if err := c.wait(r); err != nil {
+		return err
+	}
+	if !a.Unsent || !t.mayFallAtOnce(c, r) {
+		return nil
+	}
+	r.InPart = c.seemsPosted(r)
+	return r.apply(t)
 }
+
+// mayFallAtOnce reports whether an announcement names blocks that no known batch has. A restored cluster must first
+// catch up: it may have lost this announcement's number, and the batch or the child by which its blocks came to stand.
+func (s *State) mayFallAtOnce(c *chain, r Rewind) bool {
+	first := c.unposted(r).First
+	catchingUp := c.Stale || s.mayHavePostedMore(c)
+	return first.Number > c.Posted && !c.mayBePosted(first) && !catchingUp && c.outcomeOf(r) == ""
+}
+
+// seemsPosted reports whether an announcement's first block is in a batch that settlement may yet drop.
+func (c *chain) seemsPosted(r Rewind) bool {
+	return c.has(r.First) && r.First.Number > c.final() && r.First.Number <= c.Posted
+}
+
+// SeemsPosted is the same.
+func (v Chain) SeemsPosted(r Rewind) bool { return v.c.seemsPosted(r) }
 
 func (c *chain) wait(r Rewind) error {
 	if slices.Contains(c.waiting, r) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
@@ -80,5 +81,24 @@ func TestTheRecordOfAnAnnouncementThatHasEndedIsRefused(t *testing.T) {
 	rewind := s.observeUnposted(s.model.mayFall(0)[0]).record
 	if _, err := mustApply(t, s.state, rewind).Apply(rewind); !errors.Is(err, safety.ErrStale) {
 		t.Errorf("a second copy gives %v", err)
+	}
+}
+
+func TestAnAnnouncementNeedsItsOwnChainsKeyInForce(t *testing.T) {
+	s := newScript(t, 2)
+	s.run("see A1")
+	own, others, revoked, unknown := common.Hash{1}, common.Hash{2}, common.Hash{3}, common.Hash{4}
+	state := mustApply(t, s.state,
+		&safety.IssueKey{Name: "own", ChainID: s.state.Chain(0).ID(), Hash: own},
+		&safety.IssueKey{Name: "other's", ChainID: s.state.Chain(1).ID(), Hash: others},
+		&safety.IssueKey{Name: "revoked", ChainID: s.state.Chain(0).ID(), Hash: revoked},
+		&safety.RevokeKey{Hash: revoked},
+	)
+	for _, key := range []common.Hash{own, others, revoked, unknown} {
+		call := s.numbered(1, "A1")
+		call.Key, call.Unsent = key, true
+		if after, err := state.Apply(call); (after.LatestNotice() > 0) != (key == own) {
+			t.Errorf("key %d gave %d notices, and %v", key[0], after.LatestNotice(), err)
+		}
 	}
 }

@@ -132,7 +132,7 @@ func (l liar) record() safety.Record {
 	switch l.pick(17) {
 	case 4:
 		if l.pick(2) == 1 {
-			return &safety.Announce{Chain: chain, First: b.Block, Last: l.block(chain).Block, Number: uint64(l.pick(16))}
+			return &safety.Announce{Chain: chain, First: b.Block, Last: l.block(chain).Block, Number: uint64(l.pick(16)), Unsent: b.Number%2 == 0}
 		}
 		return &safety.Rewind{Chain: chain, First: b.Block, Last: l.block(chain).Block}
 	case 5:

@@ -118,7 +118,7 @@ func (h *history) announceRewind() {
 	h.moveTo(last)
 	h.moveTo(first.parent)
 	if h.oneIn(2) {
-		h.send(h.observeRewind(first, last))
+		h.send(h.observeUnsent(dropped{first: first, last: last}))
 	} else {
 		h.send(h.observeAnnouncement(dropped{first: first, last: last}))
 	}

@@ -103,6 +103,12 @@ func (s *State) KeyInForce(hash common.Hash) (api.Key, bool) {
 	return api.Key{}, false
 }
 
+// IsKeyOf reports whether the key with that hash is in force, and is a chain's.
+func (s *State) IsKeyOf(hash common.Hash, chain message.ChainID) bool {
+	key, inForce := s.KeyInForce(hash)
+	return inForce && key.ChainID == chain
+}
+
 // KeyNamed returns the hash of the newest key with that name.
 func (s *State) KeyNamed(name string) (hash common.Hash, found bool) {
 	for _, k := range slices.Backward(s.keys.all) {

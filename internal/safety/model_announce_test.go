@@ -25,6 +25,29 @@ func (h *harness) observeAnnouncement(a dropped) observation {
 	}
 }
 
+// observeUnsent is the same, with its word that the batcher never had them.
+func (h *harness) observeUnsent(a dropped) observation {
+	m, chain, o := h.model, a.first.chain, h.observeAnnouncement(a)
+	waits := o.event
+	o.what, o.record.(*safety.Announce).Unsent = fmt.Sprintf("unsent %v", a), true
+	o.event = func() {
+		waits()
+		settled := m.settled(chain)
+		catchingUp := m.chains[chain].stale || m.mayHavePostedMore(chain)
+		if a.last.number <= settled.number || m.awaitsBatches(a) || catchingUp || m.needless(a) {
+			return
+		}
+		waiting, rest := m.chains[chain].waiting, m.unposted(a)
+		seemsPosted := settled.extends(a.first) && a.first.number > m.final(chain)
+		m.seeRewind(a)
+		if seemsPosted {
+			m.chains[chain].waiting = waiting
+			m.stopWaiting(rest)
+		}
+	}
+	return o
+}
+
 func (m *model) waits(a dropped) bool { return slices.Contains(m.chains[a.first.chain].waiting, a) }
 
 func (m *model) wait(a dropped) {

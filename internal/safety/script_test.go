@@ -102,6 +102,7 @@ func (s *script) do(words []string) {
 		"omit":       func(args []string) { s.addBatches(args); s.showSettlement(1 << chainNamed(args[0])) },
 		"read":       func(args []string) { s.send(s.observePosting(chainNamed(args[0]))) },
 		"announce":   s.announce,
+		"unsent":     s.unsent,
 		"doubt":      s.doubt,
 		"unposted":   s.unposted,
 		"abandon":    s.abandon,
@@ -299,6 +300,12 @@ func (s *script) announce(args []string) {
 func (s *script) doubt(args []string) {
 	ends := strings.Split(args[0], "..")
 	s.send(s.observeAnnouncement(dropped{first: s.block(ends[0]), last: s.block(ends[len(ends)-1])}))
+}
+
+// unsent takes the same, with the sequencer's word that its batcher never had them.
+func (s *script) unsent(args []string) {
+	ends := strings.Split(args[0], "..")
+	s.send(s.observeUnsent(dropped{first: s.block(ends[0]), last: s.block(ends[len(ends)-1])}))
 }
 
 // unposted fells the blocks of a chain's oldest announcement that waits, or else those that have lost their batch.

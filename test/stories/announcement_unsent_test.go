@@ -1,0 +1,43 @@
+package stories
+
+import (
+	"testing"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+)
+
+// announcesUnsent demands the outcome of an announcement of blocks that the batcher never had.
+func announcesUnsent(t *testing.T, sequencer *client.Client, first, last *block, want api.AnnounceOutcome) {
+	t.Helper()
+	rewind := client.Rewind{First: first.Block, Last: last.Block, Unsent: true}
+	if got, err := sequencer.Announce(t.Context(), first.Chain.ID, rewind); err != nil || got.Outcome != want {
+		t.Fatalf("the announcement got %+v, %v, want %s", got, err, want)
+	}
+}
+
+// While settlement refuses requests, no block can fall by its word.
+func TestAnnouncement_UnsentBlocksFallWithNoWordFromSettlement(t *testing.T) {
+	n, voters := threeVoters(t)
+	sequencer := voters[0].sequencerOf(n.A)
+	a1, b1 := n.pair()
+	for _, v := range voters {
+		v.shows("cross-unsafe", b1)
+		saysSlowDown(v.endpoints[n.S])
+	}
+	announcesUnsent(t, sequencer, a1, a1, api.OutcomeRolledBack)
+	voters[1].told("rollback A1: A0 B0")
+}
+
+func TestAnnouncement_AFalseWordFellsNoBlockWhoseBatchWasRead(t *testing.T) {
+	n, v := alone(t)
+	sequencer := v.sequencerOf(n.A)
+	a1, _ := n.pair()
+	a2, b2 := n.pair()
+	n.S.Add(post(a1))
+	v.shows("cross-safe", a1)
+	v.shows("cross-unsafe", b2)
+	announcesUnsent(t, sequencer, a1, a2, api.OutcomeRolledBack)
+	announcesUnsent(t, sequencer, a1, a1, api.OutcomePosted)
+	v.told("rollback A2: A1 B1")
+}
