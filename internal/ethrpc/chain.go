@@ -64,8 +64,8 @@ type Chain struct {
 	spooling chan struct{}
 	// spooledBytes is what its spools take of the disk.
 	spooledBytes atomic.Int64
-	// copies is the memory for other validators' copies of its blocks.
-	copies *budget.Account
+	// copies is the memory for other validators' copies of its blocks, and streams for its agents' receipts.
+	copies, streams *budget.Account
 	// What is usual of late: the wait for a header, for the first of a block's
 	// receipts and for each megabyte of them, and their size.
 	headerTime, receiptsTime, megabyteTime, receiptsBytes estimate
@@ -92,6 +92,7 @@ func (l *Limits) New(chain config.Chain, logger *slog.Logger) *Chain {
 		headers:  lru.NewCache[common.Hash, Header](cachedHeaders),
 		spooling: make(chan struct{}, 1),
 		copies:   l.replies.Open(),
+		streams:  l.replies.Open(),
 	}
 	c.life, c.close = context.WithCancel(context.Background())
 	c.nodes.Store(new(NodeSet))
