@@ -9,9 +9,9 @@ import (
 // maxGroupedBlocks is the longest input that is hashed in a group. Longer ones seldom have a length in common.
 const maxGroupedBlocks = 8
 
-// group is inputs of one length, at most one for each lane: where they start in the batch, and where their sums go.
+// group is inputs of one length, at most one for each lane, and where their sums go.
 type group struct {
-	starts [maxLanes]int
+	inputs [maxLanes][]byte
 	sums   [maxLanes]*common.Hash
 	count  int
 }
@@ -19,7 +19,7 @@ type group struct {
 // sumGroup hashes a group, whose inputs have that many blocks, and empties it. Spare lanes repeat the first.
 func (b *Batch) sumGroup(g *group, blocks int) {
 	for i := g.count; i < b.lanes; i++ {
-		g.starts[i], g.sums[i] = g.starts[0], g.sums[0]
+		g.inputs[i], g.sums[i] = g.inputs[0], g.sums[0]
 	}
 	b.sumFullGroup(g, blocks)
 	g.count = 0
@@ -30,7 +30,7 @@ func (b *Batch) sumFour(g *group, blocks int) {
 	words := (*[25 * 4]uint64)(b.narrow.Initialize(false))
 	clear(words[:])
 	for at := 0; at < blocks*blockBytes; at += blockBytes {
-		block := func(lane int) *[blockBytes]byte { return (*[blockBytes]byte)(b.blocks[g.starts[lane]+at:]) }
+		block := func(lane int) *[blockBytes]byte { return (*[blockBytes]byte)(g.inputs[lane][at:]) }
 		first, second, third, fourth := block(0), block(1), block(2), block(3)
 		for w := range blockBytes / 8 {
 			words[4*w] ^= binary.LittleEndian.Uint64(first[8*w:])
@@ -47,32 +47,27 @@ func (b *Batch) sumFour(g *group, blocks int) {
 	}
 }
 
-// sumInGroups does as [Batch.Sum] does. If an input is too long, it does nothing, and returns false.
-func (b *Batch) sumInGroups(sums []common.Hash) bool {
-	start := 0
-	for _, end := range b.ends {
-		if end-start > maxGroupedBlocks*blockBytes {
-			return false
-		}
-		start = end
-	}
+// sumInGroups hashes inputs of one length in step. With AVX-512 their states stay in registers. It lists the long ones.
+func (b *Batch) sumInGroups(sums []common.Hash) {
 	var groups [maxGroupedBlocks]group
-	start = 0
+	start := 0
 	for i, end := range b.ends {
-		blocks := (end - start) / blockBytes
+		input, blocks := b.blocks[start:end], (end-start)/blockBytes
+		start = end
+		if blocks > maxGroupedBlocks {
+			b.long = append(b.long, i)
+			continue
+		}
 		g := &groups[blocks-1]
-		g.starts[g.count], g.sums[g.count] = start, &sums[i]
+		g.inputs[g.count], g.sums[g.count] = input, &sums[i]
 		g.count++
 		if g.count == b.lanes {
 			b.sumGroup(g, blocks)
 		}
-		start = end
 	}
 	for i := range groups {
 		if groups[i].count > 0 {
 			b.sumGroup(&groups[i], i+1)
 		}
 	}
-	b.blocks, b.ends = b.blocks[:0], b.ends[:0]
-	return true
 }

@@ -3,6 +3,8 @@ package hashing
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"os/exec"
 	"slices"
 	"testing"
 
@@ -17,13 +19,12 @@ func TestAgreesWithPackageMessage(t *testing.T) {
 	for _, lanes := range []int{4, bestLanes()} {
 		agreesWithPackageMessage(t, &Batch{lanes: lanes})
 	}
-	agreesWithPackageMessage(t, NewGroupedBatch())
 }
 
 // The longest inputs are too long for a group.
 func TestReservedInputsAgreeWithGoEthereum(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{})
-	for _, batch := range []*Batch{{lanes: 4, grouped: true}, NewGroupedBatch()} {
+	for _, batch := range []*Batch{{lanes: 4}, NewBatch()} {
 		for length := range 10 * blockBytes {
 			want := make([]common.Hash, length%19)
 			for i := range want {
@@ -37,6 +38,15 @@ func TestReservedInputsAgreeWithGoEthereum(t *testing.T) {
 				t.Fatalf("%d lanes, length %d: got %v, want %v", batch.lanes, length, got, want)
 			}
 		}
+	}
+}
+
+// The two tests above use AVX2 for four lanes, where the processor has it.
+func TestThePortableCodeGivesTheSame(t *testing.T) {
+	again := exec.CommandContext(t.Context(), os.Args[0], "-test.run=Agree")
+	again.Env = append(os.Environ(), "GODEBUG=cpu.all=off")
+	if said, err := again.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
 	}
 }
 
@@ -73,8 +83,8 @@ func agreesWithPackageMessage(t *testing.T, batch *Batch) {
 }
 
 func BenchmarkChecksums(b *testing.B) {
-	for _, batch := range []*Batch{{lanes: 4}, {lanes: 4, grouped: true}, NewBatch(), NewGroupedBatch()} {
-		b.Run(fmt.Sprint("lanes=", batch.lanes, ",grouped=", batch.grouped), func(b *testing.B) {
+	for _, batch := range []*Batch{{lanes: 4}, NewBatch()} {
+		b.Run(fmt.Sprint("lanes=", batch.lanes), func(b *testing.B) {
 			hashes := make([]common.Hash, 128)
 			for b.Loop() {
 				batch.Checksums(hashes, func(int) message.Position { return message.Position{} })

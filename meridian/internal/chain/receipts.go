@@ -69,7 +69,7 @@ var (
 // busyUserBits has the bits of the busiest users, who are in four topics of five.
 var busyUserBits = sync.OnceValue(func() []bloomBits {
 	const busyUsers = 1 << 16
-	all, batch := make([]bloomBits, 0, busyUsers), hashing.NewGroupedBatch()
+	all, batch := make([]bloomBits, 0, busyUsers), hashing.NewBatch()
 	defer batch.Release()
 	var sums [traffic.Lot]common.Hash
 	for len(all) < busyUsers {
@@ -130,7 +130,7 @@ func expandFrom(
 	var mu sync.Mutex // guards r.bloom
 	return r, bulk.Each(ctx, c.logCount()-done, logsPerPiece, func(first, end int) {
 		first, end = done+first, done+end
-		e := &expander{receipts: r, record: record, batch: hashing.NewGroupedBatch()}
+		e := &expander{receipts: r, record: record, batch: hashing.NewBatch()}
 		defer e.batch.Release()
 		for ; first < end; first += traffic.Lot {
 			e.hashPayloads(first, min(first+traffic.Lot, end))

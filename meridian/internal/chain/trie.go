@@ -36,7 +36,7 @@ func hashTrie(ctx context.Context, begun *trieHasher, count, perPiece int, item 
 	}
 	return t, bulk.Each(ctx, count-done, max(1, perPiece/radix)*radix, func(first, end int) {
 		first, end = done+first, done+end
-		batch := hashing.NewGroupedBatch()
+		batch := hashing.NewBatch()
 		defer batch.Release()
 		leaves := make([]common.Hash, leavesPerLot)
 		for ; first < end; first += leavesPerLot {

@@ -90,7 +90,7 @@ func (p *Plan) Message(log Log) message.Message {
 
 // AppendMessages appends the [Plan.Message] of each log. It hashes several at once.
 func (p *Plan) AppendMessages(messages []message.Message, logs []Log) []message.Message {
-	batch := hashing.NewGroupedBatch()
+	batch := hashing.NewBatch()
 	defer batch.Release()
 	var sums [Lot]common.Hash
 	for lot := range slices.Chunk(logs, Lot) {
@@ -107,7 +107,7 @@ func (p *Plan) AppendMessages(messages []message.Message, logs []Log) []message.
 
 // AppendClaims appends the [message.Message.Claim] of each message. It hashes several at once.
 func AppendClaims(claims []message.Claim, messages []message.Message) []message.Claim {
-	batch := hashing.NewGroupedBatch()
+	batch := hashing.NewBatch()
 	defer batch.Release()
 	var origins [Lot]common.Address
 	var sums [Lot]common.Hash
