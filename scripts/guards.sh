@@ -414,6 +414,16 @@ guard 'Restore: the confirmation needs no takeover' operator/decree.go 'snapshot
 guard 'Restore: frozen nodes get no time' verdict/takeover.go 'frozenAfterBlocks*settlementBlockTime' '0' test/stories TakeoverOutwaits
 guard 'Restore: the notices are dropped' recovery/restore.go ', KeepThrough: state.LatestNotice()' '' test/stories KeepsItsBackupsNotices
 
+# The agent.
+guard 'Agent: any key is believed' agentlink/client.go 'return errOtherKey' 'return nil' internal/agentlink OwnAgent
+guard "Agent: the validator's clock is not asked" agentlink/wire.go 'max(r.Timestamp, started)' 'max(r.Timestamp, 0*started)' internal/agentlink HigherAndLater
+guard 'Agent: a disproved word is taken' agentlink/client.go ' && !c.bypassed(status.Released)' '' internal/agentlink Bypasses
+guard 'Agent: its file is ignored' agent/holdback/released.go 'r.height.Store(r.saved)' '' internal/agent/holdback Restarted
+guard 'Agent: its first head is ignored' agent/holdback/released.go 'max(r.height.Load(), head.Number)' 'r.height.Load()); head.Time = (0' internal/agent/holdback Restarted
+guard 'Agent: its start is ignored' agentlink/wire.go 'timestamp > max(r.Timestamp, started)' 'started > 0' internal/agent/holdback Restarted
+guard 'Agent: a rival is as old as its height' agent/holdback/ages.go 'if stands {' 'if stands || true {' internal/agent/holdback ARival
+guard 'Agent: a block is released unnoted' agent/holdback/eth.go $'\n\treturn reply, p.released.raise(id.Number)' $'\n\treturn reply, nil' internal/agent/holdback HeldBlock
+
 # A replacement that is repeated.
 guard 'Repeat: it is refused' operator/members.go 'member.Voter && request.Replaces != ""' 'false' test/stories IsDoneSucceedsAgain
 guard 'Repeat: any name was replaced' raftlog/members.go 'if !slices.Contains(view.Membership.Removed, old)' 'if false' test/stories IsDoneSucceedsAgain

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/meridian-network/belay/internal/agentlink"
@@ -14,7 +15,7 @@ import (
 const (
 	// The node is polled at pollPace, or at pushedPace while it pushes its heads, or at failedPace while it does not answer.
 	pollPace    = 25 * time.Millisecond
-	pushedPace  = time.Second
+	pushedPace  = 5 * time.Second
 	failedPace  = 200 * time.Millisecond
 	pollTimeout = 2 * time.Second
 )
@@ -27,6 +28,7 @@ type head struct {
 
 func (a *agent) followHead(ctx context.Context) error {
 	a.reporters = append(a.reporters, a.head.report)
+	a.paths.HandleFunc("GET "+agentlink.HeadsPath, a.head.push)
 	a.group.Go(func() error {
 		pushes := a.node().Prompts(ctx)
 		for pace := pollPace; ctx.Err() == nil; {
@@ -72,6 +74,15 @@ func (h *head) each(ctx context.Context, visit func(ethrpc.Header)) {
 		}
 		last = next
 	}
+}
+
+// push tells a validator of each new head, until it goes.
+func (h *head) push(w http.ResponseWriter, r *http.Request) {
+	h.each(r.Context(), func(ethrpc.Header) {
+		// A failure of either ends the request's context.
+		_, _ = w.Write([]byte{'\n'})
+		_ = http.NewResponseController(w).Flush()
+	})
 }
 
 func (h *head) report(status *agentlink.Status) {

@@ -13,8 +13,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/go-json-experiment/json"
 
+	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/message"
 )
@@ -25,6 +27,8 @@ const (
 	maxStatusBytes = 4 << 10
 	maxReasonBytes = 200
 	maxConnections = 32
+	// minPromptGap keeps an agent from making validators flood its node with polls.
+	minPromptGap = 50 * time.Millisecond
 )
 
 var errOtherKey = errors.New("whoever listens there does not have the agent's public_key")
@@ -35,6 +39,8 @@ type Client struct {
 	Config    config.ChainAgent
 	base      string
 	transport *http.Transport
+	life      context.Context
+	close     context.CancelFunc
 	checked   atomic.Pointer[checkup]
 	// disproved, unless nil, is a word that a posted block has contradicted.
 	disproved atomic.Pointer[Released]
@@ -52,15 +58,20 @@ func NewClient(chain message.ChainID, agent config.ChainAgent) *Client {
 			return nil
 		},
 	}
-	return &Client{Config: agent, base: "https://" + agent.Address + prefix(chain), transport: &http.Transport{
+	c := &Client{Config: agent, base: "https://" + agent.Address + prefix(chain), transport: &http.Transport{
 		DialContext: (&net.Dialer{Timeout: callTimeout}).DialContext, TLSClientConfig: pinned, TLSHandshakeTimeout: callTimeout,
 		MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: time.Minute,
 		MaxResponseHeaderBytes: maxStatusBytes, DisableCompression: true,
 	}}
+	c.life, c.close = context.WithCancel(context.Background())
+	return c
 }
 
-// Close releases the connections that are not in use.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+// Close ends the stream of heads, and releases the connections that are not in use.
+func (c *Client) Close() {
+	c.close()
+	c.transport.CloseIdleConnections()
+}
 
 // Status asks the agent how it is.
 func (c *Client) Status(ctx context.Context) (status Status, err error) {
@@ -82,6 +93,33 @@ func (c *Client) Status(ctx context.Context) (status Status, err error) {
 func (c *Client) Unsent(ctx context.Context, number, timestamp uint64) (bool, error) {
 	status, err := c.Status(ctx)
 	return status.Released.Excludes(number, timestamp, time.Now()) && !c.bypassed(status.Released), err
+}
+
+// Receipts opens a block's compact receipts. The caller verifies them, bounds their size and time, and closes the stream.
+func (c *Client) Receipts(ctx context.Context, block common.Hash) (io.ReadCloser, error) {
+	reply, err := c.get(ctx, ReceiptsPath+block.Hex())
+	if err != nil {
+		return nil, err
+	}
+	return reply.Body, nil
+}
+
+// Heads calls prompt whenever the agent sees a new head, until the stream fails or the client is closed.
+func (c *Client) Heads(ctx context.Context, prompt func()) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.life, cancel)()
+	reply, err := c.get(ctx, HeadsPath)
+	if err != nil {
+		return err
+	}
+	defer reply.Body.Close()
+	for heads := make([]byte, 64); ; sleep.For(ctx, minPromptGap) {
+		if _, err := reply.Body.Read(heads); err != nil {
+			return err
+		}
+		prompt()
+	}
 }
 
 // get follows no redirect. The caller closes the reply's body.

@@ -64,12 +64,16 @@ func TestAnAgentThatTheBatcherBypassesLosesItsWord(t *testing.T) {
 	defer client.Close()
 	wantWord := func(want bool, posted uint64) {
 		t.Helper()
-		eventually.Holds(t, "the word is as wanted", func() bool {
+		var said bool
+		eventually.Holds(t, "the agent answers", func() bool {
+			var err error
 			client.Check(t.Context(), posted, 1000)
-			said, err := client.Unsent(t.Context(), 9, 1000)
-			described := client.Describe(true)
-			return err == nil && said == want && described.Reached && described.SaysUnsent == want
+			said, err = client.Unsent(t.Context(), 9, 1000)
+			return err == nil && client.Describe(true).Reached
 		})
+		if shown := client.Describe(true).SaysUnsent; said != want || shown != want {
+			t.Errorf("with block %d posted, the word is %v, and is shown as %v", posted, said, shown)
+		}
 	}
 	agent.Release(3)
 	wantWord(true, 3)

@@ -10,13 +10,24 @@ import (
 	"github.com/meridian-network/belay/api"
 )
 
-// maxTroubles bounds those of an agent's own that are shown.
-const maxTroubles = 4
+const (
+	// maxTroubles bounds those of an agent's own that are shown.
+	maxTroubles = 4
+	// checkPace is how often an agent that answers is checked. Being woken is nearly all that an idle one spends.
+	checkPace = 5 * time.Second
+)
 
 // checkup is the outcome of a call of [Client.Check].
 type checkup struct {
 	status Status
 	err    error
+	at     time.Time
+}
+
+// NeedsCheck reports whether the last Check failed, or is old.
+func (c *Client) NeedsCheck() bool {
+	last := c.checked.Load()
+	return last == nil || last.err != nil || time.Since(last.at) >= checkPace
 }
 
 // Check asks the agent how it is, for [Client.Describe]. Regular calls also keep a connection ready for [Client.Unsent].
@@ -28,7 +39,13 @@ func (c *Client) Check(ctx context.Context, postedNumber, postedTimestamp uint64
 	if status.Released.Excludes(postedNumber, postedTimestamp, time.Now()) {
 		c.disproved.Store(status.Released)
 	}
-	c.checked.Store(&checkup{status, err})
+	c.checked.Store(&checkup{status, err, time.Now()})
+}
+
+// ServesReceipts is false if the last Check failed, or found that part of the agent off.
+func (c *Client) ServesReceipts() bool {
+	last := c.checked.Load()
+	return last == nil || last.status.Receipts
 }
 
 // bypassed reports whether a word comes from a process that has been found wrong.

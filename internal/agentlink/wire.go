@@ -12,8 +12,14 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
-// StatusPath serves a [Status], as JSON.
-const StatusPath = "/status"
+const (
+	// StatusPath serves a [Status], as JSON.
+	StatusPath = "/status"
+	// ReceiptsPath, followed by a block's hash, serves its receipts as a stream of package compact.
+	ReceiptsPath = "/receipts/"
+	// HeadsPath serves a stream with one byte for each new head. It names no block, as only a node's own reply counts.
+	HeadsPath = "/heads"
+)
 
 func prefix(chain message.ChainID) string { return "/v1/" + chain.String() }
 
@@ -23,6 +29,8 @@ type Status struct {
 	Head *api.Block `json:"head"`
 	// Released is nil unless the batcher gets its blocks through this agent alone.
 	Released *Released `json:"released"`
+	// Receipts is set if the agent serves those.
+	Receipts bool `json:"receipts"`
 	// HeldBlocks counts the blocks that the batcher may not have yet.
 	HeldBlocks uint64 `json:"heldBlocks"`
 	// Troubles say, in words, what needs an operator.

@@ -35,11 +35,23 @@ type Agent struct {
 	KeyFile    string           `yaml:"key_file,omitempty"`
 	Validators *AgentValidators `yaml:"validators,omitempty"`
 	Batcher    *AgentBatcher    `yaml:"batcher,omitempty"`
+	// Receipts makes the agent read each block's receipts once, and serve them to the validators compactly.
+	Receipts bool `yaml:"receipts,omitempty"`
+	// receipts saves validators most of the bytes of a block. Like every part, it is off unless the file has it.
+	// `belay init` turns it on. See journal/agent.md.
+
+	Sequencer *AgentSequencer `yaml:"sequencer,omitempty"`
 }
 
 // AgentValidators makes the agent serve the validators, always over TLS.
 type AgentValidators struct {
 	// Listen is the address for them, as host:port.
+	Listen string `yaml:"listen"`
+}
+
+// AgentSequencer lets the sequencer push each block's receipts while it executes.
+type AgentSequencer struct {
+	// Listen is the address for that, as host:port. It asks for no password, so keep it on loopback.
 	Listen string `yaml:"listen"`
 }
 
@@ -95,6 +107,11 @@ func (a *Agent) check() error {
 	p.require(a.Validators != nil || a.Batcher != nil, "validators and batcher", "give at least one, each with its listen")
 	if a.Validators != nil {
 		p.address("validators.listen", a.Validators.Listen)
+	}
+	p.require(!a.Receipts || a.Validators != nil, "receipts", "give validators.listen too")
+	if a.Sequencer != nil {
+		p.address("sequencer.listen", a.Sequencer.Listen)
+		p.require(a.Receipts, "sequencer", "set receipts: true too")
 	}
 	if b := a.Batcher; b != nil {
 		p.address("batcher.listen", b.Listen)

@@ -1,8 +1,11 @@
 package ethrpc
 
 import (
+	"context"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/agentlink"
+	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/config"
 )
 
@@ -29,5 +32,23 @@ func (c *Chain) DescribeAgent() *api.AgentStatus {
 	if agent == nil {
 		return nil
 	}
-	return agent.Describe(c.Nodes().Config.Sequencer != "")
+	status := agent.Describe(c.Nodes().Config.Sequencer != "")
+	if status != nil && c.agentConduct.liedLately() {
+		status.Problems = append(status.Problems, "it has served receipts that do not match their block")
+	}
+	return status
+}
+
+// promptByAgent stands in for a subscription that a node does not offer, until the agent's stream fails.
+// An agent runs beside the chain's first node, so it cannot say when another has a block.
+func (n *Node) promptByAgent(ctx context.Context, prompts latest.Prompt) {
+	agent := n.chain.Agent()
+	if agent == nil || n != n.chain.Nodes().Nodes[0] {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(n.life, cancel)()
+	err := agent.Heads(ctx, prompts.Send)
+	n.chain.logger.Debug("not subscribed to the agent's heads", "error", err)
 }

@@ -66,9 +66,10 @@ type Chain struct {
 	spooledBytes atomic.Int64
 	// copies is the memory for other validators' copies of its blocks, and streams for its agents' receipts.
 	copies, streams *budget.Account
-	// What is usual of late: the wait for a header, for the first of a block's
-	// receipts and for each megabyte of them, and their size.
-	headerTime, receiptsTime, megabyteTime, receiptsBytes estimate
+	// headerTime is the usual wait for a header.
+	headerTime estimate
+	usualReceipts
+	agentConduct agentConduct
 }
 
 // NodeSet is a chain's configuration, with a [Node] for each of its URLs. It is immutable.

@@ -128,6 +128,7 @@ func (n *Node) Prompts(ctx context.Context) <-chan struct{} {
 			n.chain.logger.Debug("not subscribed to heads", "error", err)
 			delay := resubscribeDelay
 			if Answered(err) || errors.Is(err, errNoWebSocket) {
+				n.promptByAgent(ctx, prompts)
 				delay = unofferedDelay
 			}
 			select {

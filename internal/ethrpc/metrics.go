@@ -9,6 +9,15 @@ var (
 	receiptBytesTotal = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "belay_node_receipt_bytes_total", Help: "Bytes of receipts read from the chains' nodes.",
 	})
+	agentBytesTotal = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "belay_agent_receipt_bytes_total", Help: "Bytes of receipts read from the chains' agents.",
+	})
+	agentBlocksTotal = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "belay_agent_blocks_total", Help: "Blocks whose receipts came from an agent.",
+	})
+	agentMissesTotal = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "belay_agent_misses_total", Help: "Blocks that the nodes served, because an agent failed or was slow.",
+	})
 	hedgesTotal = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "belay_node_hedges_total", Help: "Reads put to a further node, because the one before failed or was slow.",
 	})

@@ -5,6 +5,8 @@ import (
 	"io"
 	"sync"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 const (
@@ -26,12 +28,17 @@ const (
 	maxSharing = 8
 )
 
+// usualReceipts is what is usual of late: the wait for the first of a block's receipts and for each megabyte of them, and their size.
+type usualReceipts struct{ receiptsTime, megabyteTime, receiptsBytes estimate }
+
 // flow follows one node's reply as it arrives, and decides when the next node is asked.
 // It counts only the time spent waiting for the node. If the validator is too busy to
 // read, that is no reason to ask for the same bytes again.
 type flow struct {
-	chain *Chain
-	wait  func(time.Duration)
+	chain      *Chain
+	usual      *usualReceipts
+	bytesTotal prometheus.Counter
+	wait       func(time.Duration)
 	// The window only grows during a reply, as shrinking it would drop what is on its way.
 	setWindow   func(bytes int)
 	windowBytes int
@@ -47,11 +54,18 @@ type flow struct {
 }
 
 func (c *Chain) newFlow(patience time.Duration, wait func(time.Duration), setWindow func(bytes int)) *flow {
+	return c.newFlowOf(&c.usualReceipts, receiptBytesTotal, patience, wait, setWindow)
+}
+
+// newFlowOf is newFlow for the nodes or for the agent, which each have a pace of their own.
+func (c *Chain) newFlowOf(
+	usual *usualReceipts, bytesTotal prometheus.Counter, patience time.Duration, wait func(time.Duration), setWindow func(bytes int),
+) *flow {
 	setWindow(nearWindowBytes)
 	return &flow{
-		setWindow: setWindow, windowBytes: nearWindowBytes,
+		setWindow: setWindow, windowBytes: nearWindowBytes, usual: usual, bytesTotal: bytesTotal,
 		chain: c, wait: wait, credit: patience, patience: patience, asked: time.Now(),
-		perMegabyte: c.megabyteTime.patience(minMegabytePatience), plausibleBytes: minPlausibleBytes + 4*c.receiptsBytes.Load(),
+		perMegabyte: usual.megabyteTime.patience(minMegabytePatience), plausibleBytes: minPlausibleBytes + 4*usual.receiptsBytes.Load(),
 	}
 }
 
@@ -82,7 +96,7 @@ func (f *flow) Read(p []byte) (int, error) {
 	f.bytes, f.waitedForRest = f.bytes+int64(n), f.waitedForRest+waited
 	// The next node would have to start again, so the more has come, the longer a pause is worth waiting out.
 	f.credit = min(max(f.patience, min(f.waitedForRest, time.Second)), f.credit-waited+f.perMegabyte*time.Duration(n)>>20)
-	receiptBytesTotal.Add(float64(n))
+	f.bytesTotal.Add(float64(n))
 	return n, err
 }
 
@@ -95,10 +109,10 @@ func (f *flow) end() {
 
 // served notes that the reply was good, and so shows what is usual.
 func (f *flow) served() {
-	f.chain.receiptsTime.observe(int64(f.firstByte))
-	f.chain.receiptsBytes.observe(f.bytes)
+	f.usual.receiptsTime.observe(int64(f.firstByte))
+	f.usual.receiptsBytes.observe(f.bytes)
 	if megabytes := f.bytes >> 20; megabytes > 0 {
-		f.chain.megabyteTime.observe(int64(f.waitedForRest) / megabytes)
+		f.usual.megabyteTime.observe(int64(f.waitedForRest) / megabytes)
 	}
 }
 

@@ -39,7 +39,7 @@ func NewAgent(network *config.Network, chain *config.Chain, place string) (*Agen
 		batcherHost = host
 	}
 	a := &Agent{Config: config.Agent{
-		Chain: chain.ID, Node: chain.URLs()[0],
+		Chain: chain.ID, Node: chain.URLs()[0], Receipts: true,
 		Validators: &config.AgentValidators{Listen: joinAddress(host, port)},
 		Batcher:    &config.AgentBatcher{Listen: joinAddress(batcherHost, port+config.AgentBatcherPort-config.AgentPort)},
 	}}

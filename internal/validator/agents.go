@@ -9,8 +9,6 @@ import (
 	"github.com/meridian-network/belay/internal/base/sleep"
 )
 
-const agentCheckPace = 2 * time.Second
-
 var (
 	agentUpDesc       = desc("belay_agent_up", "1 if this validator reaches a chain's agent.", "chain")
 	agentProblemsDesc = desc("belay_agent_problems", "How many things are wrong with a chain's agent.", "chain")
@@ -20,10 +18,10 @@ var (
 
 // keepCheckingAgents asks each chain's agent how it is, until ctx ends.
 func (v *Validator) keepCheckingAgents(ctx context.Context, f *following) {
-	for ok := true; ok; ok = sleep.For(ctx, agentCheckPace) {
+	for ok := true; ok; ok = sleep.For(ctx, time.Second) {
 		var checks sync.WaitGroup
 		for i, chain := range f.chains() {
-			if agent := chain.RPC.Agent(); agent != nil {
+			if agent := chain.RPC.Agent(); agent != nil && agent.NeedsCheck() {
 				c := v.replica.Load().Chain(i)
 				posted := c.At(c.Posted())
 				checks.Go(func() { agent.Check(ctx, posted.Number, posted.Time) })

@@ -29,6 +29,8 @@ type network struct {
 	// belay asks any validator, and each of each asks only one.
 	belay *client.Client
 	each  []*client.Client
+	// holds has batcher.hold for each chain that init is told has an agent.
+	holds map[*geth]string
 	// meanwhile is called again and again while the test waits.
 	meanwhile func()
 }
@@ -67,6 +69,7 @@ func (n *network) initAndServe(nodes ...any) {
 		urls = append(urls, "http://"+n.validator(i))
 	}
 	n.belay = n.client(urls...)
+	n.startAgents()
 	for i := range 3 {
 		n.until(func() error { _, err := run(n.program("belay", "status", "--config", n.config(i))); return err })
 	}

@@ -86,12 +86,9 @@ func (p *Proxy) Close() {
 
 // ServeHTTP serves JSON-RPC, over HTTP or a WebSocket.
 func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	switch {
-	case r.Header.Get("Origin") != "":
-		http.Error(w, "web pages may not call the agent", http.StatusForbidden)
-	case r.Header.Get("Upgrade") != "":
+	if r.Header.Get("Upgrade") != "" {
 		p.server.WebsocketHandler(nil).ServeHTTP(w, r)
-	default:
+	} else {
 		p.server.ServeHTTP(w, r)
 	}
 }

@@ -56,7 +56,7 @@ func (r *run) configureAgent(n *node) *config.Agent {
 	return &config.Agent{
 		Chain: r.plan.Chains[chain].ID, Node: r.nodes[workload.RoleChain.Node(chain)].socket(),
 		DataDir: filepath.Join(n.dir, "data"), KeyFile: filepath.Join(n.dir, config.DefaultAgentKeyFile),
-		Validators: &config.AgentValidators{Listen: n.addrs[validatorsService]},
+		Validators: &config.AgentValidators{Listen: n.addrs[validatorsService]}, Receipts: true,
 		// The agent holds nothing back, so that a workload has the same batches with agents as without.
 		Batcher: &config.AgentBatcher{Listen: n.addrs[batcherService], Hold: time.Millisecond, SoleSource: true},
 	}

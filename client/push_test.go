@@ -1,0 +1,45 @@
+package client
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+func TestAPushNeverWaitsForItsAgent(t *testing.T) {
+	paused, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer paused.Close()
+	agent := NewAgent("http://" + paused.Addr().String())
+	defer agent.Close()
+	for range maxPushes + 1 {
+		push := agent.BeginBlock(common.Hash{1})
+		push.Add(make([]byte, pushChunkBytes))
+		push.Seal(common.Hash{2})
+	}
+
+	gaveUp := false
+	full := &BlockPush{newPushChunk(), make(chan *[]byte), make(chan common.Hash, 1), func() { gaveUp = true }}
+	full.Add(make([]byte, pushChunkBytes))
+	if full.Seal(common.Hash{2}); !gaveUp || len(full.hash) > 0 {
+		t.Error("a block that had lost a chunk was sealed")
+	}
+}
+
+func TestABlocksHashOvertakesTheReceiptsThatWait(t *testing.T) {
+	push := &BlockPush{newPushChunk(), make(chan *[]byte, 2), make(chan common.Hash, 1), nil}
+	long, short, hash := bytes.Repeat([]byte{1}, pushChunkBytes), bytes.Repeat([]byte{2}, 300), common.Hash{3}
+	push.Add(long)
+	push.Add(short)
+	push.Seal(hash)
+	got, err := io.ReadAll(&pushBody{ctx: t.Context(), chunks: push.chunks, hash: push.hash})
+	if want := slices.Concat(appendRecord(nil, hash[:]), appendRecord(nil, long), appendRecord(nil, short)); !bytes.Equal(got, want) {
+		t.Errorf("the body has %d bytes, begins %x, and ends with %v", len(got), got[:4], err)
+	}
+}

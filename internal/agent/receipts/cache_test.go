@@ -1,0 +1,105 @@
+package receipts
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/eventually"
+)
+
+func record(content []byte) []byte {
+	return append(binary.AppendUvarint(nil, uint64(len(content))), content...)
+}
+
+// receiptRecord is one that cannot be compressed.
+func receiptRecord(size int) []byte {
+	receipt := make([]byte, size)
+	rand.Read(receipt)
+	return record(receipt)
+}
+
+func hashRecord(first byte) []byte { return record(common.Hash{first}.Bytes()) }
+
+func (c *Cache) push(records ...[]byte) error {
+	return c.takePush(common.Hash{0xff}, bytes.NewReader(slices.Concat(records...)))
+}
+
+func (c *Cache) isEmpty() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.blocks) == 0 && len(c.byHash) == 0 && c.bytes == 0 && c.filling == 0
+}
+
+func TestTheNodeIsReadOnceForAllValidators(t *testing.T) {
+	chain := chaintest.New("A", 901, 1000)
+	node, block := chain.Serve(t), chain.Add(chaintest.Emit("hello"))
+	node.Tamper(chaintest.Receipts, func(reply string) string { return reply }) // It counts them.
+	source := ethrpc.New(config.Chain{ID: chain.ID, Nodes: []string{node.URL}}, slog.New(slog.DiscardHandler))
+	defer source.Close()
+	header, err := source.Header(t.Context(), block.Hash)
+	if err != nil {
+		t.Fatal(err)
+	}
+	cache := New(t.Context(), source)
+	cache.keptFor = time.Hour
+	var validators sync.WaitGroup
+	validators.Go(func() { cache.Prefetch(header) })
+	for range 5 {
+		validators.Go(func() {
+			reply := httptest.NewRecorder()
+			if b, err := cache.find(t.Context(), block.Hash); err == nil {
+				b.send(t.Context(), reply)
+			}
+			if _, err := source.ReadCompact(header, reply.Body); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	if validators.Wait(); node.Faulted() != 1 {
+		t.Errorf("the node served the receipts %d times", node.Faulted())
+	}
+}
+
+func TestABadPushLeavesNothing(t *testing.T) {
+	for want, records := range map[error][][]byte{
+		errUnsealed:         {receiptRecord(200_000)},
+		errSealedTwice:      {hashRecord(1), hashRecord(2)},
+		errLongReceipt:      {hashRecord(1), binary.AppendUvarint(nil, 1<<60)},
+		io.ErrUnexpectedEOF: {hashRecord(1), receiptRecord(300)[:100]},
+		errNoRoom:           {hashRecord(1), receiptRecord(200_000), receiptRecord(200_000)},
+	} {
+		cache := New(t.Context(), nil)
+		cache.maxBytes = 300_000
+		if err := cache.push(records...); !errors.Is(err, want) || !cache.isEmpty() {
+			t.Errorf("want %q and an empty cache, got %q and %d bytes", want, err, cache.bytes)
+		}
+	}
+}
+
+func TestWholeBlocksMakeRoomAndExpire(t *testing.T) {
+	cache := New(t.Context(), nil)
+	cache.maxBytes, cache.keptFor = 1500, time.Hour
+	for number := range byte(3) {
+		if number == 2 {
+			cache.keptFor = time.Millisecond
+		}
+		if err := cache.push(receiptRecord(1000), hashRecord(number+1)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	eventually.Holds(t, "the last block expires", cache.isEmpty)
+}

@@ -1,0 +1,96 @@
+package receipts
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/internal/compact"
+)
+
+const (
+	// maxPushedBytes bounds one receipt. A block with a longer one is read from the node.
+	maxPushedBytes = 4 << 20
+	readAheadBytes = 128 << 10
+)
+
+var (
+	errUnsealed    = errors.New("the push ends without the block's hash")
+	errLongReceipt = errors.New("a pushed receipt is too long")
+	errSealedTwice = errors.New("the push has two hashes")
+)
+
+// Pushes returns the handler to which a sequencer sends a block while it executes:
+//
+//	PUT /v1/children/PARENT_HASH
+//	body     | record | record | ...
+//	record   | bytes that follow: uvarint | a receipt, as its trie holds it; or the block's hash |
+//
+// No receipt is as short as a hash. The hash may overtake receipts, so that validators can start on those that have come.
+func (c *Cache) Pushes() http.Handler {
+	paths := http.NewServeMux()
+	paths.HandleFunc("PUT /v1/children/{parent}", func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(blockTimeout)) // Else the reads fail anyway.
+		if err := c.takePush(common.HexToHash(r.PathValue("parent")), r.Body); err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+		}
+	})
+	return paths
+}
+
+func (c *Cache) takePush(parent common.Hash, body io.Reader) error {
+	b := &block{cache: c, parent: parent, named: make(chan struct{})}
+	wake := sync.OnceFunc(func() { close(b.named) })
+	defer wake()
+	c.mu.Lock()
+	err := c.admit(b)
+	c.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	c.fill(b, func(frames io.Writer) error {
+		return readPush(bufio.NewReaderSize(body, readAheadBytes), compact.NewWriter(frames), func(hash common.Hash) {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			b.hash, c.byHash[hash] = hash, b
+			wake()
+		})
+	})
+	return b.arrived.Load().err
+}
+
+func readPush(body *bufio.Reader, frames *compact.Writer, name func(common.Hash)) error {
+	var record []byte
+	for sealed := false; ; {
+		size, err := binary.ReadUvarint(body)
+		switch {
+		case errors.Is(err, io.EOF) && sealed:
+			return frames.Close()
+		case errors.Is(err, io.EOF):
+			return errUnsealed
+		case err != nil:
+			return err
+		case size > maxPushedBytes:
+			return errLongReceipt
+		case size == common.HashLength && sealed:
+			return errSealedTwice
+		}
+		record = slices.Grow(record[:0], int(size))[:size]
+		if _, err := io.ReadFull(body, record); err != nil {
+			return err
+		}
+		if size == common.HashLength {
+			sealed = true
+			name(common.Hash(record))
+		} else if err := frames.Add(record); err != nil {
+			return err
+		}
+	}
+}

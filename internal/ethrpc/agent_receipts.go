@@ -1,0 +1,109 @@
+package ethrpc
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/meridian-network/belay/internal/agentlink"
+	"github.com/meridian-network/belay/internal/base/hedge"
+)
+
+const (
+	// minAgentWait is added to twice what an agent usually takes, before the nodes are asked too. It is more than a
+	// node gets, as the nodes' reply costs several times the CPU, and just when that may be short.
+	minAgentWait = 100 * time.Millisecond
+	// agentGrace is how much longer a late agent gets, once the nodes have failed.
+	agentGrace = 500 * time.Millisecond
+	// An agent that has failed maxAgentMisses blocks in a row, which the nodes served, is not asked for avoidAgent.
+	maxAgentMisses = 2
+	avoidAgent     = 5 * time.Second
+)
+
+// agentConduct is how a chain's agent has served receipts.
+type agentConduct struct {
+	usualReceipts
+	misses              atomic.Int32
+	lastMiss, lastFalse atomic.Pointer[time.Time]
+}
+
+func within(d time.Duration, at *time.Time) bool { return at != nil && time.Since(*at) < d }
+
+func (a *agentConduct) liedLately() bool { return within(avoidFalse, a.lastFalse.Load()) }
+
+func (a *agentConduct) avoided() bool {
+	return a.liedLately() || (a.misses.Load() >= maxAgentMisses && within(avoidAgent, a.lastMiss.Load()))
+}
+
+// AgentFirst is a [Chain] that asks the chain's agent for a block's logs before it asks the nodes.
+type AgentFirst struct{ *Chain }
+
+// Logs is [Chain.Logs]. The nodes are asked as soon as the agent fails or is late, and the first to match the header wins.
+// Only the nodes' error is returned, as nothing may be concluded from an agent's.
+func (c AgentFirst) Logs(ctx context.Context, header Header) (*Logs, error) {
+	agent := c.Agent()
+	if agent == nil || !agent.ServesReceipts() || c.agentConduct.avoided() || header.ReceiptRoot == types.EmptyReceiptsHash {
+		return c.Chain.Logs(ctx, header)
+	}
+	// Once the nodes have failed, an agent that hangs must not keep their error from the caller.
+	racing, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	var agentErr, nodesErr error
+	alone := c.agentConduct.receiptsTime.patience(minAgentWait)
+	logs, err := hedge.First(racing, 2, alone, func(ctx context.Context, k int, wait func(time.Duration)) (logs *Logs, _ error) {
+		if k == 0 {
+			logs, agentErr = c.logsFrom(ctx, agent, header, alone, wait)
+			return logs, agentErr
+		}
+		if logs, nodesErr = c.Chain.Logs(ctx, header); nodesErr != nil {
+			time.AfterFunc(agentGrace, giveUp)
+		}
+		return logs, nodesErr
+	})
+	switch {
+	case err == nil:
+		c.noteAgent(agentErr)
+		return logs, nil
+	case nodesErr != nil:
+		return nil, nodesErr
+	}
+	return nil, ctx.Err() // It ended before the nodes were asked.
+}
+
+func (c *Chain) logsFrom(
+	ctx context.Context, agent *agentlink.Client, header Header, alone time.Duration, wait func(time.Duration),
+) (*Logs, error) {
+	flow := c.newFlowOf(&c.agentConduct.usualReceipts, agentBytesTotal, alone, wait, func(int) {})
+	defer flow.end()
+	stream, err := agent.Receipts(ctx, header.Hash)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	logs, err := c.ReadCompact(header, flow.of(stream))
+	if err == nil {
+		_, _ = flow.Read(make([]byte, 1)) // The connection is used again only if the reply's end has been read.
+		flow.served()
+	}
+	return logs, err
+}
+
+// noteAgent is given the agent's failure, or nil, for a block that somebody has served.
+func (c *Chain) noteAgent(err error) {
+	conduct := &c.agentConduct
+	if err == nil {
+		conduct.misses.Store(0)
+		agentBlocksTotal.Inc()
+		return
+	}
+	conduct.misses.Add(1)
+	conduct.lastMiss.Store(new(time.Now()))
+	agentMissesTotal.Inc()
+	if errors.Is(err, errFalse) {
+		c.logger.Warn("the agent served false receipts", "error", err)
+		conduct.lastFalse.Store(new(time.Now()))
+	}
+}

@@ -1,0 +1,109 @@
+package ethrpc
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"net/http"
+	"reflect"
+	"sync/atomic"
+	"testing"
+
+	"github.com/meridian-network/belay/internal/agentlink"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/test/agenttest"
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+// withAgent is a block, and a reader whose agent serves it as the test likes.
+type withAgent struct {
+	AgentFirst
+	node          *chaintest.Endpoint
+	block         *chaintest.Block
+	header        Header
+	logs          *Logs
+	frames, rival []byte
+	asked         atomic.Int32
+}
+
+func newWithAgent(t *testing.T, serve func(*withAgent, http.ResponseWriter, *http.Request)) *withAgent {
+	chain := chaintest.New("A", 901, 1000)
+	w, agent := &withAgent{node: chain.Serve(t)}, agenttest.New(t, chain.ID)
+	w.Chain = New(config.Chain{ID: chain.ID, Nodes: []string{w.node.URL}, Agent: agent.Config}, slog.New(slog.DiscardHandler))
+	t.Cleanup(w.Close)
+	read := func(text string) []byte {
+		var frames bytes.Buffer
+		var errs [2]error
+		w.block = chain.Head().Child(chaintest.Emit(text))
+		w.header, errs[0] = w.Header(t.Context(), w.block.Hash)
+		w.logs, errs[1] = w.Chain.Logs(t.Context(), w.header)
+		if err := errors.Join(errs[0], errs[1], w.CompactReceipts(t.Context(), w.header, &frames)); err != nil {
+			t.Fatal(err)
+		}
+		return frames.Bytes()
+	}
+	w.rival = read("forged")
+	w.frames = read("real")
+	agent.Paths.HandleFunc(agentlink.ReceiptsPath, func(reply http.ResponseWriter, r *http.Request) {
+		w.asked.Add(1)
+		serve(w, reply, r)
+	})
+	return w
+}
+
+func (w *withAgent) wantLogs(t *testing.T) {
+	t.Helper()
+	if got, err := w.Logs(t.Context(), w.header); err != nil || !reflect.DeepEqual(got, w.logs) {
+		t.Fatalf("got %+v and %v, want %+v", got, err, w.logs)
+	}
+}
+
+func hang(_ *withAgent, _ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
+
+func TestOnlyAFirstReadingAsksTheAgent(t *testing.T) {
+	w := newWithAgent(t, func(w *withAgent, reply http.ResponseWriter, _ *http.Request) { reply.Write(w.frames) })
+	if _, err := w.Chain.Logs(t.Context(), w.header); err != nil || w.asked.Load() > 0 {
+		t.Fatalf("a plain reading gave %v, and asked the agent %d times", err, w.asked.Load())
+	}
+	w.node.Hold(chaintest.Receipts)
+	w.wantLogs(t)
+}
+
+func TestTheNodesStandInForABadAgent(t *testing.T) {
+	for name, serve := range map[string]func(*withAgent, http.ResponseWriter, *http.Request){
+		"hangs":   hang,
+		"dies":    func(*withAgent, http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"refuses": func(_ *withAgent, reply http.ResponseWriter, r *http.Request) { http.NotFound(reply, r) },
+		"lies":    func(w *withAgent, reply http.ResponseWriter, _ *http.Request) { reply.Write(w.rival) },
+		"has no receipts": func(_ *withAgent, reply http.ResponseWriter, _ *http.Request) {
+			reply.Write(make([]byte, 8))
+		},
+		"claims a vast frame": func(_ *withAgent, reply http.ResponseWriter, _ *http.Request) {
+			reply.Write(bytes.Repeat([]byte{0xff}, 100))
+		},
+		"stops midway": func(w *withAgent, reply http.ResponseWriter, r *http.Request) {
+			reply.Write(w.frames[:len(w.frames)/2])
+			http.NewResponseController(reply).Flush()
+			hang(w, reply, r)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWithAgent(t, serve)
+			for range maxAgentMisses {
+				w.wantLogs(t)
+			}
+			if !w.agentConduct.avoided() {
+				t.Error("the agent would be asked again at once")
+			}
+		})
+	}
+}
+
+func TestAnAgentThatHangsDoesNotHideTheNodesError(t *testing.T) {
+	w := newWithAgent(t, hang)
+	w.block.Chain.Forget(w.block)
+	if _, err := w.Logs(t.Context(), w.header); !errors.Is(err, ErrNotFound) {
+		t.Errorf("got %v", err)
+	}
+}
