@@ -36,6 +36,7 @@ type roleFlags struct {
 	// Only sequencers have these.
 	settlement string
 	agents     []string
+	pushTo     []string
 	oldBelay   bool
 }
 
@@ -83,6 +84,7 @@ func (f *roleFlags) declareClient(cmd *cobra.Command) {
 func (f *roleFlags) declareSequencer(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.settlement, "settlement", "", "settlement's URL")
 	cmd.Flags().StringSliceVar(&f.agents, "agents", nil, "the URL at which each chain's agent serves its batcher, in order")
+	cmd.Flags().StringSliceVar(&f.pushTo, "push-to", nil, "the URL at which each chain's agent takes receipts, in order")
 	// --old-belay lets a present Meridian drive an early validator, to compare the two. No gain was measured. It is off by default, as
 	// the sequencer then has no key, and takes whole notices. The runner gives it when --belay names such a build. No journal entry
 	// covers the flag, but journal/baseline.md has such a run.
@@ -170,7 +172,7 @@ func (f *roleFlags) runChain(ctx context.Context, feeds *feed.Shared) error {
 	return sequencer.Run(ctx, sequencer.Options{
 		Workload: f.workload, Index: f.index, Start: f.start, Endless: f.endless, Dir: f.dir, Listen: f.listen,
 		Chains: f.chains, Settlement: f.settlement, Validators: f.validators, KeyFile: f.keyFile,
-		Agents: f.agents, OldBelay: f.oldBelay, Restart: f.restart, Feeds: feeds,
+		Agents: f.agents, PushTo: f.pushTo, OldBelay: f.oldBelay, Restart: f.restart, Feeds: feeds,
 	})
 }
 

@@ -57,9 +57,18 @@ func (r *run) configureAgent(n *node) *config.Agent {
 		Chain: r.plan.Chains[chain].ID, Node: r.nodes[workload.RoleChain.Node(chain)].socket(),
 		DataDir: filepath.Join(n.dir, "data"), KeyFile: filepath.Join(n.dir, config.DefaultAgentKeyFile),
 		Validators: &config.AgentValidators{Listen: n.addrs[validatorsService]}, Receipts: true,
+		Sequencer: &config.AgentSequencer{Listen: n.addrs[sequencerService]},
 		// The agent holds nothing back, so that a workload has the same batches with agents as without.
 		Batcher: &config.AgentBatcher{Listen: n.addrs[batcherService], Hold: time.Millisecond, SoleSource: true},
 	}
+}
+
+// pushURLs lists where each chain's agent takes its sequencer's receipts.
+func (r *run) pushURLs() (urls []string) {
+	for _, name := range r.Workload.Agents() {
+		urls = append(urls, r.nodes[name].url(sequencerService))
+	}
+	return urls
 }
 
 // agentKey follows from the run's secret, which every machine has.

@@ -27,6 +27,7 @@ const (
 const (
 	batcherService service = iota
 	validatorsService
+	sequencerService
 	agentServices
 )
 
