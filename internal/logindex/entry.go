@@ -1,11 +1,11 @@
 package logindex
 
 import (
-	"crypto/sha256"
 	"crypto/subtle"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/internal/base/hashing"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -32,12 +32,17 @@ func (f format) compare(in *record, stored entry, claim message.Claim) Result {
 // fingerprint is SHA-256((secret XOR the start of the block's hash) ++ checksum), cut short. The input has one
 // length and fits one compression, so HMAC's second pass would add nothing.
 func (f format) fingerprint(in *record, checksum common.Hash) entry {
-	var input [len(f.secret) + common.HashLength]byte
-	copy(input[:], f.secret[:])
+	var one [1]hashing.Keyed
+	*(*entry)(one[0][:]), *(*common.Hash)(one[0][entryBytes:]) = f.keyOf(in), checksum
+	hashing.SumKeyed(one[:])
+	return entry(one[0][:])
+}
+
+// keyOf returns the key of a block's fingerprints.
+func (f format) keyOf(in *record) entry {
+	key := entry(f.secret)
 	if in.salted {
-		subtle.XORBytes(input[:], f.secret[:], in.Hash[:])
+		subtle.XORBytes(key[:], key[:], in.Hash[:])
 	}
-	copy(input[len(f.secret):], checksum[:])
-	digest := sha256.Sum256(input[:])
-	return entry(digest[:])
+	return key
 }

@@ -163,9 +163,14 @@ func (f format) fillPage(p *packed, number int, logHashes []common.Hash) {
 		at.LogIndex = uint32(number*pageEntries + i)
 		return at
 	})
-	for _, checksum := range checksums {
-		e := f.fingerprint(&p.record, checksum)
-		page = append(page, e[:]...)
+	var inputs [pageEntries]hashing.Keyed
+	key := f.keyOf(&p.record)
+	for i := range checksums {
+		*(*entry)(inputs[i][:]), *(*common.Hash)(inputs[i][entryBytes:]) = key, checksums[i]
+	}
+	hashing.SumKeyed(inputs[:len(checksums)])
+	for i := range checksums {
+		page = append(page, inputs[i][:entryBytes]...)
 	}
 	binary.BigEndian.PutUint64(page[len(page):][:sumBytes], sum(f.pageSeed(&p.Block)+uint64(number), page))
 }
