@@ -30,7 +30,7 @@ echo '| Guard disabled | The test that notices |'
 echo '|---|---|'
 
 # Confirming the agreed log.
-guard 'A check is answered from an unconfirmed state' check/inquiry.go 'confirmed.State != q.State' 'false && confirmed != nil' test/stories AWokenValidator
+guard 'A check is answered from an unconfirmed state' check/round.go 'settled: c.sources.Load() == nil}' 'settled: true}; if c.sources.Load() != nil { r.snapshot = c.Replica.Load() }' test/stories AWokenValidator
 guard 'A confirmation may be older than the question' cluster/tally.go 't.began.Before(q.Arrived)' 't.began.Before(q.Arrived.Add(-500 * time.Millisecond))' internal/cluster .
 guard 'A validator need not catch up with the voters' cluster/tally.go '!t.reaches(q.first.mark)' 't.secured == nil' internal/cluster .
 guard 'A restarted voter counts before it has recovered' cluster/barrier.go 'serving.RosterAt, index)' '0*serving.RosterAt, index)' internal/cluster .
@@ -129,7 +129,7 @@ guard 'Room: a refused block is waited for though it is listed' logindex/onlycop
 # Deciding a check.
 guard 'Support is reused for another state' check/support.go 's.state == state && ' '' internal/check .
 guard 'Invalid ignores settlement' verdict/proof.go 'f.Outcome == Found || settlement.IsRecorded(w)' 'true' internal/verdict .
-guard 'Cross-safe ignores settlement' check/evidence.go 'e.SettlementStands() || e.restsOnWhatStands(i, b)' 'true' test/stories SilentSettlementStops
+guard 'Cross-safe ignores settlement' check/evidence.go 'e.SettlementStands() || e.restsOnWhatStands(b)' 'true' test/stories SilentSettlementStops
 guard 'A posted block proves a log absent before it is sound' verdict/proof.go 'min(lastingOf(c), c.Height(api.CrossUnsafe))' 'c.Posted()' test/stories MayBeInvalidProves
 guard 'A check may execute on an unknown chain' check/evidence.go 'e.State.IndexOf(on); !known' 'e.State.IndexOf(on); false && known' test/stories OnAnUnknownChain
 

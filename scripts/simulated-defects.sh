@@ -73,7 +73,7 @@ echo '| Defect | What finds it |'
 echo '|---|---|'
 
 # Guards, disabled.
-defect 'A check is answered from an unconfirmed state' check/inquiry.go 'confirmed.State != q.State' 'false && confirmed != nil'
+defect 'A check is answered from an unconfirmed state' check/round.go 'settled: c.sources.Load() == nil}' 'settled: true}; if c.sources.Load() != nil { r.snapshot = c.Replica.Load() }'
 defect 'A confirmation may be older than the question' cluster/tally.go 't.began.Before(q.Arrived)' 't.began.Before(q.Arrived.Add(-500 * time.Millisecond))'
 defect 'A validator need not catch up with the voters' cluster/tally.go '!t.reaches(q.first.mark)' 't.secured == nil'
 defect 'A halt is acknowledged unconfirmed' quorum/change.go $'if snapshot, err = a.Read(ctx); err != nil {\n\t\treturn nil, ErrOutcomeUnknown' \

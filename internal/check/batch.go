@@ -10,6 +10,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/rpc/admit"
+	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -48,6 +49,8 @@ type Batch struct {
 	// Answers has one for each question. So does Events, which is nil unless a retry is worth deciding again.
 	Answers []api.Answer
 	Events  []*Event
+	// hits is a [Checker]'s room for one for each claim.
+	hits []verdict.Hit
 
 	// memory covers a batch that is pooled, which is one from [NewBatch].
 	memory admit.Loan
@@ -61,7 +64,7 @@ var (
 	batches = sync.Pool{New: func() any { return &Batch{pooled: true} }}
 
 	questionBytes = sizeOf[Question]() + sizeOf[api.Answer]() + sizeOf[*Event]()
-	claimBytes    = sizeOf[message.Claim]()
+	claimBytes    = sizeOf[message.Claim]() + sizeOf[verdict.Hit]()
 	batchBytes    = sizeOf[Batch]()
 )
 

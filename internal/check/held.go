@@ -41,7 +41,7 @@ var (
 	waiterBytes = sizeOf[waiter]() + 4*sizeOf[*waiter]()
 )
 
-func bytesToKeep(q *Question) int { return waiterBytes + len(q.Claims)*claimBytes }
+func bytesToKeep(q *Question) int { return waiterBytes + max(0, len(q.Claims)-1)*claimBytes }
 
 // group is the checks of one queue that wait for one event.
 type group struct {
@@ -197,6 +197,9 @@ func (q *Queue) decideAgain(ctx context.Context, g *group) {
 	clear(b.Questions)
 	clear(b.Events)
 	b.Questions, b.Round = b.Questions[:0], Round{}
+	if cap(b.hits) > 4*claimsPerStep {
+		b.hits = nil // Only a vast check paid for that room.
+	}
 }
 
 // expire answers the checks whose waits are up. One that waits for nodes first hears from them.

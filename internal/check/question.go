@@ -30,6 +30,11 @@ type Question struct {
 	GiveBack GiveBack
 }
 
+// mayBeHeld reports whether a retry is worth an event.
+func (q *Question) mayBeHeld(reason api.Reason) bool {
+	return q.Wait > 0 && (q.GiveBack != IfUnsure || !reason.Unsure())
+}
+
 // WaitOf returns the wait that a client gets if it asks for so many milliseconds.
 func WaitOf(milliseconds uint64) time.Duration {
 	return time.Duration(min(milliseconds, uint64(maxWait.Milliseconds()))) * time.Millisecond

@@ -14,7 +14,7 @@ import (
 
 // withSiblings gives a chain more rolled-back blocks 1 than the core lists at once. They fell in the order of their hashes.
 func withSiblings(t *testing.T) (q *inquiry, siblings []api.Block) {
-	q = &inquiry{Inquiry: new(check.Inquiry)}
+	q = &inquiry{Evidence: new(check.Evidence)}
 	q.State = new(safety.State)
 	apply := func(record safety.Record) {
 		var err error
@@ -53,7 +53,7 @@ func TestABlockIsReportedAmongAnyNumberOfSiblings(t *testing.T) {
 // Block 2 is voided, with block 3. A second notice then voids block 1, and lists only that. At last the chain obeys.
 func TestAnInvalidBlocksReportNamesTheNoticeThatListsIt(t *testing.T) {
 	t.Parallel()
-	q, id := &inquiry{Inquiry: new(check.Inquiry)}, message.ChainIDFromUint64(1)
+	q, id := &inquiry{Evidence: new(check.Evidence)}, message.ChainIDFromUint64(1)
 	q.State = new(safety.State)
 	apply := func(record safety.Record) {
 		var err error

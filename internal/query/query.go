@@ -38,9 +38,9 @@ type Sources struct {
 func (e *Explainer) Follow(sources *Sources) { e.sources.Store(sources) }
 
 // inquiry has the same evidence as a check.
-type inquiry struct{ *check.Inquiry }
+type inquiry struct{ *check.Evidence }
 
 // inquire reports false if a quorum has not confirmed the state that explain was last given.
 func (e *Explainer) inquire(ctx context.Context, explain func(*inquiry)) bool {
-	return e.Checker.Inquire(ctx, rpc.Keyless(ctx), func(q *check.Inquiry, _ bool) { explain(&inquiry{q}) })
+	return e.Checker.Inquire(ctx, rpc.Keyless(ctx), func(q *check.Evidence) { explain(&inquiry{q}) })
 }

@@ -71,7 +71,12 @@ func (a *Access) Confirmed(ctx context.Context, arrived time.Time) (snapshot *cl
 		defer cancel()
 		snapshot, err = a.Confirmer.Await(ctx, arrived)
 	}
-	return snapshot, err == nil && snapshot.Network() != nil && !a.Health.Diverged() && !snapshot.TakenOver()
+	return snapshot, err == nil && a.Usable(snapshot)
+}
+
+// Usable reports whether the validator may answer from a snapshot that is confirmed.
+func (a *Access) Usable(snapshot *cluster.Snapshot) bool {
+	return snapshot.Network() != nil && !a.Health.Diverged() && !snapshot.TakenOver()
 }
 
 // noWait has ended, so that a wait with it only looks.

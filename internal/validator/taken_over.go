@@ -40,6 +40,6 @@ func (v *Validator) closedWithoutSettlement(ctx context.Context, state *safety.S
 // readsSettlementAnew asks settlement's nodes, as a check would. The validator may just have started, or woken.
 func (v *Validator) readsSettlementAnew(ctx context.Context) bool {
 	read := false
-	confirmed := v.inquire(ctx, func(q *inquiry, _ bool) { read = q.ReadsSettlement() })
+	confirmed := v.inquire(ctx, func(q *inquiry) { read = q.ReadsSettlement() })
 	return confirmed && read
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +15,48 @@ import (
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/chaintest"
 )
+
+// streamBatch sends some checks as one batch, on a WebSocket that gets its reply in parts. nextPart returns the next, in words.
+func streamBatch(t *testing.T, address string, checks ...api.Check) (nextPart func() []string) {
+	var calls []any
+	for id, check := range checks {
+		calls = append(calls, map[string]any{"jsonrpc": "2.0", "id": id, "method": "belay_check", "params": []any{check}})
+	}
+	batch, err := json.Marshal(calls)
+	must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	options := &websocket.DialOptions{Subprotocols: []string{api.StreamProtocol}}
+	socket, _, err := websocket.Dial(ctx, "ws://"+address, options) //nolint:bodyclose // Dial closes it.
+	must(t, err)
+	t.Cleanup(func() { _ = socket.CloseNow() })
+	must(t, socket.Write(ctx, websocket.MessageText, batch))
+	return func() (answers []string) {
+		_, text, err := socket.Read(ctx)
+		must(t, err)
+		var replies []struct{ Result api.Answer }
+		must(t, json.Unmarshal(text, &replies))
+		for _, reply := range replies {
+			answers = append(answers, inWords(reply.Result))
+		}
+		return answers
+	}
+}
+
+// A forgery is invalid only once its chain's node has been asked, and B's does not answer.
+func TestCheck_OneThatNeedsAPollDelaysNoOtherOfItsBatch(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.A.Add(hello), n.B.Add(hello)
+	// The validator waits for a node for only a second, and a starved test may miss that.
+	waitFor(t, "the valid check to be answered first", func() bool {
+		v.shows("cross-unsafe", a1, b1)
+		v.says(forged(b1.Message(0)), "invalid no-such-log")
+		v.endpoints[n.B].Hold(chaintest.Everything)
+		defer v.endpoints[n.B].Heal()
+		forgery, real := checkOf(forged(b1.Message(0)), api.CrossUnsafe), checkOf(a1.Message(0), api.CrossUnsafe)
+		return slices.Equal(streamBatch(t, v.config.Listen.RPC, forgery, real)(), []string{"valid cross-unsafe"})
+	})
+}
 
 // Two checks are held in one batch. One names a block that A has not built, and becomes invalid as soon as A passes
 // its timestamp. The other stays in doubt, as B is not heard.
@@ -29,29 +72,15 @@ func TestCheck_AHeldCheckIsAnsweredThoughAnotherOfItsBatchIsInDoubt(t *testing.T
 			unbuilt.Identifier.BlockNumber = 100
 			v.says(unbuilt, "retry not-seen")
 
-			var calls []any
-			for id, check := range []api.Check{checkOf(unbuilt, api.CrossUnsafe), checkOf(b1.Message(0), api.CrossUnsafe)}[:count] {
-				check.WaitMS = 15_000
-				calls = append(calls, map[string]any{"jsonrpc": "2.0", "id": id, "method": "belay_check", "params": []any{check}})
-			}
-			batch, err := json.Marshal(calls)
-			must(t, err)
-			ctx, cancel := context.WithTimeout(t.Context(), patience)
-			defer cancel()
-			socket, _, err := websocket.Dial(ctx, "ws://"+v.config.Listen.RPC, &websocket.DialOptions{Subprotocols: []string{api.StreamProtocol}}) //nolint:bodyclose // Dial closes it.
-			must(t, err)
-			defer socket.CloseNow() //nolint:errcheck // The test is over.
-			must(t, socket.Write(ctx, websocket.MessageText, batch))
+			checks := []api.Check{checkOf(unbuilt, api.CrossUnsafe), checkOf(b1.Message(0), api.CrossUnsafe)}
+			checks[0].WaitMS, checks[1].WaitMS = 15_000, 15_000
+			nextPart := streamBatch(t, v.config.Listen.RPC, checks[:count]...)
 			time.Sleep(2 * time.Second)
 
 			n.A.Add()
 			v.says(unbuilt, "invalid no-such-log")
 			definite := time.Now()
-			_, text, err := socket.Read(ctx)
-			must(t, err)
-			var replies []struct{ Result api.Answer }
-			must(t, json.Unmarshal(text, &replies))
-			if got := inWords(replies[0].Result); got != "invalid no-such-log" {
+			if got := nextPart()[0]; got != "invalid no-such-log" {
 				t.Errorf("%v after a new check was told invalid, the held one is told %s", time.Since(definite).Round(time.Second), got)
 			}
 		})

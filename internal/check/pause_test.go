@@ -16,18 +16,18 @@ func (e *Event) hasHappened() bool {
 
 func TestNobodysHeldChecksLengthenASequencersPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var w waiting
+		var w pauses
 		var public *Event
 		for range 50_000 {
-			public = w.pause(common.Hash{})
+			public = w.join(common.Hash{}, nil)
 		}
-		sequencers := w.pause(common.Hash{1})
+		sequencers := w.join(common.Hash{1}, nil)
 		time.Sleep(minPause)
 		if synctest.Wait(); !sequencers.hasHappened() || public.hasHappened() {
 			t.Error("the pauses do not go by each one's own checks")
 		}
 		time.Sleep(50_000 * pausePerCheck)
-		if synctest.Wait(); !public.hasHappened() || len(w.pauses) > 0 {
+		if synctest.Wait(); !public.hasHappened() || len(w.current) > 0 {
 			t.Error("the public's pause does not end")
 		}
 	})

@@ -1,0 +1,44 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/verdict"
+	"github.com/meridian-network/belay/message"
+)
+
+// lookUp appends a hit for each claim of some questions, and has the disk begin on those that the table lacks.
+func (e *Evidence) lookUp(tables *verdict.Tables, questions []Question, hits []verdict.Hit) []verdict.Hit {
+	some := make([]*message.Claim, 0, logindex.MaxLookups)
+	for k := range questions {
+		for n := range questions[k].Claims {
+			if len(some) == cap(some) {
+				hits, some = e.lookUpSome(tables, some, hits), some[:0]
+				e.Logs.Yield()
+			}
+			some = append(some, &questions[k].Claims[n])
+		}
+	}
+	return e.lookUpSome(tables, some, hits)
+}
+
+func (e *Evidence) lookUpSome(tables *verdict.Tables, claims []*message.Claim, all []verdict.Hit) []verdict.Hit {
+	all = slices.Grow(all, len(claims))[:len(all)+len(claims)]
+	hits, missed := all[len(all)-len(claims):], 0
+	table := tables.Take(e.State)
+	table.Find(e.Logs.Index, claims, hits)
+	for k := range hits {
+		if hit := &hits[k]; !hit.Found {
+			missed++
+		} else if hit.Level < api.CrossSafe {
+			hit.Stands = table.Stands(hit, e.Readings.Nodes(hit.Chain), e.Arrived)
+		}
+	}
+	tables.Put(table)
+	if missed > 1 {
+		e.Logs.PrefetchMissed(e.State, claims, hits)
+	}
+	return all
+}

@@ -1,0 +1,230 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
+	"github.com/meridian-network/belay/message"
+)
+
+// walk is a scene in which things happen at random.
+type walk struct {
+	*scene
+	*rand.Rand
+	// blocks has all that each chain has built, and silent the sources whose nodes do not answer.
+	blocks [][]*testBlock
+	silent map[int]bool
+}
+
+// try applies a record, unless the core refuses it.
+func (w *walk) try(record safety.Record) {
+	if next, err := w.state.Apply(record); err == nil {
+		w.state = next
+	}
+	for i := range w.heads {
+		for !w.state.Chain(i).IsLive(w.heads[i].Block()) {
+			w.heads[i] = w.heads[i].parent
+		}
+	}
+}
+
+func (w *walk) recent(i, among int) *testBlock {
+	return w.blocks[i][len(w.blocks[i])-1-w.IntN(min(among, len(w.blocks[i])))]
+}
+
+func (w *walk) build(i int) {
+	b, c := w.child(w.heads[i]), w.state.Chain(i)
+	w.blocks[i], w.heads[i] = append(w.blocks[i], b), b
+	w.try(&safety.Head{Chain: uint32(i), Revision: c.Revision(), Base: b.parent.Block(), Headers: []safety.Header{{Hash: b.Hash, Time: b.Time}}})
+	if w.IntN(10) > 0 {
+		w.index(i, b, 3)
+	}
+}
+
+func (w *walk) digest(i int) {
+	for b := w.heads[i]; b.Number > w.state.Chain(i).Matched(); b = b.parent {
+		digest := digestOf(i, b)
+		if source := w.IntN(len(w.heads)); source != i && w.heads[source].Number > w.state.Chain(source).Height(api.Finalized) {
+			digest.Messages, digest.Links = 1, []safety.Link{{Chain: uint32(source), Block: w.heads[source].Block()}}
+		} else if other := (i + 1) % len(w.heads); b == w.heads[i] {
+			digest.Messages, digest.Waits = 1, []safety.Wait{{Chain: uint32(other), Number: w.heads[other].Number + 8}}
+		}
+		w.try(digest)
+	}
+}
+
+// poll has some nodes answer, mostly with the agreed head.
+func (w *walk) poll() {
+	for source := verdict.OfSettlement; source < len(w.heads); source++ {
+		for node := range 3 {
+			switch {
+			case w.silent[source] || w.IntN(4) == 0:
+			case source == verdict.OfSettlement:
+				w.reads(source, node, w.settlement)
+			case w.IntN(8) == 0 && w.heads[source].Number > w.state.Chain(source).Posted():
+				w.reads(source, node, w.child(w.heads[source].parent))
+			default:
+				w.reads(source, node, w.heads[source])
+			}
+		}
+	}
+}
+
+func (w *walk) step() {
+	i := w.IntN(len(w.heads))
+	head := w.heads[i].Block()
+	switch draw := w.IntN(100); {
+	case draw < 25:
+		w.now = w.now.Add(time.Duration(w.ExpFloat64() * float64(200*time.Millisecond)))
+	case draw < 50:
+		w.poll()
+	case draw < 66:
+		w.build(i)
+	case draw < 86:
+		w.digest(i)
+	case draw < 90:
+		w.silent = map[int]bool{w.IntN(2*len(w.heads)) - 1: true}
+	case draw < 93:
+		w.post(w.IntN(3) == 0, w.Perm(len(w.heads))[w.IntN(2):]...)
+	case draw < 95:
+		w.try(&safety.Rewind{Chain: uint32(i), First: head, Last: head})
+	case draw < 96:
+		w.try(&safety.Announce{Chain: uint32(i), First: head, Last: head, Newest: w.state.Newest()})
+	case len(w.state.HaltsInForce()) > 0:
+		w.try(&safety.Resume{Halt: uint64(w.state.HaltsInForce()[0].Number)})
+	case draw < 97:
+		w.try(&safety.Halt{Key: fmt.Sprint(w.Uint64()), ChainID: chainID(i)})
+	}
+}
+
+func (w *walk) question() Question {
+	q := Question{MinLevel: api.Levels[w.IntN(1+w.IntN(4))], Posted: w.IntN(10) == 0}
+	q.Executing = api.Executing{ChainID: chainID(w.IntN(len(w.heads))), Timestamp: hexutil.Uint64(w.now.Unix())}
+	for range 1 + w.IntN(8)/7*w.IntN(4) {
+		i := w.IntN(len(w.heads))
+		claim := claimOf(i, w.recent(i, 1<<w.IntN(8)), w.IntN(3))
+		switch w.IntN(40) {
+		case 0:
+			claim.Checksum[w.IntN(32)]++
+		case 1:
+			claim.Timestamp--
+		case 2:
+			claim.LogIndex += 1 << w.IntN(6)
+		case 3:
+			claim.BlockNumber += 64 // It shares a row with the real one.
+		case 4:
+			claim.ChainID = chainID(i + 1)
+		}
+		q.Claims = append(q.Claims, claim)
+	}
+	return q
+}
+
+// One table lives through a whole walk. Questions arrive out of order, and some are decided on the state before.
+func TestTheTableChangesNoAnswer(t *testing.T) {
+	seen := map[string]int{}
+	for seed := range uint64(12) {
+		w := &walk{scene: newScene(t, 3).withThreeNodes(), Rand: rand.New(rand.NewPCG(seed, 0))}
+		for _, anchor := range w.heads {
+			w.blocks = append(w.blocks, []*testBlock{anchor})
+		}
+		var tables verdict.Tables
+		for step := range 1000 {
+			before := w.state
+			w.step()
+			blank := *w.evidence(new(Supports))
+			if blank.Arrived = w.now.Add(-time.Duration(w.IntN(4)/3*w.IntN(300)) * time.Millisecond); w.IntN(10) == 0 {
+				blank.State = before
+			}
+			questions := make([]Question, 1+w.IntN(1<<w.IntN(8)))
+			for k := range questions {
+				questions[k] = w.question()
+			}
+			quick := blank
+			hits := quick.lookUp(&tables, questions, nil)
+			for _, q := range questions {
+				plain := blank
+				quick.Wanted = nil
+				got, want := quick.check(&q, hits), plain.Check(&q)
+				if got != want || !slices.Equal(quick.Wanted, plain.Wanted) || quick.holdUp != plain.holdUp {
+					t.Fatalf("seed %d, step %d: %+v gets %+v, wanting %v, and not %+v, wanting %v", seed, step, q, got, quick.Wanted, want, plain.Wanted)
+				}
+				requireSameSource(t, &plain, &q.Claims[0], &hits[0])
+				seen[fmt.Sprint(hits[0].Found, hits[0].Stands, " ", cmp.Or(string(want.Reason), want.Level.String()))]++
+				hits = hits[len(q.Claims):]
+			}
+		}
+	}
+	for _, kind := range []string{
+		"true true local-unsafe", "true true cross-unsafe", "true false cross-unsafe", "true false cross-safe", "true false finalized",
+		"true true unconfirmed", "true false unconfirmed", "true true not-seen", "true true halted", "true true below-level",
+		"false false finalized", "false false rolled-back", "false false no-such-log", "false false not-indexed",
+	} {
+		if seen[kind] < 20 {
+			t.Errorf("too few checks were found, stood and were answered as in %q: %v", kind, seen)
+		}
+	}
+}
+
+// requireSameSource holds a hit to what the digester needs of it.
+func requireSameSource(t *testing.T, e *Evidence, claim *message.Claim, hit *verdict.Hit) {
+	if !hit.Found {
+		return
+	}
+	c := e.State.Chain(hit.Chain)
+	f := e.Logs.Compare(c, *claim)
+	if c.ID() != claim.ChainID || f.Outcome != verdict.Found || f.Block.Block != hit.Block || f.Block.Level != hit.Level {
+		t.Fatalf("the table has %+v for %+v", hit, f)
+	}
+}
+
+// BenchmarkDecide decides valid checks of one message, 256 at a time, among 4 million logs in each chain's last three blocks.
+func BenchmarkDecide(b *testing.B) {
+	const logs, batch = 4_000_000, 256
+	for _, chains := range []int{12, 120} {
+		s := newScene(b, chains).withThreeNodes()
+		s.allShowHeads()
+		var questions []Question
+		for range 3 {
+			for i := range chains {
+				block := s.publish(i)
+				s.apply(digestOf(i, block))
+				s.index(i, block, logs/3/chains)
+				for log := 0; log < logs/3/chains; log += 4 {
+					executing := api.Executing{ChainID: chainID(rand.N(chains)), Timestamp: hexutil.Uint64(block.Time)}
+					questions = append(questions, Question{Claims: []message.Claim{claimOf(i, block, log)}, MinLevel: api.CrossUnsafe, Executing: executing})
+				}
+			}
+			s.allShowHeads()
+		}
+		rand.Shuffle(len(questions), func(j, k int) {
+			questions[j].Claims[0], questions[k].Claims[0] = questions[k].Claims[0], questions[j].Claims[0]
+		})
+		for _, withTable := range []bool{false, true} {
+			b.Run(fmt.Sprintf("chains=%d/table=%v", chains, withTable), func(b *testing.B) {
+				tables, supports, hits := new(verdict.Tables), new(Supports), make([]verdict.Hit, batch)
+				for first := 0; b.Loop(); first = (first + batch) % (len(questions) - batch) {
+					e, some := s.evidence(supports), questions[first:first+batch]
+					if withTable {
+						hits = e.lookUp(tables, some, hits[:0])
+					}
+					for k := range some {
+						if answer := e.check(&some[k], hits[k:]); answer.Verdict != api.Valid {
+							b.Fatal(answer)
+						}
+					}
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batch), "ns/message")
+			})
+		}
+	}
+}

@@ -1,0 +1,218 @@
+package check
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+const (
+	// lookPace is how often a held check is decided again though its block has not changed. A log
+	// that has not been found can turn out absent in many ways, such as by its chain passing its timestamp.
+	// One that has been found is lost only by a notice, so foundPace is just a backstop.
+	lookPace, foundPace = 500 * time.Millisecond, 5 * time.Second
+	// A check of a block that is further above its chain's top waits for the one maxAhead above it. That bounds the topics.
+	maxAhead = 8
+	// noChain is the chain of the topic of halted checks.
+	noChain = -1
+)
+
+// topic is what some held checks wait for: a change to one block. Tens of thousands wait for settlement at any time,
+// and most do while a chain is silent. Waking them for anything else would cost more than answering every other check.
+// Every topic also ends with a notice for its chain, and with any change to the halts.
+type topic struct {
+	chain  int
+	number uint64
+	// level is the level that the block must reach, and posted is set if its posting matters too.
+	level  api.Level
+	posted bool
+	// unvouched is set if it is enough that the validator can vouch for the block again.
+	unvouched bool
+	// found is set if all the checks' logs have been found. several is set if they have more than one, so that any notice matters.
+	found, several bool
+}
+
+// topicOf returns the topic of the check that was last decided on some evidence, if its retry has one.
+func topicOf(e *Evidence, q *Question, reason api.Reason) (t topic, ok bool) {
+	if reason == api.ReasonHalted {
+		return topic{chain: noChain}, true
+	}
+	if e.holdUp.claim == nil {
+		return t, false
+	}
+	t.chain, _ = e.State.IndexOf(e.holdUp.claim.ChainID)
+	c := e.State.Chain(t.chain)
+	t.number, t.posted = min(e.holdUp.claim.BlockNumber, c.Top()+maxAhead), q.Posted
+	t.found, t.several = !e.holdUp.unfound, len(q.Claims) > 1
+	switch {
+	case reason == api.ReasonUnconfirmed:
+		// Any other doubt ends only with a poll.
+		t.level, t.unvouched = api.CrossSafe, true
+		return t, t.found && !q.Posted && t.number > c.Height(api.CrossSafe)
+	case e.holdUp.reason == api.ReasonBelowLevel:
+		t.level = q.MinLevel
+	case e.holdUp.reason == api.ReasonNotSeen:
+		t.level = min(q.MinLevel, api.CrossUnsafe)
+	}
+	return t, t.level != 0
+}
+
+// changed reports whether a topic's checks are worth deciding again, as one state has followed another.
+func (t topic) changed(from, to *safety.State) bool {
+	switch {
+	case haltsChanged(from, to), t.several && from.LatestNotice() != to.LatestNotice():
+		return true
+	case t.chain == noChain || t.chain >= len(from.Network().Chains):
+		return false
+	}
+	before, after := headsOf(from.Chain(t.chain)), headsOf(to.Chain(t.chain))
+	passed := func(was, is uint64) bool { return (t.number <= was) != (t.number <= is) }
+	// A block is valid at local-unsafe once it is digested, and at the latest once it is cross-unsafe.
+	level, digestMatters := max(t.level, api.CrossUnsafe), t.level == api.LocalUnsafe
+	return before.notice != after.notice ||
+		passed(before.levels[level], after.levels[level]) ||
+		(digestMatters && passed(before.matched, after.matched)) ||
+		(t.posted && passed(before.posted, after.posted))
+}
+
+func haltsChanged(from, to *safety.State) bool {
+	return len(from.Halts()) != len(to.Halts()) || len(from.HaltsInForce()) != len(to.HaltsInForce())
+}
+
+// heads is all that a topic looks at in its chain.
+type heads struct {
+	levels                  [api.Finalized + 1]uint64
+	matched, posted, notice uint64
+}
+
+func headsOf(c safety.Chain) heads {
+	h := heads{matched: c.Matched(), posted: c.Posted(), notice: c.LastNotice()}
+	for level := api.CrossUnsafe; level <= api.Finalized; level++ {
+		h.levels[level] = c.Height(level)
+	}
+	return h
+}
+
+// topics has an event for each topic that checks wait for, whichever queues they are in.
+type topics struct {
+	// latestState is the validator's, which no quorum has confirmed. latest has that as of now, unless a chain of it has no readings yet.
+	latestState func() *safety.State
+	latest      func() (Evidence, bool)
+
+	mu   sync.Mutex
+	open map[topic]*topicEvent
+	// ofChain has the same events, from those of noChain on. unvouched has those of that kind, and some that have ended.
+	ofChain   [][]*topicEvent
+	unvouched []*topicEvent
+}
+
+type topicEvent struct {
+	Event
+	topic
+	// place is its place among its chain's.
+	place int
+	life  *time.Timer
+}
+
+// join returns the event of a topic, for a check that was decided on some state.
+func (all *topics) join(t topic, decidedOn *safety.State) *Event {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if latest := all.latestState(); latest != decidedOn && t.changed(decidedOn, latest) {
+		return &alreadyHappened
+	}
+	if e := all.open[t]; e != nil {
+		return &e.Event
+	}
+	return &all.begin(t).Event
+}
+
+var alreadyHappened = Event{happened: true}
+
+func (all *topics) begin(t topic) *topicEvent {
+	if all.open == nil {
+		all.open = map[topic]*topicEvent{}
+	}
+	for len(all.ofChain) <= t.chain-noChain {
+		all.ofChain = append(all.ofChain, nil)
+	}
+	list := &all.ofChain[t.chain-noChain]
+	e, life := &topicEvent{topic: t, place: len(*list)}, lookPace
+	if t.found {
+		life = foundPace
+	}
+	all.open[t], *list = e, append(*list, e)
+	e.life = time.AfterFunc(life, func() { all.lockAndEnd(e) })
+	if t.unvouched {
+		if all.unvouched = append(all.unvouched, e); len(all.unvouched) == 1 {
+			go all.watchUnvouched()
+		}
+	}
+	return e
+}
+
+func (all *topics) lockAndEnd(e *topicEvent) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.end(e)
+}
+
+func (all *topics) hasEnded(e *topicEvent) bool { return all.open[e.topic] != e }
+
+func (all *topics) end(e *topicEvent) {
+	if all.hasEnded(e) {
+		return
+	}
+	delete(all.open, e.topic)
+	list := &all.ofChain[e.chain-noChain]
+	(*list)[len(*list)-1].place = e.place
+	*list = swapOut(*list, e.place)
+	e.life.Stop()
+	e.Happen()
+}
+
+func (all *topics) notify(before, after *safety.State) {
+	concernsAll := haltsChanged(before, after) || before.LatestNotice() != after.LatestNotice()
+	moved := func(i int) bool {
+		return i != noChain && i < len(before.Network().Chains) && headsOf(before.Chain(i)) != headsOf(after.Chain(i))
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, list := range all.ofChain {
+		if len(list) == 0 || (!concernsAll && !moved(list[0].chain)) {
+			continue
+		}
+		// Ending one moves only a later one.
+		for _, e := range slices.Backward(list) {
+			if e.changed(before, after) {
+				all.end(e)
+			}
+		}
+	}
+}
+
+// watchUnvouched runs while any block is unvouched. That can end with no change in the agreed state, as the nodes are heard again.
+func (all *topics) watchUnvouched() {
+	for pause := minPause; ; {
+		time.Sleep(pause)
+		all.mu.Lock()
+		all.unvouched = slices.DeleteFunc(all.unvouched, all.hasEnded)
+		events := slices.Clone(all.unvouched)
+		all.mu.Unlock()
+		if len(events) == 0 {
+			return
+		}
+		now, covered := all.latest()
+		for _, e := range events {
+			c := now.State.Chain(e.chain)
+			unsafe := c.Height(api.CrossSafe) < e.number && e.number <= c.Height(api.LocalUnsafe)
+			if covered && unsafe && now.Vouches(e.chain, c.At(e.number)) {
+				all.lockAndEnd(e)
+			}
+		}
+		pause = min(max(minPause, pausePerCheck*time.Duration(len(events))), lookPace)
+	}
+}
