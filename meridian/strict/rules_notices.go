@@ -49,7 +49,9 @@ func (j *judge) judgeRange(f findings, n *notice, fall api.Fall) {
 	}
 	via := j.find(&fall.Via.Block)
 	drawnOn := slices.ContainsFunc(first.links, func(link []*block) bool { return slices.Contains(link, via) })
-	if f.broke(ruleVia, drawnOn && via.named) {
+	// No notice replaces a block that had gone before Belay agreed on it.
+	goneUnseen := drawnOn && *fall.Via == n.Fault && !via.shown && via.absent.meets(0, n.received)
+	if f.broke(ruleVia, (drawnOn && via.named) || goneUnseen) {
 		f.say(ruleVia, n.received, "notice %d (%s) says that %v fell with %v; consumed from: %v", n.Number, n.Cause, first, via, drawnOn)
 	}
 }
@@ -122,7 +124,8 @@ func (j *judge) causeFits(n *notice) bool {
 		// A message is also wrong if it names a log that has gone.
 		return b != nil && (b.bad != nil || b.dead != nil && b.dead.kind != "notice")
 	}
-	return b != nil && (b.absent.meets(0, n.received) || j.excuse(n, b) != "")
+	felled := func(earlier *notice) bool { return earlier.received <= n.received && j.excuse(earlier, b) == byWord }
+	return b != nil && (b.absent.meets(0, n.received) || j.excuse(n, b) != "" || slices.ContainsFunc(j.named[b], felled))
 }
 
 // judgeReturns looks at the statuses from while a chain was back on blocks that a notice had rolled back.

@@ -278,3 +278,17 @@ func TestOnlyAFalseWordFellsAPostedBlockAndOnlyIfItsBatchIsUnread(t *testing.T) 
 		s.want(t, ruleContained, c.broken)
 	}
 }
+
+func TestAConsumerOfAReappearedLogMayFallOnlyIfItCameBeforeTheNotice(t *testing.T) {
+	for published, broken := range map[float64]bool{2.9: false, 3.1: true} {
+		s := newSketch(t)
+		source, twin, consumer := s.build(0), s.build(0), s.build(1, 0)
+		s.publish(1, source)
+		s.publish(2, twin)
+		s.notice(3, api.CauseRollback, source)
+		s.publish(published, consumer)
+		s.via = map[*history.Block]*api.ChainBlock{consumer: {ChainID: s.run.Chains[0].ID, Block: *named(source)}}
+		s.notice(4, api.CauseRollback, consumer)
+		s.want(t, ruleContained, broken)
+	}
+}
