@@ -95,6 +95,9 @@ func (m *machine) compareWithTruth() *lack {
 		}
 		waits = cmp.Or(waits, found)
 	}
+	if waits == nil && m.lacksNotedDigest() {
+		return &lack{"a digest of the archive that was noted stays lost", ""}
+	}
 	if waits != nil && now() > m.storm.endsAt+deadLogsWaitShows && asksForOperator(status) {
 		sched.At(0, m.reviveTheDead)
 	}

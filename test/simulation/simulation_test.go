@@ -49,6 +49,10 @@ func TestSimulation(t *testing.T) {
 			"path: a chain is on a sibling of its target", "path: a chain shows a dropped branch, and builds nothing",
 			"path: replicas keep a branch that their sequencer was told to leave", "path: a takeover is posted",
 		}
+		for _, file := range []string{"", ".voters", ".counts", ".chains", ".archive"} {
+			wanted = append(wanted, "path: a side file is made: "+configFile+".memory"+file)
+		}
+		wanted = append(wanted, "path: a side file is made: data/moves", "path: a side file is made: data/index/archive")
 		for _, f := range slices.Concat(clusterFaults, nodeFaults, chainFaults, ordinaryFaults) {
 			wanted = append(wanted, "fault: "+f.name)
 		}

@@ -11,8 +11,10 @@ import (
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/raftlog"
+	"github.com/meridian-network/belay/internal/retention"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
@@ -62,4 +64,18 @@ func (v *Validator) Foresee(data []byte) (kind string, makesNotice, movesSettlem
 	oldHead, _, _ := before.SettlementHeads()
 	newHead, _, _ := after.SettlementHeads()
 	return kind, after.LatestNotice() > before.LatestNotice(), newHead != oldHead
+}
+
+// Nobody edits a chain's nodes.
+func (v *Validator) keepRereadingNodes(context.Context, *following) {}
+func (v *Validator) rereadNodesFirst()                              {}
+
+// Archive proposes the digest of a chain's first object, as if it had written that.
+func (v *Validator) Archive(ctx context.Context, chain message.ChainID) error {
+	return retention.AgreedDigests{Replica: v.replica}.Replace(ctx, chain, 0, common.Hash{}, common.Hash{1})
+}
+
+// HasArchived reports whether that digest is agreed.
+func (v *Validator) HasArchived(chain message.ChainID) bool {
+	return v.replica.Load().ArchivedDigest(chain, 0) == common.Hash{1}
 }
