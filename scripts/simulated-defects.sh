@@ -79,6 +79,7 @@ defect 'A validator need not catch up with the voters' cluster/tally.go '!t.reac
 defect 'A halt is acknowledged unconfirmed' quorum/change.go $'if snapshot, err = a.Read(ctx); err != nil {\n\t\treturn nil, ErrOutcomeUnknown' \
 	$'if snapshot = a.Replica.Load(); false {\n\t\treturn nil, ErrOutcomeUnknown' '^halt$'
 defect 'A diverged validator answers' quorum/read.go ' && !a.Health.Diverged()' ''
+defect 'A noted digest is never offered again' recovery/lost_digests.go 'return n.reached[head] == head' 'return false'
 defect 'Cross-safe ignores settlement' check/evidence.go $'api.CrossSafe:\n\t\treturn e.SettlementStands()' $'api.CrossSafe:\n\t\treturn true'
 defect 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error) {\n\tsnapshot, err := v.quorum.Read(ctx)' \
 	$'([]api.Notice, error) {\n\tsnapshot, err := v.replica.Load(), error(nil)'

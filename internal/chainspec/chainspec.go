@@ -1,4 +1,4 @@
-// Package chainspec converts between the two descriptions of a network: the configuration's, and the one in the agreed log.
+// Package chainspec converts between a network as it is configured, and as the agreed log has it.
 package chainspec
 
 import (
