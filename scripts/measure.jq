@@ -15,7 +15,7 @@ def worst: if .count > 0 then .max | n else "-" end;
     + " from-rival \(.from_rival_ms | worst) notices \(.notices | worst) resume \(.resume_ms | worst)"),
   (.sent_rollbacks.ms | select(.count > 0) | "sent \(worst)"),
   "undone \(.blocks_undone)",
-  "cores validators \(.all_validator_cores - .agent_cores | n) agents \(.agent_cores | n)"
+  "cores validators \(.all_validator_cores - .agent_cores - .push_cores | n) agents \(.agent_cores | n) push \(.push_cores | n)"
     + " chains \(.simulator.cores.chains | n) entries \(.simulator.cores.entry_points | n)",
   "\(.validator_memory_mb | round) MB",
   (.simulator | select(.late) | "SIMULATOR LATE " + ([.late_ms | to_entries[] | "\(.key) \(.value.p99 | n)"] | join(" ")))

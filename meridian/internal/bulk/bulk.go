@@ -15,6 +15,15 @@ var slots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*2/3))
 // Each cuts the numbers from 0 up to count into pieces of some size, and calls work for each, side by side.
 // Callers take turns piece by piece, so a piece should take a few milliseconds. Each stops early if ctx ends.
 func Each(ctx context.Context, count, size int, work func(first, end int)) error {
+	return each(ctx, cap(slots), count, size, work)
+}
+
+// InOrder is [Each] with one piece after another.
+func InOrder(ctx context.Context, count, size int, work func(first, end int)) error {
+	return each(ctx, 1, count, size, work)
+}
+
+func each(ctx context.Context, workers, count, size int, work func(first, end int)) error {
 	var taken atomic.Int64
 	take := func() {
 		for ctx.Err() == nil {
@@ -30,7 +39,7 @@ func Each(ctx context.Context, count, size int, work func(first, end int)) error
 		}
 	}
 	var helpers sync.WaitGroup
-	for range min(cap(slots), (count+size-1)/size) - 1 {
+	for range min(workers, (count+size-1)/size) - 1 {
 		helpers.Go(take)
 	}
 	take()

@@ -116,6 +116,7 @@ const (
 const (
 	kindLateness kind = iota + 100
 	kindRebuilt
+	kindPushing
 )
 
 func (*Run) kind() kind         { return kindRun }
@@ -199,6 +200,8 @@ func (k kind) blank() Record {
 		return new(Safe)
 	case kindLateness:
 		return new(Lateness)
+	case kindPushing:
+		return new(Pushing)
 	case kindRebuilt:
 		return new(Rebuilt)
 	}

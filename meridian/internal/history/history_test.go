@@ -24,7 +24,7 @@ func samples() []Record {
 		&Usage{1, "node", 1.5, 2}, &Offered{1, 2, 3}, &Head{1, 2, block, Obey}, &Told{1, 2, 3}, &Seal{1, 2, block.Hash, 3},
 		&View{1, "chain-1-replica-0", block}, &MadeUp{Chain: 1, Logs: []Tag{5}},
 		&Announce{1, 2, 3, block, block, true, api.AnnounceReply{Outcome: api.OutcomePosted}},
-		&Safe{1, "chain-1", block}, &Declare{1, 2, Link{3, block.Hash}, 4, []Link{{5, block.Hash}}},
+		&Pushing{1, 2, "chain-1", 0.5}, &Safe{1, "chain-1", block}, &Declare{1, 2, Link{3, block.Hash}, 4, []Link{{5, block.Hash}}},
 		&Abandon{1, 2, 3, 4, true, 5, 6}, &Void{1, 2, 3, block, 4},
 		&Floor{At: 7, Took: 900},
 		&Return{Node: "validator-1", Disk: "empty", Started: 7, Answered: 9},

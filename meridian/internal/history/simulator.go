@@ -29,6 +29,13 @@ type Lateness struct {
 	Counts map[Time]int64
 }
 
+// Pushing is the CPU that a node's process spent on pushing receipts to agents, between two moments.
+type Pushing struct {
+	From, To   Time
+	Node       string
+	CPUSeconds float64
+}
+
 // Rebuilt says that go-ethereum made a block again after the run.
 type Rebuilt struct {
 	Node  string
@@ -38,4 +45,5 @@ type Rebuilt struct {
 }
 
 func (*Lateness) kind() kind { return kindLateness }
+func (*Pushing) kind() kind  { return kindPushing }
 func (*Rebuilt) kind() kind  { return kindRebuilt }

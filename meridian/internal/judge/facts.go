@@ -39,6 +39,7 @@ type facts struct {
 	halts    []halt
 	usage    []*history.Usage
 	lateness []*history.Lateness
+	pushing  []*history.Pushing
 	rebuilt  []*history.Rebuilt
 	floors   []*history.Floor
 	returns  []*history.Return
@@ -76,6 +77,7 @@ func loadFacts(dirs []string) (*facts, error) {
 		voids:      only[*history.Void](all),
 		usage:      only[*history.Usage](all),
 		lateness:   only[*history.Lateness](all),
+		pushing:    only[*history.Pushing](all),
 		rebuilt:    only[*history.Rebuilt](all),
 		floors:     only[*history.Floor](all),
 		returns:    only[*history.Return](all),

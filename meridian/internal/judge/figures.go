@@ -26,6 +26,7 @@ func (t *trial) report(found *findings) *Report {
 	t.reportFloor(r)
 	t.reportReturns(r, found.timing)
 	t.reportUsage(r)
+	t.reportPushing(r)
 	t.reportSimulator(r)
 	t.countBlocks(r)
 	t.countMessages(r)
@@ -79,6 +80,22 @@ func (t *trial) reportUsage(r *Report) {
 			r.SimulatorCores += cores
 			r.Simulator.Cores[simulatedRole(node)] += cores
 		}
+	}
+}
+
+// reportPushing moves what sequencers spend on pushing receipts from the simulator's cores to Belay's.
+func (t *trial) reportPushing(r *Report) {
+	cpu, measured := map[string]float64{}, map[string]moment{}
+	for _, p := range t.pushing {
+		cpu[p.Node] += p.CPUSeconds
+		measured[p.Node] += p.To - p.From
+	}
+	for node, used := range cpu {
+		cores := used / seconds(max(measured[node], 1))
+		r.PushCores += cores
+		r.AllValidatorCores += cores
+		r.SimulatorCores -= cores
+		r.Simulator.Cores[simulatedRole(node)] -= cores
 	}
 }
 

@@ -116,9 +116,11 @@ type Report struct {
 
 	ValidatorCores    float64 `json:"validator_cores"`
 	ValidatorMemoryMB float64 `json:"validator_memory_mb"`
-	// AllValidatorCores sums the mean CPU of the voters, the readers and the agents. AgentCores is the agents' part.
+	// AllValidatorCores sums the mean CPU of the voters, the readers, the agents, and the sequencers' pushing of
+	// receipts to those. AgentCores and PushCores are the last two.
 	AllValidatorCores float64 `json:"all_validator_cores"`
 	AgentCores        float64 `json:"agent_cores"`
+	PushCores         float64 `json:"push_cores"`
 	// SimulatorCores sums the mean CPU of all other sampled processes.
 	SimulatorCores float64         `json:"simulator_cores"`
 	Simulator      SimulatorReport `json:"simulator"`

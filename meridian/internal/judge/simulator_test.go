@@ -63,3 +63,17 @@ func TestTheSimulatorsCoresAreGivenByRole(t *testing.T) {
 	near(t, "entry points", report.Simulator.Cores["entry_points"], 2)
 	near(t, "all", report.SimulatorCores, 5)
 }
+
+func TestAgentsAndThePushingToThemAreBelaysCost(t *testing.T) {
+	s := newStory(t)
+	for node, cpu := range map[string]float64{"validator-0": 1, "agent-1": 2, history.SharedProcess: 12} {
+		s.out.Write(&history.Usage{At: storyStart, Node: node})
+		s.out.Write(&history.Usage{At: storyStart + history.Second, Node: node, CPUSeconds: cpu})
+	}
+	s.out.Write(&history.Pushing{From: storyStart, To: storyStart + 2*history.Second, Node: "chain-1", CPUSeconds: 8})
+	r := s.judge()
+	got := [...]float64{r.ValidatorCores, r.AgentCores, r.PushCores, r.AllValidatorCores, r.SimulatorCores}
+	if want := [...]float64{1, 2, 4, 7, 8}; got != want {
+		t.Errorf("the cores of a validator, the agents, pushing, all of those, and the simulator: %v, want %v", got, want)
+	}
+}

@@ -44,8 +44,8 @@ func (r *Report) Summary(w io.Writer) {
 	line("messages", "%.0f/s, %.0f/s kept: freshness p50 %.0f ms, p99 %.0f ms",
 		r.MessagesPerSecond, r.MessagesKeptPerSecond, r.FreshnessMs.P50, r.FreshnessMs.P99)
 	line("blocks undone", "%d (least %d; %d built on doomed)", r.BlocksUndone, r.BlocksUndoneLeast, r.BlocksBuiltOnDoomed)
-	line("validator", "%.2f cores, %.0f MB (all %.2f cores, of which agents %.2f)",
-		r.ValidatorCores, r.ValidatorMemoryMB, r.AllValidatorCores, r.AgentCores)
+	line("validator", "%.2f cores, %.0f MB (all %.2f cores, of which agents %.2f, and pushing to them %.2f)",
+		r.ValidatorCores, r.ValidatorMemoryMB, r.AllValidatorCores, r.AgentCores, r.PushCores)
 	r.summarizeSimulator(line)
 	r.summarizeEvents(line)
 	r.summarizeResult(line)
