@@ -30,3 +30,16 @@ The core now fells it in the record that brings the last of the three: the notic
 
 The trial searched each chain's four newest blocks after every record. The first version here searched 256, and `TestNoRecordReadsAChainsBacklog` caught it.
 Blocks that gave a `nextNotice` are now marked in the index of unmatched blocks, and only those are read.
+
+## Sending it
+
+An announcement used to go through the clients' race for reads. That asked a second validator only after 5 ms or more, or 250 ms more once its allowance was spent. It also took the wait for the agreed log as slowness, and so turned checks away from sound validators.
+Announcements and declarations now share a path of their own. An announcement goes to two validators at once, and to one more every 100 ms. The number makes the copies harmless, and each costs one record. The gain was not measured by itself.
+
+## Mistakes that the clients now prevent
+
+| Mistake | Help |
+|---|---|
+| A source's hash is looked up after the seal, when it may have gone. In a review's trial `nextNotice` then gained nothing. | `Draft.Add` takes the hash with the message. |
+| The batcher reads a block just as the sequencer calls it unsent. | `SentBlocks`: the batcher notes and then reads, and the sequencer drops and then looks. |
+| After a crash, a sequencer reads Belay's head from the status, which gives none while it is in doubt. | `AnnounceLost` searches by `belay_block`, in steps that double. |

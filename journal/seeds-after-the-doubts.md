@@ -4,7 +4,7 @@ The gate's [new rules](doubts.md) came with five new faults in [the simulation](
 
 ## The runs
 
-**The aim was missed.** Only 9,130 seeds ran, as they shared a machine with timed tests. Six had a violation: two were wrong answers of Belay's, and four were the judge's mistakes. All six were traced, with `-seed N -v`.
+**The aim was missed at first.** [The rest](#the-other-10870) ran later. Only 9,130 seeds ran, as they shared a machine with timed tests. Six had a violation: two were wrong answers of Belay's, and four were the judge's mistakes. All six were traced, with `-seed N -v`.
 None lost data. No new seeds have run on b6c71768, which has both cures.
 
 | Seeds | Commit | Violations |
@@ -71,3 +71,24 @@ At 4.5 s it fell after 4.1 s, before the first refusal had come. Until then the 
 
 An unseen branch looks just like a reorganization, whose notice may not wait for another block. With no block time, a node that stands still counts as lying. Both also break the premise that each URL is one node.
 The second row could be cured by making a dropped head of settlement only a doubt, as a chain's is. A true return to that head would then have no notice until settlement's next block. That was not built.
+
+## The other 10,870
+
+Seeds 7109130 to 7119999 ran at 36048932, which makes 20,000. Seven had a violation, and all were traced. None lost data.
+The judge put late notices down to known issues: C-dead-rival 21, C13-waits-in-a-row 12, C-slow-settlement 11, C-restart 10 and C-slow-chain 5. Those were not traced.
+
+**7111768 and 7111873: a dropped block was valid 10.3 s after its rollback.** The sequencer's node showed a block, rewound, and built nothing. Its replicas had been stuck, and got that block 3 to 4 s later.
+Belay took that for a new block, and began the low head's 8 s again. A head is now not new if the sequencer's node showed it over 9 s ago, since a healthy replica would have had it for 8 s.
+The rule for a sequencer's node that is unheard had the same mistake. `TestReplicasThatGetADroppedBlockLateDoNotKeepItValid` failed for both without the cure. Only checks change: the notice's 8 s still begin again, as the promises say.
+
+The agreed state also says which nodes have shown a block. Going by that alone would give retry for ever at a validator that cannot hear the sequencer's node, so it counts only if that node has answered since.
+If no validator saw the node show the block, nothing tells it from a new one.
+
+**7114928: a validator's reporter kept a core busy.** The gate wanted two posted headers, for a conflict and for a stray branch, and the search remembered one. Finding either lost the other, and both came from a cache, so it never waited.
+It now remembers eight. The test is `TestFindingOnePostedHeaderDoesNotLoseAnother`.
+
+| Seeds | The judge's mistake |
+|---|---|
+| 7111170 | A chain went back to a branch, and built on it in the same instant. The judge overlooked that block, and called the notice unproved. |
+| 7112633 | A validator was paused for 10 s before it replied `rolled-back`. The block had meanwhile been posted, and reported for the first time, and the judge wanted a notice for it. |
+| 7112330, 7117755 | An operator voided a dead chain's posted block, and then restored an earlier backup. The judge held the restored cluster to that void. |
