@@ -6,6 +6,8 @@ import "time"
 const (
 	// Cascade: "within 10 s of a source's rollback", and "no check that rests on the rollback is valid after 10 s".
 	cascadeWithin = 10 * time.Second
+	// Announcements: the notice of unsent blocks "comes within 300 ms from a healthy, near quorum".
+	unsentNoticeWithin = 300 * ms
 	// Notices: the moment of which all of one is true "is at most 10 s before its first receipt, by the cascade's clock".
 	noticeWithin = 10 * time.Second
 	// Terms: a quorum is of "voters that have finished rejoining", which "takes at most 15 s".
@@ -36,6 +38,8 @@ const (
 	tick = 100 * ms
 	// freshWithin is how far a recovered validator may trail heads that never stop moving.
 	freshWithin = 2 * time.Second
+	// caughtUpWithin is how long after a fault of the cluster it counts as catching up. It may have to elect a leader.
+	caughtUpWithin = time.Second
 	// divergenceShownWithin leaves time for some heartbeats.
 	divergenceShownWithin = 500 * ms
 	// releasedWithin is how long a held check may go on being held once its answer is definite.

@@ -27,7 +27,7 @@ type block struct {
 	// index is its place among the truth's blocks.
 	index int
 	// born is when it was made, and publishedAt when it last joined its sequencer's branch.
-	born, publishedAt time.Duration
+	born, firstPublishedAt, publishedAt time.Duration
 	// outgrownAt, unless zero, is when it last ceased to be the head because a block was built on it.
 	outgrownAt time.Duration
 	// headerReadAt is when a node last gave a validator its header.
@@ -47,6 +47,8 @@ type block struct {
 	batches  [][]*block
 	readBy   []batchReader
 	recorded bool
+	// recordedAsOf is the latest notice that this status had.
+	recordedAsOf uint64
 
 	// madeUp: only a lying node has it. forged: it consumes a log that never was, or rests on a block that does, or on a circle.
 	madeUp, forged bool
@@ -61,6 +63,9 @@ type block struct {
 	unserved, lost bool
 	// everPublished and everPosted stay set whatever follows.
 	everPublished, everPosted bool
+	// sent: the batcher has had it. calledUnsent: its chain has announced that it had not, truly or not.
+	// batchServed: a node has given a validator a batch with it.
+	sent, calledUnsent, batchServed bool
 	// endsBatch is set once it has been the last of a batch.
 	endsBatch bool
 	// shownTo has the validators to which the sequencer's node has shown it. witnesses leaves out those that stopped before any had reported it.

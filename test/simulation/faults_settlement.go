@@ -133,15 +133,19 @@ func (w *world) postMisplaced() bool {
 }
 
 // rewindUnderBatch has a chain drop blocks whose batch is on its way, or has just landed. It may announce that.
-func (w *world) rewindUnderBatch() bool {
+func (w *world) rewindUnderBatch() bool { return w.underBatch(w.dropSent) }
+
+// underBatch has a chain send a batch, and calls drop with one of its blocks just before or after that lands.
+func (w *world) underBatch(drop func(first *block) bool) bool {
 	c, s := pick(w, w.chains...), w.settlement
 	return w.during(max(0, s.untilNextBlock()-w.between(0, 200*ms)), func() bool {
 		batch := c.batch(0)
 		if !c.steady() || len(batch) == 0 {
 			return false
 		}
+		giveToBatcher(batch)
 		c.nextBatch = func() []*block { return batch }
-		return w.during(w.between(0, 400*ms), func() bool { return w.dropSent(pick(w, batch...)) })
+		return w.during(w.between(0, 400*ms), func() bool { return drop(pick(w, batch...)) })
 	})
 }
 
@@ -152,15 +156,22 @@ func (w *world) dropPosted() bool {
 }
 
 func (w *world) dropSent(first *block) bool {
+	return w.dropSentAnd(first, func(last *block) {
+		if w.oneIn(2) {
+			w.announce(first, last)
+		}
+	})
+}
+
+func (w *world) dropSentAnd(first *block, then func(last *block)) bool {
 	c, last := first.chain, first.chain.head
 	if now() < c.pausedUntil || !last.holds(first) {
 		return false
 	}
 	w.note("%s drops %v, whose batch it has sent", c.name, first)
 	w.stayAstray(c)
-	if w.rewind(c, first.parent); w.oneIn(2) {
-		w.announce(first, last)
-	}
+	w.rewind(c, first.parent)
+	then(last)
 	return true
 }
 

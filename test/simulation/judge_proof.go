@@ -80,15 +80,15 @@ func (b *block) isAboveLastingLowHead() bool {
 
 // judgeAnnouncement holds a reply to what the call did. "The call rolls back those blocks that are unposted, even if it
 // is taken back, unless a sound child of last was reported before the notice."
-func (m *machine) judgeAnnouncement(first, last *block, number uint64, reply api.AnnounceReply) {
+func (m *machine) judgeAnnouncement(first, last *block, call api.Announcement, reply api.AnnounceReply) {
 	m.count("path: an announcement's outcome is " + string(reply.Outcome))
 	wasReported := last.level > 0 && !last.reportedOnlyOnItsReturn()
 	isTrue := func() bool {
 		switch reply.Outcome {
 		case api.OutcomePassed:
-			return first.chain.lastAnnouncement > number
+			return first.chain.lastAnnouncement > call.Number
 		case api.OutcomePosted:
-			return first.everPosted
+			return first.everPosted && (!call.Unsent || first.batchServed)
 		case api.OutcomeBuiltUpon:
 			return slices.ContainsFunc(last.children, func(child *block) bool {
 				return child.everPublished || child.everPosted
@@ -109,12 +109,12 @@ func (m *machine) judgeAnnouncement(first, last *block, number uint64, reply api
 	})
 }
 
-// reportedOnlyOnItsReturn reports whether a block was first reported after it was announced, and then posted or built
-// on. A slow reply may tell of a moment before that, when no notice was needed.
+// reportedOnlyOnItsReturn reports whether a block was first reported after it was announced, and posted or built on.
+// A reply may tell of a moment before Belay had it, when no notice was needed.
 func (b *block) reportedOnlyOnItsReturn() bool {
-	between := func(at time.Duration) bool { return b.announcedSince < at && at < b.reportedSince }
-	return between(b.firstPostedAt) || slices.ContainsFunc(b.children, func(child *block) bool {
-		return child.everPublished && between(child.born)
+	cameFirst := func(at time.Duration) bool { return at > 0 && max(at, b.announcedSince) < b.reportedSince }
+	return cameFirst(b.firstPostedAt) || slices.ContainsFunc(b.children, func(child *block) bool {
+		return child.everPublished && cameFirst(child.born)
 	})
 }
 

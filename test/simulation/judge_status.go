@@ -26,7 +26,7 @@ func (m *machine) readStatus() (api.Status, error) {
 	}
 	if head := status.Settlement.Head; head != nil {
 		for s := m.byName[*head]; s != nil && !s.recorded; s = s.parent {
-			s.recorded = true
+			s.recorded, s.recordedAsOf = true, uint64(status.Notice)
 		}
 	}
 	m.noteCaughtUp(status)

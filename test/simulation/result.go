@@ -128,7 +128,7 @@ func (r *result) print(to io.Writer) {
 	for _, path := range rarePaths {
 		r.Counts["path: "+path] += 0
 	}
-	for _, f := range slices.Concat(clusterFaults, nodeFaults, chainFaults, ordinaryFaults) {
+	for _, f := range slices.Concat(clusterFaults, nodeFaults, chainFaults, ordinaryFaults, wordFaults) {
 		r.Counts["fault: "+f.name] += 0
 	}
 	for _, what := range slices.Sorted(maps.Keys(r.Counts)) {

@@ -24,6 +24,7 @@ func TestSimulation(t *testing.T) {
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
+	cores := fmt.Sprint(min(8, runtime.NumCPU()))
 	run := func(t *testing.T, args ...string) []byte {
 		output, err := exec.Command(program, args...).CombinedOutput()
 		if err != nil {
@@ -33,7 +34,7 @@ func TestSimulation(t *testing.T) {
 	}
 
 	t.Run("clusters keep every promise, but for the listed bugs", func(t *testing.T) {
-		report := string(run(t, "-seeds", "200", "-cores", fmt.Sprint(min(8, runtime.NumCPU()))))
+		report := string(run(t, "-seeds", "200", "-cores", cores))
 		t.Log("\n" + report)
 		// About one seed in a hundred meets a listed bug. Without a bound, a new bug could hide under an old one's name.
 		if !regexp.MustCompile(` (19\d|200) clean,`).MatchString(report) {
@@ -61,11 +62,19 @@ func TestSimulation(t *testing.T) {
 				t.Errorf("%d seeds met %s, so it has become commoner", seeds, met[2])
 			}
 		}
-		for _, what := range wanted {
-			if !regexp.MustCompile(`\d\d  ` + regexp.QuoteMeta(what) + "\n").MatchString(report) {
-				t.Errorf("%q happened fewer than ten times, which shows too little", what)
-			}
+		wantOften(t, report, wanted)
+	})
+
+	t.Run("so do those whose chains and agents say that blocks are unsent", func(t *testing.T) {
+		report := string(run(t, "-seed", fmt.Sprint(firstWordSeed), "-seeds", "60", "-cores", cores))
+		t.Log("\n" + report)
+		if !regexp.MustCompile(` (5[4-9]|60) clean,`).MatchString(report) {
+			t.Error("over six seeds met a listed bug")
 		}
+		wantOften(t, report, []string{
+			"path: a word is false", "path: a consumer flaps", "path: a consumer is published as its source falls",
+			"fault: word: brief rival",
+		})
 	})
 
 	t.Run("a seed gives the same trace twice", func(t *testing.T) {
@@ -76,4 +85,12 @@ func TestSimulation(t *testing.T) {
 			}
 		}
 	})
+}
+
+func wantOften(t *testing.T, report string, wanted []string) {
+	for _, what := range wanted {
+		if !regexp.MustCompile(`\d\d  ` + regexp.QuoteMeta(what) + "\n").MatchString(report) {
+			t.Errorf("%q happened fewer than ten times, which shows too little", what)
+		}
+	}
 }

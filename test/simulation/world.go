@@ -52,6 +52,7 @@ func simulate(seed uint64, trace io.Writer) *result {
 	w.takeAim()
 	w.drawHorizons()
 	w.foundChains()
+	w.drawWords()
 	w.foundCluster()
 	w.beginStorm()
 	w.drawOrdinaryFaults()
