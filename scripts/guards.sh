@@ -174,6 +174,12 @@ guard 'Doubt: an old branch is proof' verdict/doubt.go 'agreed.dropped(r.Tip) ||
 guard 'Doubt: an announced branch is proof' verdict/doubt.go 'return r.Has(a.First) &&' 'return false &&' internal/verdict .
 guard 'Doubt: either is proof as a low head' verdict/reading.go ' && !r.onlyCastsDoubt(agreed)' '' internal/verdict .
 guard 'Doubt: a low head after a break is proof' verdict/reading.go 'if d.rewound && ' 'if ' internal/verdict .
+guard 'Agent: a sent block falls at once' verdict/agent.go ' || !word.Unsent(b.Number, c.TimeOf(b))' '' internal/verdict .
+guard 'Agent: its word may be older than the drop' verdict/agent.go 'later(since, now.Add(-MaxLag))' 'now.Add(-MaxLag)' internal/verdict .
+guard "Agent: the sequencer's node need not have left" verdict/agent.go 'left && !p.nodes' '(left || true) && !p.nodes' internal/verdict .
+guard 'Agent: a batch that was read counts for nothing' verdict/agent.go ' || p.settlement.hasReadBatchOf(p.index, s.About)' '' internal/verdict .
+guard "Agent: the sequencer's node need not have the block compared" verdict/agent.go ' && own.Has(b)' '' internal/verdict .
+guard 'A consumer dates only from when it was agreed' ingest/digest/block.go 't.backdate()' '' test/stories OneNodeShowedBeforeTheNotice
 guard 'Doubt: only the clocks show a break' verdict/reading.go ' || reply.Breaks != r.Breaks' '' internal/verdict .
 guard "Doubt: settlement's old branch is proof" verdict/doubt.go 'agreed.lacks(r.Tip) && ' 'false && ' internal/verdict .
 guard 'Doubt: a low head under an unread batch is proof' verdict/drops.go 'd.dip && l.agreed.chain.MayBeSettledAt' 'false && l.agreed.chain.MayBeSettledAt' internal/verdict .
@@ -240,10 +246,10 @@ guard 'Gate: a batch that has been seen counts for nothing' verdict/unposted.go 
 guard 'Gate: a node that trails far counts as healthy' verdict/unposted.go 'else if r.Asked.Sub(s.shown) > MaxLag' 'else if false' internal/verdict .
 guard 'Gate: a proof outlasts the return of its block' verdict/drops.go 'first = max(first, through+1)' '_ = through' internal/verdict .
 guard 'Gate: a low head counts below a batch that has landed since' verdict/drops.go 'first != d.About.Number || ' '' internal/verdict .
-guard 'Gate: an old proof fells a new consumer' verdict/rule.go 'earlier(left.knownAsOf(), settlement.knownAsOf())' 'settlement.knownAsOf()' internal/verdict .
+guard 'Gate: an old proof fells a new consumer' verdict/rule.go 'earlier(left.knownAsOf(), left.unpostedAsOf)' 'left.unpostedAsOf' internal/verdict .
 guard "Gate: a consumer falls that came while settlement's nodes may trail" verdict/unposted.go 'read[len(read)-s.Agree].Add(-MaxLag)' 'read[len(read)-s.Agree]' internal/verdict .
 guard "Gate: a consumer falls that came while the chain's nodes may trail" verdict/drops.go 'd.asked.Add(-MaxLag)' 'd.last.Add(-MaxLag)' internal/verdict .
-guard 'Gate: a consumer that was unread falls with an older rollback' ingest/digest/fallen.go ' || !outlived && c.Spares(b, state.Chain(m.chain), m.header.Block())' '' internal/ingest/digest Moment
+guard 'Gate: a consumer that was unread falls with an older rollback' ingest/digest/fallen.go 'tooNew := !outlived' 'tooNew := false && !outlived' internal/ingest/digest Moment
 guard 'Gate: new consumers put a fall off for ever' verdict/moment.go 'l.close(first)' '_ = first' internal/verdict .
 guard 'Gate: a block whose fall is due gets new links' ingest/digest/fallen.go 'm.open != nil &&' 'false &&' internal/ingest/digest FallIsDue
 guard 'Gate: a restart forgets when the nodes moved' verdict/reading.go 'later(r.Asked, r.MovedBefore)' 'r.Asked' test/stories KnowsWhenTheNodesLastMoved
@@ -256,7 +262,7 @@ guard 'Gate: a refutation does not wait for settlement' verdict/proof.go ' || !f
 guard "Gate: a refutation waits for settlement's latest block" verdict/proof.go 'now.Add(MaxLag-momentAge)' 'now.Add(-MaxLag)' internal/verdict .
 guard 'Gate: a refutation does not wait for a conflict' verdict/proof.go 'c.InDoubt(max(b.Number, f.Unbuilt)) || c.Pending() || ' '' internal/verdict .
 guard 'Gate: an announced block refutes' verdict/proof.go 'c.InDoubt(max(b.Number, f.Unbuilt)) || ' '' internal/verdict .
-guard 'Gate: a proof fells a consumer that came after settlement was read' verdict/rule.go 'earlier(left.knownAsOf(), settlement.knownAsOf())' 'left.knownAsOf()' internal/verdict .
+guard 'Gate: a proof fells a consumer that came after settlement was read' verdict/rule.go 'earlier(left.knownAsOf(), left.unpostedAsOf)' 'left.knownAsOf()' internal/verdict .
 guard 'Gate: a consumer that comes during an outage holds its source up' verdict/unposted.go 's.Outage.Lasted < overdueUnreachedLasts' 'true' internal/verdict .
 guard 'Gate: distant settlement is never recorded' verdict/rule.go 'read.distant = true' '' internal/verdict .
 guard 'Gate: one pause makes a node distant' verdict/reading.go 'next.distance = min(' 'next.distance = max(' internal/verdict .

@@ -51,7 +51,8 @@ func TestTheAgentThatInitWritesServesItsBatcherWithNoValidatorUp(t *testing.T) {
 	wantUnsent := func(want bool) {
 		t.Helper()
 		eventually.Holds(t, fmt.Sprint("unsent is ", want), func() bool {
-			unsent, err := link.Unsent(t.Context(), 1, later)
+			word, err := link.Unsent(t.Context())
+			unsent := word(1, later)
 			return err == nil && unsent == want
 		})
 	}

@@ -111,7 +111,7 @@ func BenchmarkUnsent(b *testing.B) {
 	r := &rig{TB: b}
 	r.run(server.URL)
 	for b.Loop() {
-		_, err := r.validator.Agent().Unsent(b.Context(), 1, 1)
+		_, err := r.validator.Agent().Unsent(b.Context())
 		r.must(err)
 	}
 }

@@ -88,11 +88,15 @@ func (c *Client) Status(ctx context.Context) (status Status, err error) {
 	return status, nil
 }
 
-// Unsent asks whether the batcher has never been given a block, nor any built on it. True is the agent's word for a
-// moment after the call began. It promises nothing for later: a chain that returns to the block will post it.
-func (c *Client) Unsent(ctx context.Context, number, timestamp uint64) (bool, error) {
+// Unsent asks which blocks the batcher has never been given, nor any built on them. That is the agent's word for a
+// moment after the call began. It promises nothing for later: a chain that returns to a block will post it.
+// After an error, no block is unsent.
+func (c *Client) Unsent(ctx context.Context) (unsent func(number, timestamp uint64) bool, err error) {
 	status, err := c.Status(ctx)
-	return status.Released.Excludes(number, timestamp, time.Now()) && !c.bypassed(status.Released), err
+	answered := time.Now()
+	return func(number, timestamp uint64) bool {
+		return status.Released.Excludes(number, timestamp, answered) && !c.bypassed(status.Released)
+	}, err
 }
 
 // Receipts opens a block's compact receipts. The caller verifies them, bounds their size and time, and closes the stream.

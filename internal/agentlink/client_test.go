@@ -19,7 +19,8 @@ func TestOnlyAChainsOwnAgentIsBelieved(t *testing.T) {
 	unsent := func(chain message.ChainID, agent config.ChainAgent) (bool, error) {
 		client := agentlink.NewClient(chain, agent)
 		defer client.Close()
-		return client.Unsent(t.Context(), 5, 1000)
+		unsent, err := client.Unsent(t.Context())
+		return unsent(5, 1000), err
 	}
 	eventually.Holds(t, "the chain's own agent is believed", func() bool {
 		said, _ := unsent(one, own)
@@ -68,7 +69,8 @@ func TestAnAgentThatTheBatcherBypassesLosesItsWord(t *testing.T) {
 		eventually.Holds(t, "the agent answers", func() bool {
 			var err error
 			client.Check(t.Context(), posted, 1000)
-			said, err = client.Unsent(t.Context(), 9, 1000)
+			word, failure := client.Unsent(t.Context())
+			said, err = word(9, 1000), failure
 			return err == nil && client.Describe(true).Reached
 		})
 		if shown := client.Describe(true).SaysUnsent; said != want || shown != want {

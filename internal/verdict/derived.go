@@ -69,9 +69,9 @@ func (l *look) derived() safety.Record {
 }
 
 // postedBy picks the posted heads of the nodes that were asked since a time, and pass a test, which may be nil.
-func (l *look) postedBy(since time.Time, passes func(SafeReading) bool) func(SafeReading) api.Block {
+func (p *Posting) postedBy(since time.Time, passes func(SafeReading) bool) func(SafeReading) api.Block {
 	return func(r SafeReading) api.Block {
-		if r.Asked.Before(since) || r.derivesFromRival(l.settlement.Agreed) || (passes != nil && !passes(r)) {
+		if r.Asked.Before(since) || r.derivesFromRival(p.settlement.Agreed) || (passes != nil && !passes(r)) {
 			return api.Block{}
 		}
 		return r.Posted
@@ -235,24 +235,24 @@ func (l *look) safeGoal() safety.Record {
 
 // notCalledSafe reports whether a derived chain's block, dropped by the suspicion's time, is unposted if it seems so.
 // Settlement cannot tell, as Belay does not read such a chain's batches.
-func (l *look) notCalledSafe(s *Suspicion) bool {
-	w := l.ask(&l.Ask, s, MaxLag)
-	if s.About.Number <= l.agreed.Posted {
-		return s.Read(l.settlement, l.now) // Settlement may have dropped the block that it is credited to.
+func (p *Posting) notCalledSafe(s *Suspicion) bool {
+	w := s.evidence(MaxLag, p.now)
+	if s.About.Number <= p.agreed.Posted {
+		return s.Read(p.settlement, p.now) // Settlement may have dropped the block that it is credited to.
 	}
 	if s.overdue {
-		return !l.calledSafe(s.About, time.Time{}) // A low head is a rollback, even if no other node answers.
+		return !p.calledSafe(s.About, time.Time{}) // A low head is a rollback, even if no other node answers.
 	}
-	return !l.state.SettlementStale() && l.nodes.Safe.concur(func(r SafeReading) bool {
-		height, known := l.nodes.under(r.Posted, l.agreed.span())
-		_, callsSafe := l.nodes.under(r.Posted, spanOf(s.About))
-		return !r.Asked.Before(w.Since) && known && height >= l.agreed.chain.Safe() && !callsSafe
+	return !p.state.SettlementStale() && p.nodes.Safe.concur(func(r SafeReading) bool {
+		height, known := p.nodes.under(r.Posted, p.agreed.span())
+		_, callsSafe := p.nodes.under(r.Posted, spanOf(s.About))
+		return !r.Asked.Before(w.Since) && known && height >= p.agreed.chain.Safe() && !callsSafe
 	})
 }
 
 // calledSafe reports whether Agree nodes, asked since a time, call a block safe. It may be on any branch.
-func (l *look) calledSafe(b api.Block, since time.Time) bool {
-	_, called := l.nodes.safeThrough(spanOf(b), l.postedBy(since, nil))
+func (p *Posting) calledSafe(b api.Block, since time.Time) bool {
+	_, called := p.nodes.safeThrough(spanOf(b), p.postedBy(since, nil))
 	return called
 }
 
@@ -271,7 +271,9 @@ func (l *look) mayFall(d *drop) bool {
 	if !l.unposts(d) {
 		return l.unposted(&d.Suspicion)
 	}
-	return !d.asked.Before(l.ask(&l.Ask, &d.Suspicion, MaxLag).due)
+	_, unsent := l.LeftUnsent(&d.Suspicion)
+	late := l.ask(&l.Ask, &d.Suspicion, MaxLag)
+	return unsent || !d.asked.Before(late.due)
 }
 
 // lastingOf returns the highest block of a chain that lasts while settlement does, whatever the chain's nodes show.

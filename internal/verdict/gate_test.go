@@ -111,7 +111,7 @@ func besideANodeThatKeepsTrailing(t *testing.T, overdue bool, limit time.Duratio
 		record := s.says(1, branch[0], 0)
 		settlement := Settlement{Nodes: &s.nodes, Agreed: AgreedSettlement(s.state)}
 		listener.Look(reaches(settlement, s.now), s.now, s.now)
-		if settlement.Outage = OutageOf(s.now, []Testimony{listener.Testify(s.now)}, nil, 1); suspicion.Unposted(0, settlement, s.now) {
+		if settlement.Outage = OutageOf(s.now, []Testimony{listener.Testify(s.now)}, nil, 1); suspicion.notOnSettlement(0, settlement, s.now) {
 			return
 		}
 		if record != nil {
@@ -129,7 +129,7 @@ func TestARollbackWaitsForABlockThatOneNodeOfSettlementShows(t *testing.T) {
 		s.says(0, next, 0)
 		s.says(1, s.head, 0)
 		s.says(2, s.head, 0)
-		passed = suspicion.Unposted(0, Settlement{Nodes: &s.nodes, Agreed: AgreedSettlement(s.state)}, s.now)
+		passed = suspicion.notOnSettlement(0, Settlement{Nodes: &s.nodes, Agreed: AgreedSettlement(s.state)}, s.now)
 	}
 	if waited := s.now.Sub(suspicion.Since); waited < MaxLag || waited > MaxLag+2*LookPace {
 		t.Errorf("it waits %v for the others to follow", waited)

@@ -41,3 +41,20 @@ func TestAnnouncement_AFalseWordFellsNoBlockWhoseBatchWasRead(t *testing.T) {
 	announcesUnsent(t, sequencer, a1, a1, api.OutcomePosted)
 	v.told("rollback A2: A1 B1")
 }
+
+// The consumer's replicas trail, so it is agreed only after the notice. Its source never rebuilds.
+func TestAnnouncement_AConsumerThatOneNodeShowedBeforeTheNoticeFalls(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	nodes := n.threeNodes(n.B, v)
+	a1 := n.A.Add(hello)
+	v.start().shows("cross-unsafe", a1)
+	nodes[1].Lag(n.B.Head())
+	nodes[2].Lag(n.B.Head())
+	n.B.Add(consume(a1.Message(0)))
+	v.hears(n.B)
+	n.A.Move(a1.Parent)
+	announcesUnsent(t, v.sequencerOf(n.A), a1, a1, api.OutcomeRolledBack)
+	nodes[1].Lag(nil)
+	v.told("rollback A1: A0", "rollback A1: B0")
+}

@@ -1,0 +1,37 @@
+package verdict
+
+import (
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// While a rollback waits for settlement, its notice is all but certain. Sequencers can be warned of it, and the blocks
+// that will take the dropped ones' place can be read. Neither decides anything.
+
+// Surviving returns the live blocks that would be left if each chain lost its blocks from some height, or none for zero.
+// It returns nil if no chain would lose any.
+func Surviving(state *safety.State, lostFrom func(chain int) uint64) (left safety.Cut) {
+	for i := range state.Network().Chains {
+		if first := lostFrom(i); first > 0 && first > state.Chain(i).Firm() {
+			cut := state.Without(i, first-1)
+			for k := range left {
+				cut[k] = min(cut[k], left[k])
+			}
+			left = cut
+		}
+	}
+	return left
+}
+
+// Rivals returns the first blocks, up to some count, that the nodes show in the place of agreed ones.
+func (n *Nodes) Rivals(agreed Agreed, count uint64, now time.Time) []ethrpc.Header {
+	shown, _ := n.Concurred(agreed, Lately(now))
+	first := shown.rival(agreed)
+	if first == (api.Block{}) || first.Number <= agreed.Final {
+		return nil
+	}
+	return shown.upTo(min(shown.Head().Number, first.Number+count-1), agreed).downTo(first.Number)
+}
