@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
 )
 
 func TestAPushNeverWaitsForItsAgent(t *testing.T) {
@@ -19,7 +21,7 @@ func TestAPushNeverWaitsForItsAgent(t *testing.T) {
 	agent := NewAgent("http://" + paused.Addr().String())
 	defer agent.Close()
 	for range maxPushes + 1 {
-		push := agent.BeginBlock(common.Hash{1})
+		push := agent.BeginBlock(api.Block{}, 1000)
 		push.Add(make([]byte, pushChunkBytes))
 		push.Seal(common.Hash{2})
 	}

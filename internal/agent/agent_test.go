@@ -86,6 +86,16 @@ func (r *rig) fromNode(b *chaintest.Block) (ethrpc.Header, *ethrpc.Logs) {
 	return header, logs
 }
 
+// receiptOf returns a block's one receipt.
+func (r *rig) receiptOf(b *chaintest.Block) []byte {
+	node, err := rpc.Dial(r.nodeURL)
+	r.must(err)
+	defer node.Close()
+	var receipts []hexutil.Bytes
+	r.must(node.Call(&receipts, "debug_getRawReceipts", b.Hash))
+	return receipts[0]
+}
+
 func (r *rig) agentServes(header ethrpc.Header, want *ethrpc.Logs) error {
 	stream, err := r.validator.Agent().Receipts(r.Context(), header.Hash)
 	if err != nil {
@@ -122,24 +132,56 @@ func TestAPushedBlockNeedsNoNode(t *testing.T) {
 	r := start(t)
 	block := r.chain.Head().Child(chaintest.Emit(strings.Repeat("several chunks ", 20_000)), chaintest.Emit("short"))
 	header, logs := r.fromNode(block)
-	node, err := rpc.Dial(r.nodeURL)
-	r.must(err)
-	defer node.Close()
-	var receipts []hexutil.Bytes
-	r.must(node.Call(&receipts, "debug_getRawReceipts", block.Hash))
+	receipt := r.receiptOf(block)
 	r.unreadable.Store(true)
 
 	sequencer := client.NewAgent("http://" + r.host + ":9657")
 	defer sequencer.Close()
-	dropped := sequencer.BeginBlock(block.Parent.Hash)
-	dropped.Add(receipts[0][1:])
+	dropped := sequencer.BeginBlock(block.Parent.Block, block.Time)
+	dropped.Add(receipt[1:])
 	dropped.Discard()
 	eventually.Succeeds(t, func() error {
-		push := sequencer.BeginBlock(block.Parent.Hash)
+		push := sequencer.BeginBlock(block.Parent.Block, block.Time)
 		defer push.Discard()
-		push.Add(receipts[0])
+		push.Add(receipt)
 		push.Seal(block.Hash)
 		return r.agentServes(header, logs)
+	})
+}
+
+// The agent is never told the block's hash, and the node refuses it, so only reading ahead can give its logs.
+func TestWhatWasReadAheadServesOnlyAHeaderWithItsRoot(t *testing.T) {
+	r := start(t)
+	parent := r.chain.Head()
+	block := parent.Child(chaintest.Emit("pushed"))
+	header, want := r.fromNode(block)
+	rival, _ := r.fromNode(parent.Child(chaintest.Emit("built instead")))
+	receipt := r.receiptOf(block)
+	r.unreadable.Store(true)
+
+	var heard atomic.Uint64
+	go r.validator.ReadAhead(t.Context(), r.validator.Agent(), func(_, timestamp uint64) bool {
+		heard.Store(timestamp)
+		return timestamp == block.Time
+	})
+	sequencer := client.NewAgent("http://" + r.host + ":9657")
+	defer sequencer.Close()
+	pushThenRead := func(header ethrpc.Header) (*ethrpc.Logs, error) {
+		// Once the validator has heard of the second push, it has begun on the first.
+		for _, timestamp := range []uint64{block.Time, block.Time + 1} {
+			push := sequencer.BeginBlock(parent.Block, timestamp)
+			push.Add(receipt)
+			push.Seal(parent.Hash)
+			eventually.Holds(t, "the validator hears of the push", func() bool { return heard.Load() == timestamp })
+		}
+		return ethrpc.AgentFirst{Chain: r.validator}.Logs(t.Context(), header)
+	}
+	if got, err := pushThenRead(rival); err == nil {
+		t.Fatalf("the rival was given the logs %+v", got)
+	}
+	eventually.Holds(t, "the block is given its logs", func() bool {
+		got, _ := pushThenRead(header)
+		return reflect.DeepEqual(got, want)
 	})
 }
 
@@ -157,7 +199,7 @@ func TestTheAgentPushesTheHeadsOfANodeWithNoSubscriptions(t *testing.T) {
 
 func TestAWebPageCannotCallTheAgent(t *testing.T) {
 	r := start(t)
-	request, err := http.NewRequest(http.MethodPut, "http://"+r.host+":9657/v1/children/0x01", nil)
+	request, err := http.NewRequest(http.MethodPut, "http://"+r.host+":9657/v1/blocks", nil)
 	r.must(err)
 	request.Header.Set("Origin", "https://app.example")
 	reply, err := new(http.Transport).RoundTrip(request)

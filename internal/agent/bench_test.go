@@ -17,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/trie"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/ethrpc"
 )
@@ -89,7 +90,7 @@ func BenchmarkBlock(b *testing.B) {
 				block := &types.Header{Number: big.NewInt(number), Difficulty: common.Big0, ReceiptHash: node.root}
 				node.block.Store(block)
 				if route == "pushed" {
-					push := sequencer.BeginBlock(block.ParentHash)
+					push := sequencer.BeginBlock(api.Block{}, block.Time)
 					for _, receipt := range node.receipts {
 						push.Add(receipt)
 					}

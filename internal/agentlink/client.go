@@ -27,8 +27,8 @@ const (
 	maxStatusBytes = 4 << 10
 	maxReasonBytes = 200
 	maxConnections = 32
-	// minPromptGap keeps an agent from making validators flood its node with polls.
-	minPromptGap = 50 * time.Millisecond
+	// minPromptGap keeps an agent from making validators flood its node with polls, and minDraftGap from keeping them busy.
+	minPromptGap, minDraftGap = 50 * time.Millisecond, 2 * time.Millisecond
 )
 
 var errOtherKey = errors.New("whoever listens there does not have the agent's public_key")
@@ -81,8 +81,8 @@ func (c *Client) Status(ctx context.Context) (status Status, err error) {
 	if err != nil {
 		return Status{}, err
 	}
-	defer reply.Body.Close()
-	if err := json.UnmarshalRead(io.LimitReader(reply.Body, maxStatusBytes), &status); err != nil {
+	defer reply.Close()
+	if err := json.UnmarshalRead(io.LimitReader(reply, maxStatusBytes), &status); err != nil {
 		return Status{}, err
 	}
 	return status, nil
@@ -101,41 +101,54 @@ func (c *Client) Unsent(ctx context.Context) (unsent func(number, timestamp uint
 
 // Receipts opens a block's compact receipts. The caller verifies them, bounds their size and time, and closes the stream.
 func (c *Client) Receipts(ctx context.Context, block common.Hash) (io.ReadCloser, error) {
-	reply, err := c.get(ctx, ReceiptsPath+block.Hex())
-	if err != nil {
-		return nil, err
-	}
-	return reply.Body, nil
+	return c.get(ctx, ReceiptsPath+block.Hex())
 }
 
 // Heads calls prompt whenever the agent sees a new head, until the stream fails or the client is closed.
 func (c *Client) Heads(ctx context.Context, prompt func()) error {
+	heads := make([]byte, 64)
+	return c.listen(ctx, HeadsPath, minPromptGap, func(stream io.Reader) error {
+		_, err := stream.Read(heads)
+		if err == nil {
+			prompt()
+		}
+		return err
+	})
+}
+
+// listen calls next for each event of a stream, with a pause between.
+func (c *Client) listen(ctx context.Context, path string, pause time.Duration, next func(io.Reader) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.life, cancel)()
-	reply, err := c.get(ctx, HeadsPath)
+	stream, err := c.get(ctx, path)
 	if err != nil {
 		return err
 	}
-	defer reply.Body.Close()
-	for heads := make([]byte, 64); ; sleep.For(ctx, minPromptGap) {
-		if _, err := reply.Body.Read(heads); err != nil {
+	defer stream.Close()
+	for {
+		if err := next(stream); err != nil {
 			return err
 		}
-		prompt()
+		if !sleep.For(ctx, pause) {
+			return ctx.Err()
+		}
 	}
 }
 
 // get follows no redirect. The caller closes the reply's body.
-func (c *Client) get(ctx context.Context, path string) (*http.Response, error) {
+func (c *Client) get(ctx context.Context, path string) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.base+path, nil)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Authorization", bearer(c.Config.Token))
 	reply, err := c.transport.RoundTrip(request)
-	if err != nil || reply.StatusCode == http.StatusOK {
-		return reply, err
+	if err != nil {
+		return nil, err
+	}
+	if reply.StatusCode == http.StatusOK {
+		return reply.Body, nil
 	}
 	defer reply.Body.Close()
 	reason, _ := io.ReadAll(io.LimitReader(reply.Body, maxReasonBytes))

@@ -29,8 +29,9 @@ type Status struct {
 	Head *api.Block `json:"head"`
 	// Released is nil unless the batcher gets its blocks through this agent alone.
 	Released *Released `json:"released"`
-	// Receipts is set if the agent serves those.
+	// Receipts and Drafts are set if the agent serves those.
 	Receipts bool `json:"receipts"`
+	Drafts   bool `json:"drafts"`
 	// HeldBlocks counts the blocks that the batcher may not have yet.
 	HeldBlocks uint64 `json:"heldBlocks"`
 	// Troubles say, in words, what needs an operator.

@@ -3,6 +3,7 @@ package ethrpc
 import (
 	"context"
 	"errors"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -76,7 +77,14 @@ func (c AgentFirst) Logs(ctx context.Context, header Header) (*Logs, error) {
 func (c *Chain) logsFrom(
 	ctx context.Context, agent *agentlink.Client, header Header, alone time.Duration, wait func(time.Duration),
 ) (*Logs, error) {
-	flow := c.newFlowOf(&c.agentConduct.usualReceipts, agentBytesTotal, alone, wait, func(int) {})
+	newFlow := func() *flow {
+		return c.newFlowOf(&c.agentConduct.usualReceipts, agentBytesTotal, alone, wait, func(int) {})
+	}
+	if logs := c.logsOfDraft(ctx, header, newFlow()); logs != nil {
+		return logs, nil
+	}
+	wait(alone) // A draft that was waited for has put the nodes off.
+	flow := newFlow()
 	defer flow.end()
 	stream, err := agent.Receipts(ctx, header.Hash)
 	if err != nil {
@@ -85,11 +93,14 @@ func (c *Chain) logsFrom(
 	defer stream.Close()
 	logs, err := c.ReadCompact(header, flow.of(stream))
 	if err == nil {
-		_, _ = flow.Read(make([]byte, 1)) // The connection is used again only if the reply's end has been read.
+		readEnd(flow)
 		flow.served()
 	}
 	return logs, err
 }
+
+// readEnd follows a stream's end mark. Its connection is used again only if the reply's own end has been read.
+func readEnd(stream io.Reader) { _, _ = stream.Read(make([]byte, 1)) }
 
 // noteAgent is given the agent's failure, or nil, for a block that somebody has served.
 func (c *Chain) noteAgent(err error) {

@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -23,6 +24,7 @@ type withAgent struct {
 	header        Header
 	logs          *Logs
 	frames, rival []byte
+	agent         *agenttest.Agent
 	asked         atomic.Int32
 }
 
@@ -30,6 +32,7 @@ func newWithAgent(t *testing.T, serve func(*withAgent, http.ResponseWriter, *htt
 	chain := chaintest.New("A", 901, 1000)
 	w, agent := &withAgent{node: chain.Serve(t)}, agenttest.New(t, chain.ID)
 	w.Chain = New(config.Chain{ID: chain.ID, Nodes: []string{w.node.URL}, Agent: agent.Config}, slog.New(slog.DiscardHandler))
+	w.agent = agent
 	t.Cleanup(w.Close)
 	read := func(text string) []byte {
 		var frames bytes.Buffer
@@ -97,6 +100,29 @@ func TestTheNodesStandInForABadAgent(t *testing.T) {
 				t.Error("the agent would be asked again at once")
 			}
 		})
+	}
+}
+
+func TestDraftsThatNeverEndAreBoundedAndHoldUpNoBlock(t *testing.T) {
+	w := newWithAgent(t, hang)
+	w.agent.Paths.HandleFunc(agentlink.DraftsPath+"/", func(reply http.ResponseWriter, r *http.Request) { hang(w, reply, r) })
+	w.agent.Paths.HandleFunc(agentlink.DraftsPath, func(reply http.ResponseWriter, r *http.Request) {
+		for id := range uint64(3 * maxDrafts) {
+			binary.Write(reply, binary.BigEndian, agentlink.Draft{ID: id + 1, Timestamp: w.header.Time, Parent: w.header.Parent})
+		}
+		http.NewResponseController(reply).Flush()
+		hang(w, reply, r)
+	})
+	var heard atomic.Int32
+	go w.ReadAhead(t.Context(), w.Agent(), func(uint64, uint64) bool { return heard.Add(1) > 0 })
+	eventually(t, func() bool { return heard.Load() == 3*maxDrafts })
+	w.wantLogs(t)
+	left := 0
+	for w.drafts.take(func(*draft) bool { return true }) != nil {
+		left++
+	}
+	if left != maxDrafts-1 {
+		t.Errorf("%d drafts are left", left)
 	}
 }
 

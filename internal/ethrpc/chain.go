@@ -70,6 +70,7 @@ type Chain struct {
 	headerTime estimate
 	usualReceipts
 	agentConduct agentConduct
+	drafts       drafts
 }
 
 // NodeSet is a chain's configuration, with a [Node] for each of its URLs. It is immutable.

@@ -15,6 +15,9 @@ var (
 	agentBlocksTotal = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "belay_agent_blocks_total", Help: "Blocks whose receipts came from an agent.",
 	})
+	agentDraftsTotal = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "belay_agent_blocks_ahead_total", Help: "Blocks whose receipts began to come before they were published.",
+	})
 	agentMissesTotal = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "belay_agent_misses_total", Help: "Blocks that the nodes served, because an agent failed or was slow.",
 	})

@@ -16,15 +16,23 @@ var (
 	agentHeldDesc     = desc("belay_agent_held_blocks", "Blocks that an agent keeps from its batcher.", "chain")
 )
 
-// keepCheckingAgents asks each chain's agent how it is, until ctx ends.
+// keepCheckingAgents asks each chain's agent how it is, and reads ahead from those that offer it, until ctx ends.
 func (v *Validator) keepCheckingAgents(ctx context.Context, f *following) {
+	var readers sync.WaitGroup
+	defer readers.Wait()
 	for ok := true; ok; ok = sleep.For(ctx, time.Second) {
 		var checks sync.WaitGroup
 		for i, chain := range f.chains() {
 			if agent := chain.RPC.Agent(); agent != nil && agent.NeedsCheck() {
 				c := v.replica.Load().Chain(i)
 				posted := c.At(c.Posted())
-				checks.Go(func() { agent.Check(ctx, posted.Number, posted.Time) })
+				isOurs := func(number, timestamp uint64) bool { return f.digester.WillBeFirst(i, number, timestamp) }
+				checks.Go(func() {
+					agent.Check(ctx, posted.Number, posted.Time)
+					if agent.ServesDrafts() {
+						readers.Go(func() { chain.RPC.ReadAhead(ctx, agent, isOurs) })
+					}
+				})
 			}
 		}
 		checks.Wait()

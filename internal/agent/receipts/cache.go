@@ -15,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/internal/agentlink"
+	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/ethrpc"
 )
 
@@ -41,6 +42,8 @@ type Cache struct {
 	source   *ethrpc.Chain
 	maxBytes int
 	keptFor  time.Duration
+	// lastDraft is the latest push to begin.
+	lastDraft latest.Value[agentlink.Draft]
 
 	mu sync.Mutex
 	// blocks has all that take memory. byHash has those whose hashes are known.
@@ -60,8 +63,10 @@ func New(life context.Context, source *ethrpc.Chain) *Cache {
 // Prefetch begins to read a block that validators are about to ask for.
 func (c *Cache) Prefetch(header ethrpc.Header) { _, _ = c.find(c.life, header.Hash) }
 
-// Serve adds the path at which validators get receipts.
+// Serve adds the paths at which validators get receipts.
 func (c *Cache) Serve(paths *http.ServeMux) {
+	paths.HandleFunc("GET "+agentlink.DraftsPath, c.announceDrafts)
+	paths.HandleFunc("GET "+agentlink.DraftsPath+"/{id}", c.sendDraft)
 	paths.HandleFunc("GET "+agentlink.ReceiptsPath+"{hash}", func(w http.ResponseWriter, r *http.Request) {
 		b, err := c.find(r.Context(), common.HexToHash(r.PathValue("hash")))
 		if err != nil {
@@ -98,7 +103,7 @@ func (c *Cache) lookUp(hash, parent common.Hash) (found, candidate *block) {
 		return b, nil
 	}
 	for b := range c.blocks {
-		if b.named != nil && b.hash == (common.Hash{}) && b.parent == parent {
+		if b.named != nil && b.hash == (common.Hash{}) && b.draft.Parent == parent {
 			return nil, b
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/internal/agentlink"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/test/chaintest"
@@ -35,7 +36,7 @@ func receiptRecord(size int) []byte {
 func hashRecord(first byte) []byte { return record(common.Hash{first}.Bytes()) }
 
 func (c *Cache) push(records ...[]byte) error {
-	return c.takePush(common.Hash{0xff}, bytes.NewReader(slices.Concat(records...)))
+	return c.takePush(agentlink.Draft{Parent: common.Hash{0xff}}, bytes.NewReader(slices.Concat(records...)))
 }
 
 func (c *Cache) isEmpty() bool {

@@ -6,12 +6,15 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/internal/agentlink"
 	"github.com/meridian-network/belay/internal/compact"
 )
 
@@ -22,6 +25,7 @@ const (
 )
 
 var (
+	errUnnamed     = errors.New("give the block's parent, number and timestamp")
 	errUnsealed    = errors.New("the push ends without the block's hash")
 	errLongReceipt = errors.New("a pushed receipt is too long")
 	errSealedTwice = errors.New("the push has two hashes")
@@ -29,28 +33,46 @@ var (
 
 // Pushes returns the handler to which a sequencer sends a block while it executes:
 //
-//	PUT /v1/children/PARENT_HASH
+//	PUT /v1/blocks?parent=HASH&number=N&timestamp=N
 //	body     | record | record | ...
 //	record   | bytes that follow: uvarint | a receipt, as its trie holds it; or the block's hash |
 //
 // No receipt is as short as a hash. The hash may overtake receipts, so that validators can start on those that have come.
 func (c *Cache) Pushes() http.Handler {
 	paths := http.NewServeMux()
-	paths.HandleFunc("PUT /v1/children/{parent}", func(w http.ResponseWriter, r *http.Request) {
+	paths.HandleFunc("PUT /v1/blocks", func(w http.ResponseWriter, r *http.Request) {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(blockTimeout)) // Else the reads fail anyway.
-		if err := c.takePush(common.HexToHash(r.PathValue("parent")), r.Body); err != nil {
+		draft, err := parseDraft(r.URL.Query())
+		if err == nil {
+			err = c.takePush(draft, r.Body)
+		}
+		if err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 		}
 	})
 	return paths
 }
 
-func (c *Cache) takePush(parent common.Hash, body io.Reader) error {
-	b := &block{cache: c, parent: parent, named: make(chan struct{})}
+func parseDraft(query url.Values) (draft agentlink.Draft, err error) {
+	var numberErr, timestampErr error
+	draft.Number, numberErr = strconv.ParseUint(query.Get("number"), 0, 64)
+	draft.Timestamp, timestampErr = strconv.ParseUint(query.Get("timestamp"), 0, 64)
+	if errors.Join(numberErr, timestampErr, draft.Parent.UnmarshalText([]byte(query.Get("parent")))) != nil {
+		return draft, errUnnamed
+	}
+	return draft, nil
+}
+
+func (c *Cache) takePush(draft agentlink.Draft, body io.Reader) error {
+	b := &block{cache: c, draft: draft, named: make(chan struct{})}
 	wake := sync.OnceFunc(func() { close(b.named) })
 	defer wake()
 	c.mu.Lock()
 	err := c.admit(b)
+	if err == nil {
+		b.draft.ID = c.lastDraft.Load().ID + 1
+		c.lastDraft.Store(b.draft)
+	}
 	c.mu.Unlock()
 	if err != nil {
 		return err
