@@ -1,0 +1,88 @@
+package watch
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/internal/verdict"
+)
+
+// A question needs only `agree` nodes, and polls are much of what checks cost a validator and its nodes.
+// So the quickest nodes are asked first, and the spare ones only if those are late or do not concur.
+// See journal/polls.md.
+
+// The first nodes are late after spareTrips of their usual round trips, and sparePatience.
+const (
+	spareTrips    = 2
+	sparePatience = 2 * time.Millisecond
+	// maxSpareWait keeps a node that fails from taking a check over its 50 ms.
+	// Slower nodes are all asked at once.
+	maxSpareWait = 20 * time.Millisecond
+)
+
+// PollEnough asks just enough nodes for a reading since a time. It returns when they are late.
+// The caller must pass that to [Watcher.AwaitEnough].
+func (w *Watcher) PollEnough(since time.Time) (late time.Time) {
+	now := time.Now()
+	first, wait := w.watched.Load().quickest(now)
+	for _, p := range first {
+		p.prompt.since(since)
+	}
+	return now.Add(wait)
+}
+
+// quickest returns the `agree` nodes to ask first, and how long to give them. It returns all if too few are fit.
+func (w *watched) quickest(now time.Time) (first []*poller, wait time.Duration) {
+	for k, p := range w.pollers {
+		asked := p.unanswered.Load()
+		onTime := asked == nil || now.Sub(*asked) < p.usualWait()
+		inStep := w.Readings[k].InStep() && w.Heard(w.Readings[k], verdict.Lately(now))
+		if onTime && inStep && p.usualWait() <= maxSpareWait {
+			first = append(first, p)
+		}
+	}
+	if len(first) < w.Agree {
+		return w.pollers, 0
+	}
+	// Nodes that are about as quick keep their order, so that questions share polls.
+	slices.SortStableFunc(first, func(a, b *poller) int {
+		return cmp.Compare(a.usualWait()/(maxSpareWait/2), b.usualWait()/(maxSpareWait/2))
+	})
+	for _, p := range first[:w.Agree] {
+		wait = max(wait, p.usualWait())
+	}
+	return first[:w.Agree], wait
+}
+
+func (p *poller) usualWait() time.Duration {
+	return spareTrips*time.Duration(p.roundTrip.Load()) + p.interval() + sparePatience
+}
+
+// AwaitEnough is [Watcher.Await] after [Watcher.PollEnough]. It asks the spare nodes once the first are late.
+func (w *Watcher) AwaitEnough(ctx context.Context, since, late time.Time) {
+	timer := time.NewTimer(time.Until(late))
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		now, replaced := w.watched.Watch()
+		if now.concurSince(since) {
+			return
+		} else if !time.Now().Before(late) {
+			break
+		}
+		select {
+		case <-replaced:
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	for _, p := range w.watched.Load().pollers {
+		p.prompt.since(since)
+	}
+	w.Await(ctx, since, false)
+}
+
+func (w *watched) concurSince(since time.Time) bool {
+	return w.Concur(verdict.Window{Since: since, Now: since}, (*verdict.Reading).InStep)
+}
