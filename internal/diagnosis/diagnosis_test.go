@@ -268,3 +268,15 @@ func TestAFailingArchiveIsOneWarning(t *testing.T) {
 	w.run(time.Second)
 	w.want("archive-failing 0 1 []")
 }
+
+func TestAChainThatHasNeverPostedIsATroubleAfterAMinute(t *testing.T) {
+	w := newWorld(t)
+	w.NeverPosted = []message.ChainID{id(901)}
+	w.waits[[2]int{1, int(api.CrossSafe)}] = &api.Wait{For: api.NeedPosting, ChainID: id(901), Number: 1}
+	w.run(time.Minute, w.grow, w.post(1, 2), w.finalize)
+	w.want()
+	w.run(5*time.Second, w.grow, w.post(1, 2), w.finalize)
+	if got := w.want("not-posting 901 1 [902]"); !strings.Contains(got[0].Advice, "must be derived") {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -18,6 +18,9 @@ func AskAboutRivals(state *safety.State, troubles []api.Trouble) []api.Trouble {
 		if rivals := state.Rivals(i); rivals != nil {
 			questions = append(questions, rivalTrouble(state.Chain(i), rivals))
 		}
+		if state.Chain(i).BelowGoal() && state.Confirmation() == nil {
+			troubles = append(troubles, creditTrouble(state, i))
+		}
 	}
 	if questions == nil {
 		return troubles
@@ -44,4 +47,16 @@ func rivalTrouble(c safety.Chain, rivals []api.Block) api.Trouble {
 			"See that the chain's nodes follow it, as their headers show where it belongs. If this stays, ask the chain's operator which block is not on its chain, and void that.", rivals[k].Hash)
 	}
 	return t
+}
+
+// creditTrouble says why a restored derived chain shows no heads.
+func creditTrouble(state *safety.State, index int) api.Trouble {
+	id := state.Chain(index).ID()
+	return api.Trouble{
+		Kind: api.TroubleRestored, ChainID: id, Since: state.RestoredAt().UTC().Truncate(time.Second),
+		Text: sentence("chain %s is derived, so after the restore it shows no heads until its safe blocks have been "+
+			"credited to a new block of settlement, and that is final", id),
+		Advice: sentence("wait, and see that its nodes are running. Only if they are gone for good, "+
+			"`belay chains retire %s --reason TEXT`. That can undo blocks that were finalized since the backup", id),
+	}
 }

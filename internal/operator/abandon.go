@@ -106,22 +106,34 @@ func (o *Operator) judgeAbandon(ctx context.Context, request api.AbandonRequest,
 		Force: request.Force, Retire: request.Retire, Act: quorum.Act(request.By, request.Reason),
 	}
 	if request.Force {
-		err = o.awaitPostings(ctx, snapshot, c.ID())
+		err = o.awaitPostings(ctx, snapshot, record)
 	} else if !c.Abandoned() {
 		err = o.confirmSilence(ctx, snapshot, i, silentFor)
+		record.Safe = o.lastSafe(i)
 	}
 	return snapshot, record, err
 }
 
+// lastSafe returns [safety.Abandon.Safe] for a chain, once settlement has been read.
+func (o *Operator) lastSafe(chain int) api.Block {
+	chains := o.sources.Load().Chains()
+	if chain >= len(chains) {
+		return api.Block{}
+	}
+	watcher := chains[chain].Watcher
+	return watcher.Nodes().LastSafe(watcher.Replica.Load().State, chain, time.Now())
+}
+
 // awaitPostings gives settlement a moment to be read before a forced abandon, as posted blocks need not fall.
 // A decree needs only a quorum, unless the log may be a backup's or an old disk's, and so lack batches that are final.
-func (o *Operator) awaitPostings(ctx context.Context, snapshot *cluster.Snapshot, id message.ChainID) error {
+func (o *Operator) awaitPostings(ctx context.Context, snapshot *cluster.Snapshot, record *safety.Abandon) error {
 	const unread = "the %s cluster has yet to read settlement, so nobody can tell which of chain %s's blocks are posted"
-	f := o.sources.Load()
+	f, id := o.sources.Load(), snapshot.Chain(int(record.Chain)).ID()
 	brief, cancel := context.WithTimeout(ctx, 2*verdict.MaxLag)
 	defer cancel()
 	switch {
 	case f.Settlement.AwaitRead(brief) == nil:
+		record.Safe = o.lastSafe(int(record.Chain))
 		return nil
 	case snapshot.SettlementStale():
 		return rpc.Refused(unread, "restored", id)

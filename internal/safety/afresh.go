@@ -14,6 +14,39 @@ import (
 // That happens whenever a new judgment could differ from the last, and not otherwise. So a forged block that becomes
 // safe simply stays invalid, and one that has failed twice gets a third try if its source changes again.
 
+// Afresh says that a derived chain's nodes still show its first invalid block, and call it safe. That they once did is
+// not enough, as the chain may have replaced it since.
+type Afresh struct {
+	Chain    uint32
+	Revision uint64
+	Block    api.Block
+}
+
+func (r *Afresh) apply(t *step) error {
+	c, err := t.derivedChain(r.Chain)
+	switch {
+	case err != nil:
+		return err
+	case r.Revision != c.Revision || !c.has(r.Block) || r.Block.Number != c.live()+1:
+		return ErrStale
+	case !t.WantsAfresh(int(r.Chain)):
+		return ErrNoNews
+	}
+	c.markSafe(r.Block.Number)
+	c.Derivation.Kept = r.Block
+	return nil
+}
+
+// WantsAfresh reports whether an [Afresh] of a chain would be news.
+func (s *State) WantsAfresh(index int) bool {
+	return s.MayComeBack(index) && !s.chains[index].keepsInvalid()
+}
+
+// keepsInvalid reports whether the chain's first invalid block has had an [Afresh], and waits for other chains'.
+func (c *chain) keepsInvalid() bool {
+	return c.top() > c.live() && c.at(c.live()+1).Block == c.Derivation.Kept
+}
+
 // judgeAfresh does that for every chain that is due, and reports whether there was one.
 func (t *step) judgeAfresh() bool {
 	due := t.dueAfresh()
@@ -25,9 +58,18 @@ func (t *step) judgeAfresh() bool {
 
 // dueAfresh lists the chains whose first invalid block is safe, and could stand if all of those did.
 // Blocks that consume from each other can only come back together.
-func (s *State) dueAfresh() (due []int) {
+func (s *State) dueAfresh() []int { return s.standTogether((*chain).keepsInvalid) }
+
+// MayComeBack reports whether a chain's invalid blocks would be judged afresh if all derived blocks were safe.
+func (s *State) MayComeBack(index int) bool {
+	hasInvalid := func(c *chain) bool { return c.derived && c.top() > c.live() }
+	return hasInvalid(&s.chains[index]) && slices.Contains(s.standTogether(hasInvalid), index)
+}
+
+// standTogether returns the most chains, of those that pass a test, whose invalid blocks could all stand.
+func (s *State) standTogether(passes func(*chain) bool) (due []int) {
 	for i := range s.chains {
-		if c := &s.chains[i]; c.Derivation.Safe > c.live() && !(Chain{c}).Forced() {
+		if c := &s.chains[i]; c.derived && passes(c) && !(Chain{c}).Forced() {
 			due = append(due, i)
 		}
 	}
@@ -100,7 +142,7 @@ func (t *step) revive(c *chain) {
 		})
 		c.Heads[api.LocalUnsafe] = n
 	}
-	c.Newest, c.Owed = serial, nil
+	c.Newest, c.Owed, c.Derivation.Kept = serial, nil, api.Block{}
 	c.Revision++
 	c.pardonGoneAbove(first)
 	if c.live() < c.top() {
@@ -131,7 +173,10 @@ func (c *chain) pardonGoneAbove(first uint64) {
 // followSafe is called as a head's blocks join the branch. The chain must not be told to leave one that is due afresh.
 func (t *step) followSafe(i int, h *Head) {
 	c := &t.chains[i]
-	if c.derived && c.markSafe(min(h.Safe, c.top())) && slices.Contains(t.dueAfresh(), i) {
+	if !c.derived || !c.markSafe(min(h.Safe, c.top())) || h.Safe <= c.live() || !t.MayComeBack(i) {
+		return
+	}
+	if c.Derivation.Kept = c.at(c.live() + 1).Block; slices.Contains(t.dueAfresh(), i) {
 		t.announceSoFar()
 		t.judgeAfresh()
 	}

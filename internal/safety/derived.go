@@ -18,7 +18,7 @@ import (
 // Its batches follow one another, and hold only live blocks whose headers are known. So they never conflict.
 // See journal/derived.md.
 
-// derivation is what a derived chain has beside its other marks. All are heights on its branch.
+// derivation is what a derived chain has beside its other marks. Its heights are on the branch.
 type derivation struct {
 	// Safe is the highest block that its nodes are known to call safe. It may be invalid.
 	Safe uint64
@@ -26,6 +26,8 @@ type derivation struct {
 	StillSafe uint64
 	// Goal is the highest that a lost log may have finalized, or unknownGoal.
 	Goal uint64
+	// Kept is the block of the last [Afresh], until it is live again or leaves the branch.
+	Kept api.Block
 }
 
 const unknownGoal = math.MaxUint64
@@ -107,10 +109,15 @@ func (c *chain) credit(index int, height uint64, in api.Block) {
 	c.appendBatch(postedBatch{Batch: batch, In: in})
 }
 
-// creditWhatIsSafe is for a chain that is abandoned as silent. Its nodes cannot repeat their last word, and settlement
-// has been read since.
-func (t *step) creditWhatIsSafe(i int) {
+// creditWhatIsSafe takes an abandoned chain's last word, which its nodes may never repeat.
+func (t *step) creditWhatIsSafe(i int, safe api.Block) {
 	c := &t.chains[i]
+	if !c.derived || safe == (api.Block{}) {
+		return
+	}
+	if c.has(safe) {
+		c.markSafe(safe.Number)
+	}
 	if last := min(c.Derivation.Safe, c.live()); last > c.Posted {
 		c.credit(i, last, t.settlement.head())
 		t.takeBatches(i)
@@ -131,6 +138,9 @@ func (c *chain) unpostAbove(height uint64) {
 
 // keepUpTo is called when the blocks above a height leave the branch.
 func (d *derivation) keepUpTo(height uint64) {
+	if d.Kept.Number > height {
+		d.Kept = api.Block{}
+	}
 	if d.Safe = min(d.Safe, height); d.Goal != unknownGoal {
 		d.Goal = min(d.Goal, height)
 	}
@@ -154,7 +164,7 @@ func (c *chain) stillSafe() uint64 { return max(c.Derivation.StillSafe, c.final(
 
 // finalCeiling returns the highest block that the chain's nodes allow to be final. An abandoned chain's have no say.
 func (c *chain) finalCeiling() uint64 {
-	unasked := c.Abandoned != nil && (c.Abandoned.Forced || !c.Behind)
+	unasked := c.Abandoned != nil && (c.Abandoned.Retired || !c.Behind)
 	if !c.derived || unasked {
 		return math.MaxUint64
 	}
@@ -184,10 +194,10 @@ func (c *chain) forgetGoal() {
 }
 
 // belowGoal reports whether a lost log may have finalized more of a derived chain than may be final now.
-// Settlement does not show what such a chain had posted, so only a decree ends the wait for one that is dead.
+// Settlement does not show what such a chain had posted, so if it is dead, only its retirement ends the wait.
 func (c *chain) belowGoal() bool {
 	goal := c.Derivation.Goal
-	return c.Behind && !(Chain{c}).Forced() && (goal == unknownGoal || min(goal, c.live()) > c.stillSafe())
+	return c.Behind && !(Chain{c}).Retired() && (goal == unknownGoal || min(goal, c.live()) > c.stillSafe())
 }
 
 func (s *State) anyBelowGoal() bool {
@@ -219,6 +229,9 @@ func (t *step) haltForLeavingFinalized(c *chain) {
 	}
 }
 
+// AnyDerived reports whether any chain is derived.
+func (s *State) AnyDerived() bool { return s.anyDerived }
+
 // Derived reports whether the chain's nodes say which of its blocks are posted.
 func (v Chain) Derived() bool { return v.c.derived }
 
@@ -244,6 +257,9 @@ func (v Chain) StillSafe() uint64 { return v.c.stillSafe() }
 
 // WantsGoal reports whether the chain waits for a [SafeGoal].
 func (v Chain) WantsGoal() bool { return v.c.Behind && v.c.Derivation.Goal == unknownGoal }
+
+// BelowGoal reports whether a restored derived chain has yet to be as final as it may have been.
+func (v Chain) BelowGoal() bool { return v.c.belowGoal() }
 
 // PostedBy returns the settled head as of the settlement block with a number.
 func (v Chain) PostedBy(settlementNumber uint64) uint64 { return v.c.postedBy(settlementNumber) }

@@ -20,6 +20,7 @@ import (
 //	may be final  call it verified afterwards, moving          call the block final that it is posted in
 //	unposted      do not call it safe, late, and none          -
 //	              reports less than before
+//	afresh        show it, and call it safe, late, moving      -
 //	un-posted     show a rival, and still do MaxLag later      -
 //
 // A node that reports less than before, or nothing, undoes nothing. See journal/derived.md.
@@ -29,8 +30,8 @@ const maxCredits = 32
 
 // derivation holds a gate's suspicions about a derived chain.
 type derivation struct {
-	credits         []*credit
-	stillSafe, goal Suspicion
+	credits                 []*credit
+	stillSafe, goal, afresh Suspicion
 	// revision is settlement's, as of the last look. reorganized is when the gate first saw that one.
 	revision    uint64
 	reorganized time.Time
@@ -56,7 +57,7 @@ func (l *look) derived() safety.Record {
 	if l.state.SettlementStale() {
 		return nil
 	}
-	for _, record := range []safety.Record{l.safeGoal(), l.stillSafe(), l.credited(), l.newlySafe()} {
+	for _, record := range []safety.Record{l.afresh(), l.safeGoal(), l.stillSafe(), l.credited(), l.newlySafe()} {
 		if record == nil {
 			continue
 		}
@@ -211,6 +212,22 @@ func (l *look) stillSafe() safety.Record {
 	return &safety.StillSafe{Chain: uint32(l.index), Block: l.agreed.At(min(height, s.About.Number))}
 }
 
+// afresh returns the record that has a safe block judged afresh, or nil.
+// The nodes are asked late, and must move, as the chain may just have replaced the block.
+func (l *look) afresh() safety.Record {
+	s := &l.derivation.afresh
+	if !l.state.WantsAfresh(l.index) {
+		*s = Suspicion{}
+		return nil
+	}
+	s.note(l.agreed.At(l.agreed.Live+1), l.now)
+	w := l.nodes.moving(l.ask(&l.Ask, s, MaxLag), s.Since)
+	if !l.nodes.Stands(s.About, w) || !l.calledSafe(s.About, w.Since) {
+		return nil
+	}
+	return &safety.Afresh{Chain: uint32(l.index), Revision: l.agreed.Revision, Block: s.About}
+}
+
 // safeGoal returns the record of how far a restored chain may have been finalized, or nil.
 // A node counts once it has derived all that was final on settlement at the restore, as far as it says.
 func (l *look) safeGoal() safety.Record {
@@ -250,6 +267,13 @@ func (p *Posting) notCalledSafe(s *Suspicion) bool {
 	})
 }
 
+// awaitsCredit reports whether a derived chain's nodes are heard, and call a block safe. Settlement may have dropped
+// only the block that it was credited to, and not its batch.
+func (p *Posting) awaitsCredit(b api.Block) bool {
+	w := Lately(p.now)
+	return p.agreed.chain.Derived() && b.Number > p.agreed.Posted && !p.nodes.Silent(w) && p.calledSafe(b, w.Since)
+}
+
 // calledSafe reports whether Agree nodes, asked since a time, call a block safe. It may be on any branch.
 func (p *Posting) calledSafe(b api.Block, since time.Time) bool {
 	_, called := p.nodes.safeThrough(spanOf(b), p.postedBy(since, nil))
@@ -285,17 +309,17 @@ func lastingOf(c safety.Chain) uint64 {
 	return c.Firm()
 }
 
-// mayComeBack reports whether a derived chain's nodes call a fallen block safe, and the core has yet to hear of that.
-func (n *Nodes) mayComeBack(c safety.Chain, fallen api.Block) bool {
-	if !c.Derived() || c.Abandoned() || fallen == (api.Block{}) || c.WasSafe(fallen) {
-		return false
+// LastSafe returns a derived chain's highest block that is agreed to be safe, or that nodes which are heard call safe.
+// It is zero for any other chain.
+func (n *Nodes) LastSafe(state *safety.State, index int, now time.Time) api.Block {
+	c := state.Chain(index)
+	if !c.Derived() {
+		return api.Block{}
 	}
-	if live := c.Height(api.LocalUnsafe); c.Has(fallen) {
-		if c.Safe() > live {
-			return false
-		}
-		fallen = c.At(live + 1).Block // What is built on that is judged afresh with it.
+	p, w := PostingOf(state, index, n, Settlement{Agreed: AgreedSettlement(state)}, now), Lately(now)
+	height, _ := n.safeThrough(p.agreed.span(), p.postedBy(w.Since, nil))
+	if n.Silent(w) {
+		height = 0
 	}
-	_, called := n.safeThrough(spanOf(fallen), func(r SafeReading) api.Block { return r.Posted })
-	return called
+	return c.At(max(height, c.Safe())).Block
 }

@@ -40,7 +40,7 @@ func Observe(c safety.Chain, nodes *Nodes, postedStand bool, w Window) (o safety
 		o.Young = nodes.young(w)
 	}
 	if postedStand {
-		o.Through = max(o.Through, c.Posted())
+		o.Through = max(o.Through, lastingOf(c))
 	}
 	return o
 }

@@ -35,7 +35,7 @@ func (p *Posting) Unposted(s *Suspicion) (asOf time.Time, proven bool) {
 	if c := p.agreed.chain; c.Derived() && !c.Abandoned() {
 		proven = p.notCalledSafe(s)
 	} else {
-		proven = s.notOnSettlement(p.index, p.settlement, p.now)
+		proven = s.notOnSettlement(p.index, p.settlement, p.now) && !p.awaitsCredit(s.About)
 	}
 	if proven {
 		asOf = p.settlement.knownAsOf()

@@ -115,3 +115,11 @@ func (n *Nodes) safeThrough(s span, head func(SafeReading) api.Block) (height ui
 	slices.Sort(heights)
 	return heights[len(heights)-n.Safe.Agree], true
 }
+
+// DenySafe reports whether Agree nodes, asked since a time, do not call an agreed block safe.
+func (n *Nodes) DenySafe(agreed Agreed, number uint64, since time.Time) bool {
+	return n.Safe.concur(func(r SafeReading) bool {
+		height, known := n.under(r.Posted, agreed.span())
+		return !r.Asked.Before(since) && (r.Posted.Number < number || (known && height < number))
+	})
+}

@@ -17,7 +17,6 @@ type RollupNode struct {
 
 	mu      sync.Mutex
 	distort func(*SyncStatus)
-	asked   int
 }
 
 // SyncStatus is what a [RollupNode] reports. A nil block is given as zero, as by a node that is starting.
@@ -46,25 +45,12 @@ func (n *RollupNode) Distort(change func(*SyncStatus)) {
 	n.distort = change
 }
 
-// Freeze has the node repeat its present status.
-func (n *RollupNode) Freeze() {
-	frozen := n.status()
-	n.Distort(func(s *SyncStatus) { *s = frozen })
-}
-
-// Asked counts the requests for its status.
-func (n *RollupNode) Asked() int {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.asked
-}
-
 func (n *RollupNode) status() SyncStatus {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	safe := n.view().Safe // It is read first, as a test posts a batch before it makes the blocks safe.
 	status := SyncStatus{CurrentL1: n.settlement.Head(), HeadL1: n.settlement.Head(), LocalSafe: safe, Safe: safe}
-	if n.asked++; n.distort != nil {
+	if n.distort != nil {
 		n.distort(&status)
 	}
 	return status

@@ -35,12 +35,15 @@ type network struct {
 	meanwhile func()
 }
 
-func newNetwork(t *testing.T) *network {
+func newNetwork(t *testing.T) *network { return newNetworkWith(t, deployInbox(901, 902, 903)...) }
+
+// newNetworkWith makes some calls in settlement's first block.
+func newNetworkWith(t *testing.T, first ...call) *network {
 	n := &network{t: t, subnet: loopback.Subnet(t), dir: filepath.Join(t.TempDir(), "cluster"), now: uint64(time.Now().Unix()) - 1000}
 	n.meanwhile = func() {}
 	n.bin = meridiantest.Build(t, "./examples/rebuild")
 	n.settlement = startGeth(t, 900, n.subnet+"100", "eth,debug")
-	n.settlement.finalize(n.seal(n.settlement, deployInbox(901, 902, 903)...).Block)
+	n.settlement.finalize(n.seal(n.settlement, first...).Block)
 	n.one = startGeth(t, 901, n.subnet+"101", "eth,debug")
 	n.two = startGeth(t, 902, n.subnet+"102", "eth") // so it has no raw receipts
 	return n

@@ -84,6 +84,7 @@ type block struct {
 	doubt
 	history
 	said
+	posting
 }
 
 // seenBy reports whether Belay has recorded a settlement block, or had read its batches by some time.

@@ -67,7 +67,7 @@ func (w *world) obeyBySibling() bool {
 	c.withholdsUntil = max(c.withholdsUntil, now()+w.duration(20*time.Second))
 	return w.causeRebuild(c, func(replaced *block) bool {
 		target := replaced.parent
-		if target == c.settled || target.backdated {
+		if c.settled.holds(target) || target.backdated {
 			return false
 		}
 		sibling := w.newBlock(c, target.parent)

@@ -165,7 +165,7 @@ func (w *world) dropSent(first *block) bool {
 
 func (w *world) dropSentAnd(first *block, then func(last *block)) bool {
 	c, last := first.chain, first.chain.head
-	if now() < c.pausedUntil || !last.holds(first) {
+	if now() < c.pausedUntil || !last.holds(first) || !w.mayLeave(first) {
 		return false
 	}
 	w.note("%s drops %v, whose batch it has sent", c.name, first)

@@ -52,7 +52,7 @@ func (w *world) lookForRecovery(lacking map[*machine]*lack) (recovered bool) {
 		if lacking[m] == nil || m.retired {
 			continue
 		}
-		if recovered = false; now() > w.storm.endsAt+recoveryWithin {
+		if recovered = false; now() > w.storm.endsAt+recoveryWithin+w.creditIsFinalWithin() {
 			w.violate("recovery", lacking[m].rule, "%s %s", m.name, lacking[m].detail)
 		}
 		m.client(func(m *machine) {
@@ -129,7 +129,7 @@ func (w *world) compareHeads(c *chain, top *block, reported api.ChainStatus, low
 		if got == nil {
 			return &lack{"a validator cannot vouch for a head", fmt.Sprintf("%s's %v", c.name, level)}
 		}
-		if b := w.named(*got); b != want && (!want.holds(b) || want.at(b.Number+1).reached(level) < now()-freshWithin) {
+		if b := w.named(*got); b != want && (!want.holds(b) || want.at(b.Number+1).reached(level) < now()-freshWithin-w.creditTakes(level)) {
 			return &lack{fmt.Sprintf("a %v head is not the true one", level), fmt.Sprintf("has %v, and not %v", b, want)}
 		}
 	}

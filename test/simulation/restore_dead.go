@@ -79,7 +79,7 @@ func (w *world) needingTheDead() (stalled []*chain) {
 			if !c.dead() {
 				blocks = append(blocks, c.head.above(c.anchor)...)
 			}
-			if !slices.Contains(stalled, c) && (slices.ContainsFunc(blocks, needs) || c.dead() && w.hasPostedRivals(c)) {
+			if !slices.Contains(stalled, c) && (slices.ContainsFunc(blocks, needs) || c.dead() && (c.derived || w.hasPostedRivals(c))) {
 				stalled, more = append(stalled, c), true
 			}
 		}
@@ -94,7 +94,9 @@ func (w *world) waitsForTheDead(c *chain, reported api.ChainStatus) bool {
 
 // asksForOperator reports whether a restored cluster's diagnosis gives its operator something to do.
 func asksForOperator(status api.Status) bool {
-	return slices.ContainsFunc(status.Diagnosis, func(trouble api.Trouble) bool { return advised.MatchString(trouble.Advice) })
+	return slices.ContainsFunc(status.Diagnosis, func(trouble api.Trouble) bool {
+		return advised.MatchString(trouble.Advice) || strings.Contains(trouble.Advice, "see that its nodes are running")
+	})
 }
 
 // reviveTheDead has the operator bring a dead chain's nodes back. That ends the fault, and all must then recover in time.

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
@@ -49,9 +50,11 @@ func TestDerived_ASafeConsumerStandsIfItsLogReappears(t *testing.T) {
 	v.shows("cross-unsafe", b2, c1)
 	again := n.A.Move(a1.Parent.Child(hello))
 	v.told("rollback A1: A0 B0 C0")
+	v.shows("cross-unsafe", again)
+	v.says(b2.Message(0), "invalid invalid-block")
 
 	n.S.Finalize(n.derive(again, b1))
-	v.comesBack("finalized", b1)
+	v.says(b1.Message(0), "valid finalized")
 	v.keeps("cross-unsafe", b2)
 	v.owes(n.B, "nothing")
 	v.shows("invalid", c1)
@@ -123,5 +126,51 @@ func TestDerived_AnAnnouncementWaitsForTheSafeHead(t *testing.T) {
 
 	rollups[0].Distort(nil)
 	v.told("rollback A2: A1 B1")
+	v.shows("cross-unsafe", b1)
+}
+
+// As under op-supernode, the chain replaces a block that it had called safe.
+func TestDerived_ASafeBlockThatItsChainReplacesAsToldFallsOnlyOnce(t *testing.T) {
+	n, v, _ := derived(t, 1)
+	a1, b1 := n.pair()
+	n.derive(b1)
+	v.shows("cross-unsafe", b1)
+	waitFor(t, "B1 to be posted", func() bool {
+		posted := v.status().Chains[1].Posted
+		return posted != nil && *posted == b1.Block
+	})
+
+	n.B.MakeSafe(b1.Parent)
+	replace(a1)
+	v.keeps("invalid", b1)
+	v.shows("cross-unsafe", replace(b1))
+	v.told("rollback A1: A0 B0")
+}
+
+// A rival would un-post A1, and nobody would see it.
+func TestDerived_WhatRestsOnASilentChainGetsRetryUntilThatIsAbandoned(t *testing.T) {
+	n, v, _ := derived(t, 1)
+	a1, b1 := n.pair()
+	s1 := n.derive(a1, b1)
+	v.shows("cross-safe", b1)
+
+	v.endpoints[n.A].Hold(chaintest.Everything)
+	eventually(t, "the answer", "retry unconfirmed", func() string { return v.ask(checkOf(b1.Message(0), api.CrossSafe)) })
+	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
+	v.says(b1.Message(0), "valid cross-safe")
+	n.S.Finalize(s1)
+	v.says(b1.Message(0), "valid finalized")
+}
+
+// A block that is safe only by the tag waits for settlement's next block, and none comes.
+func TestDerived_AForcedAbandonKeepsSafeBlocksThatAreYetToBeCredited(t *testing.T) {
+	n, v := alone(t, byTags, func(v *node) { v.follows(v.S).BlockTime = time.Hour })
+	a1, b1 := n.pair()
+	n.derive(a1)
+	v.keeps("cross-unsafe", b1)
+
+	_, err := v.admin.AbandonChain(t.Context(), api.AbandonRequest{ChainID: n.A.ID, Reason: "a story", Force: true})
+	must(t, err)
+	v.shows("cross-safe", a1)
 	v.shows("cross-unsafe", b1)
 }

@@ -16,6 +16,7 @@ const rationPace = 5 * time.Millisecond
 
 // PollForAnyone is [Watcher.Poll] for a client with no key.
 func (w *Watcher) PollForAnyone() {
+	w.pollSafeHeads()
 	for _, p := range w.watched.Load().pollers {
 		p.wantedByAnyone.sent.note()
 		p.wantedByAnyone.Send()

@@ -14,8 +14,8 @@ import (
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
-// safePace is how often a derived chain's safe head is read with nothing to prompt it. No node pushes it.
-const safePace = 250 * time.Millisecond
+// No node pushes its safe head. It is read at safePace, and at promptedSafePace at most, whoever asks.
+const safePace, promptedSafePace = 250 * time.Millisecond, 50 * time.Millisecond
 
 // safePoller reads one node's safe head.
 type safePoller struct {
@@ -45,13 +45,13 @@ func (p *safePoller) run(ctx context.Context) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	defer context.AfterFunc(p.node.Life(), stop)()
-	for ok, failing := true, false; ok; ok = sleep.Unless(ctx, safePace, p.prompt.Prompt) {
+	for ok, failing := true, false; ok; ok = sleep.Unless(ctx, safePace-promptedSafePace, p.prompt.Prompt) {
 		err := p.poll(ctx)
 		if err != nil && !failing && ctx.Err() == nil {
 			p.watcher.logger.Warn("a node gives no safe head", "node", p.node.Name(), "error", err)
 		}
 		failing = err != nil
-		sleep.For(ctx, failurePause) // However many suspicions prompt it.
+		sleep.For(ctx, promptedSafePace)
 	}
 }
 
@@ -110,4 +110,31 @@ func (w *watched) safeProblems(c safety.Chain, silent bool, now time.Time) (prob
 		problems = append(problems, api.Problem{Kind: api.ProblemNoSafeHead, Detail: detail})
 	}
 	return problems
+}
+
+// checksNeedSafeHeads reports whether an answer may rest on them. Only one about an invalid block does.
+func (w *Watcher) checksNeedSafeHeads(now *watched) bool {
+	return now.Safe != nil && w.Replica.Load().MayComeBack(w.index)
+}
+
+// pollSafeHeads is their part of [Watcher.Poll].
+func (w *Watcher) pollSafeHeads() {
+	if now := w.watched.Load(); w.checksNeedSafeHeads(now) {
+		for _, p := range now.safePollers {
+			p.prompt.Send()
+		}
+	}
+}
+
+// safeHeadsDue returns until when a check should wait for readings of them since a time, or zero if it need not.
+func (w *Watcher) safeHeadsDue(now *watched, since time.Time) (due time.Time) {
+	if !w.checksNeedSafeHeads(now) {
+		return due
+	}
+	for _, r := range now.Safe.Readings {
+		if unheardAt := r.Asked.Add(verdict.MaxLag); r.Asked.Before(since) && unheardAt.After(due) {
+			due = unheardAt
+		}
+	}
+	return due
 }

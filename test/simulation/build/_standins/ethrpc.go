@@ -20,6 +20,7 @@ import (
 type nodes interface {
 	AskHeader(ctx context.Context, url, key string, again time.Duration) (Header, error)
 	AskReceipts(ctx context.Context, url string, block common.Hash) (*Logs, []Batch, error)
+	AskSyncStatus(ctx context.Context, url string, again time.Duration) (SafeHead, error)
 	RawHeader(common.Hash) []byte
 	TakeoversIn(block common.Hash) [][]byte
 	Subscribe(url string, pushed func())
@@ -32,6 +33,10 @@ func (n *Node) header(ctx context.Context, key string) (Header, error) {
 		n.chain.rawHeaders.Add(sched.Host[nodes]().RawHeader(header.Hash))
 	}
 	return header, err
+}
+
+func (n *Node) syncStatus(ctx context.Context) (SafeHead, error) {
+	return sched.Host[nodes]().AskSyncStatus(ctx, n.heads.url, max(patience, redialInterval))
 }
 
 func (n *Node) headerAt(ctx context.Context, number uint64) (Header, error) {
