@@ -193,27 +193,32 @@ func BenchmarkDecide(b *testing.B) {
 	for _, chains := range []int{12, 120} {
 		s := newScene(b, chains).withThreeNodes()
 		s.allShowHeads()
-		var questions []Question
+		var claims []message.Claim
 		for range 3 {
 			for i := range chains {
 				block := s.publish(i)
 				s.apply(digestOf(i, block))
 				s.index(i, block, logs/3/chains)
 				for log := 0; log < logs/3/chains; log += 4 {
-					executing := api.Executing{ChainID: chainID(rand.N(chains)), Timestamp: hexutil.Uint64(block.Time)}
-					questions = append(questions, Question{Claims: []message.Claim{claimOf(i, block, log)}, MinLevel: api.CrossUnsafe, Executing: executing})
+					claims = append(claims, claimOf(i, block, log))
 				}
 			}
 			s.allShowHeads()
 		}
-		rand.Shuffle(len(questions), func(j, k int) {
-			questions[j].Claims[0], questions[k].Claims[0] = questions[k].Claims[0], questions[j].Claims[0]
-		})
+		rand.Shuffle(len(claims), func(j, k int) { claims[j], claims[k] = claims[k], claims[j] })
+		some := make([]Question, batch)
+		for k := range some {
+			some[k].MinLevel = api.CrossUnsafe
+			some[k].Executing = api.Executing{ChainID: chainID(rand.N(chains)), Timestamp: hexutil.Uint64(s.now.Unix())}
+		}
 		for _, withTable := range []bool{false, true} {
 			b.Run(fmt.Sprintf("chains=%d/table=%v", chains, withTable), func(b *testing.B) {
 				tables, supports, hits := new(verdict.Tables), new(Supports), make([]verdict.Hit, batch)
-				for first := 0; b.Loop(); first = (first + batch) % (len(questions) - batch) {
-					e, some := s.evidence(supports), questions[first:first+batch]
+				for first := 0; b.Loop(); first = (first + batch) % (len(claims) - batch) {
+					for k := range some {
+						some[k].Claims = claims[first+k:][:1]
+					}
+					e := s.evidence(supports)
 					if withTable {
 						hits = e.lookUp(tables, some, hits[:0])
 					}

@@ -1,7 +1,7 @@
 package logindex
 
 import (
-	"crypto/subtle"
+	"encoding/binary"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -22,8 +22,19 @@ const (
 // That hash depends on the log emitted, so each claim is tried against one log alone, with a chance of 2^-128.
 type entry [entryBytes]byte
 
+// equal takes the same time wherever two entries differ.
+func (e *entry) equal(other *entry) bool {
+	low, high := e.xor(other)
+	return low|high == 0
+}
+
+func (e *entry) xor(other *entry) (low, high uint64) {
+	words := binary.LittleEndian
+	return words.Uint64(e[:]) ^ words.Uint64(other[:]), words.Uint64(e[8:]) ^ words.Uint64(other[8:])
+}
+
 func (f format) compare(in *record, stored entry, claim message.Claim) Result {
-	if claimed := f.fingerprint(in, claim.Checksum); subtle.ConstantTimeCompare(stored[:], claimed[:]) == 1 {
+	if claimed := f.fingerprint(in, claim.Checksum); stored.equal(&claimed) {
 		return Matches
 	}
 	return Differs
@@ -33,16 +44,19 @@ func (f format) compare(in *record, stored entry, claim message.Claim) Result {
 // length and fits one compression, so HMAC's second pass would add nothing.
 func (f format) fingerprint(in *record, checksum common.Hash) entry {
 	var one [1]hashing.Keyed
-	*(*entry)(one[0][:]), *(*common.Hash)(one[0][entryBytes:]) = f.keyOf(in), checksum
+	f.fillInput(&one[0], in, &checksum)
 	hashing.SumKeyed(one[:])
 	return entry(one[0][:])
 }
 
-// keyOf returns the key of a block's fingerprints.
-func (f format) keyOf(in *record) entry {
-	key := entry(f.secret)
+// fillInput writes the input of a fingerprint.
+func (f *format) fillInput(input *hashing.Keyed, in *record, checksum *common.Hash) {
+	salt := new(entry)
 	if in.salted {
-		subtle.XORBytes(key[:], key[:], in.Hash[:])
+		salt = (*entry)(in.Hash[:])
 	}
-	return key
+	low, high := (*entry)(&f.secret).xor(salt)
+	binary.LittleEndian.PutUint64(input[:], low)
+	binary.LittleEndian.PutUint64(input[8:], high)
+	*(*common.Hash)(input[entryBytes:]) = *checksum
 }

@@ -83,8 +83,11 @@ func finalMark(id blockID) *packed {
 	return &packed{record: record{kind: kindFinal, Block: Block{Chain: id.chain, Number: id.number, Hash: id.hash}}}
 }
 
-func (p *packed) entry(logIndex uint32) entry {
-	return entryIn(p.pages[int(logIndex/pageEntries)*pageBytes:], logIndex)
+func (p *packed) entry(logIndex uint32) entry { return *p.placeOf(logIndex) }
+
+// placeOf returns where a log's entry is, without touching it.
+func (p *packed) placeOf(logIndex uint32) *entry {
+	return (*entry)(p.pages[int(logIndex/pageEntries)*pageBytes+int(logIndex%pageEntries)*entryBytes:])
 }
 
 func entryIn(page []byte, logIndex uint32) entry {
@@ -164,9 +167,8 @@ func (f format) fillPage(p *packed, number int, logHashes []common.Hash) {
 		return at
 	})
 	var inputs [pageEntries]hashing.Keyed
-	key := f.keyOf(&p.record)
 	for i := range checksums {
-		*(*entry)(inputs[i][:]), *(*common.Hash)(inputs[i][entryBytes:]) = key, checksums[i]
+		f.fillInput(&inputs[i], &p.record, &checksums[i])
 	}
 	hashing.SumKeyed(inputs[:len(checksums)])
 	for i := range checksums {

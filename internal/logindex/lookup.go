@@ -3,6 +3,7 @@ package logindex
 import (
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/internal/base/hashing"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -14,9 +15,6 @@ type Lookup struct {
 	Claim   *message.Claim
 	In      *common.Hash
 	Matches bool
-
-	block  *packed
-	stored entry
 }
 
 // MatchInMemory sets Matches where [Index.Match] would give that from memory.
@@ -24,22 +22,28 @@ type Lookup struct {
 // An entry is seldom in the processor's cache, and fetching it takes longer than all the rest. So the entries are
 // fetched in a loop that does nothing else, in which the processor waits for many at once.
 func (x *Index) MatchInMemory(lookups []Lookup) {
-	for k := range lookups {
-		if l := &lookups[k]; l.Claim != nil {
-			p := x.memory.block(blockID{height{l.Claim.ChainID, l.Claim.BlockNumber}, *l.In})
-			if p != nil && p.covers(l.Claim.Position) {
-				l.block = p
-			}
+	var (
+		held   [MaxLookups]uint8
+		places [MaxLookups]*entry
+		stored [MaxLookups]entry
+		inputs [MaxLookups]hashing.Keyed
+	)
+	n := 0
+	for k, l := range lookups {
+		if l.Claim == nil {
+			continue
+		}
+		if p := x.memory.find(&l.Claim.ChainID, l.Claim.BlockNumber, l.In); p != nil && p.covers(l.Claim.Position) {
+			held[n], places[n] = uint8(k), p.placeOf(l.Claim.LogIndex)
+			x.format.fillInput(&inputs[n], &p.record, &l.Claim.Checksum)
+			n++
 		}
 	}
-	for k := range lookups {
-		if l := &lookups[k]; l.block != nil {
-			l.stored = l.block.entry(l.Claim.LogIndex)
-		}
+	for k, place := range places[:n] {
+		stored[k] = *place
 	}
-	for k := range lookups {
-		if l := &lookups[k]; l.block != nil {
-			l.Matches = x.format.compare(&l.block.record, l.stored, *l.Claim) == Matches
-		}
+	hashing.SumKeyed(inputs[:n])
+	for k := range n {
+		lookups[held[k]].Matches = stored[k].equal((*entry)(inputs[k][:]))
 	}
 }
