@@ -13,6 +13,7 @@ import (
 func (c *Checker) Inquire(ctx context.Context, keyless bool, decide func(*Evidence)) bool {
 	for r := c.Begin(); c.awaitQuorum(ctx, &r); {
 		e := c.evidence(r.snapshot.State, r.Arrived)
+		e.first = r.polls == 0
 		decide(&e)
 		if !r.mayGoOn(&e) {
 			return true

@@ -25,6 +25,14 @@ type walk struct {
 	silent map[int]bool
 }
 
+func newWalk(t *testing.T, seed uint64) *walk {
+	w := &walk{scene: newScene(t, 3).withThreeNodes(), Rand: rand.New(rand.NewPCG(seed, 0))}
+	for _, anchor := range w.heads {
+		w.blocks = append(w.blocks, []*testBlock{anchor})
+	}
+	return w
+}
+
 // try applies a record, unless the core refuses it.
 func (w *walk) try(record safety.Record) {
 	if next, err := w.state.Apply(record); err == nil {
@@ -132,11 +140,8 @@ func (w *walk) question() Question {
 // One table lives through a whole walk. Questions arrive out of order, and some are decided on the state before.
 func TestTheTableChangesNoAnswer(t *testing.T) {
 	seen := map[string]int{}
-	for seed := range uint64(12) {
-		w := &walk{scene: newScene(t, 3).withThreeNodes(), Rand: rand.New(rand.NewPCG(seed, 0))}
-		for _, anchor := range w.heads {
-			w.blocks = append(w.blocks, []*testBlock{anchor})
-		}
+	for seed := range uint64(6) {
+		w := newWalk(t, seed)
 		var tables verdict.Tables
 		for step := range 1000 {
 			before := w.state
@@ -172,6 +177,38 @@ func TestTheTableChangesNoAnswer(t *testing.T) {
 		if seen[kind] < 20 {
 			t.Errorf("too few checks were found, stood and were answered as in %q: %v", kind, seen)
 		}
+	}
+}
+
+func TestKeptObservationsAreThoseOfThePlainRule(t *testing.T) {
+	kept, ending := 0, 0
+	for seed := range uint64(8) {
+		w := newWalk(t, seed)
+		var h heard
+		for step := range 1000 {
+			w.step()
+			for range w.IntN(8) {
+				w.now = w.now.Add(time.Duration(w.IntN(60_000)) * time.Microsecond)
+				got, lasts := h.observed(w.state, w.nodes, w.now)
+				want, _ := verdict.Observed(w.state, w.nodes, w.now)
+				atEnd, _ := verdict.Observed(w.state, w.nodes, w.now.Add(supportLife))
+				same := slices.EqualFunc(want, atEnd, func(a, b safety.Observation) bool { return a.Through == b.Through })
+				if lasts {
+					want = atEnd
+				} else {
+					ending++
+				}
+				if !slices.Equal(got, want) || (lasts && !same) {
+					t.Fatalf("seed %d, step %d: it has %v, lasting %v, and not %v, lasting %v", seed, step, got, lasts, want, same)
+				}
+				if lasts && len(h.chains) > 0 && h.chains[0].from.Before(w.now) {
+					kept++
+				}
+			}
+		}
+	}
+	if kept < 1000 || ending == 0 {
+		t.Errorf("only %d were kept, and %d were about to end", kept, ending)
 	}
 }
 

@@ -19,6 +19,8 @@ type expiry struct {
 	mu         sync.Mutex
 	finalTimes map[message.ChainID]uint64
 	retired    map[message.ChainID]bool
+	// lowest is zero, or the last result of [expiry.lowestInService]. Whoever asks about every chain would pay chains times chains.
+	lowest uint64
 }
 
 func (e *expiry) setFinal(chain message.ChainID, timestamp uint64) {
@@ -27,7 +29,9 @@ func (e *expiry) setFinal(chain message.ChainID, timestamp uint64) {
 	if e.finalTimes == nil {
 		e.finalTimes = map[message.ChainID]uint64{}
 	}
-	e.finalTimes[chain] = timestamp
+	if last, known := e.finalTimes[chain]; !known || last != timestamp {
+		e.finalTimes[chain], e.lowest = timestamp, 0
+	}
 }
 
 // retire reports whether that is news.
@@ -38,7 +42,9 @@ func (e *expiry) retire(chain message.ChainID) bool {
 		e.retired = map[message.ChainID]bool{}
 	}
 	was := e.retired[chain]
-	e.retired[chain] = true
+	if !was {
+		e.retired[chain], e.lowest = true, 0
+	}
 	return !was
 }
 
@@ -54,16 +60,19 @@ func (e *expiry) now(chain message.ChainID) uint64 {
 
 // lowestInService returns the earliest finalized head's time among the chains that are not retired, or zero.
 func (e *expiry) lowestInService() uint64 {
+	if e.lowest != 0 {
+		return e.lowest
+	}
 	var times []uint64
 	for chain, final := range e.finalTimes {
 		if !e.retired[chain] {
 			times = append(times, final)
 		}
 	}
-	if len(times) == 0 {
-		return 0
+	if len(times) > 0 {
+		e.lowest = slices.Min(times)
 	}
-	return slices.Min(times)
+	return e.lowest
 }
 
 // passedWholly reports whether even a chain's finalized head has expired, as only a retired one's can.

@@ -21,15 +21,26 @@ func SettlementOf(state *safety.State, readings Readings) Settlement {
 // Observed returns what has been heard of each chain within the allowance for support. That is nothing unless
 // settlement's batches are recorded: one may have displaced any block, and its chain need not show it.
 func Observed(state *safety.State, readings Readings, now time.Time) (observed []safety.Observation, recorded bool) {
-	w, settlement := Window{Since: now.Add(-SupportAllowance), Now: now, ForAnswer: true}, SettlementOf(state, readings)
 	observed = make([]safety.Observation, len(state.Network().Chains))
-	if recorded = settlement.IsRecorded(w); recorded {
-		posted := settlement.HeadStands(w)
+	recorded, posted := ObserveSettlement(state, readings, now)
+	if recorded {
 		for i := range observed {
-			observed[i] = Observe(state.Chain(i), readings.Nodes(i), posted, w)
+			observed[i] = Observe(state.Chain(i), readings.Nodes(i), posted, ForSupport(now))
 		}
 	}
 	return observed, recorded
+}
+
+// ForSupport returns the window of the readings on which a block's support may rest.
+func ForSupport(now time.Time) Window {
+	return Window{Since: now.Add(-SupportAllowance), Now: now, ForAnswer: true}
+}
+
+// ObserveSettlement reports whether, within that window, settlement's batches are recorded, and its agreed head stands too.
+func ObserveSettlement(state *safety.State, readings Readings, now time.Time) (recorded, postedStand bool) {
+	w, settlement := ForSupport(now), SettlementOf(state, readings)
+	recorded = settlement.IsRecorded(w)
+	return recorded, recorded && settlement.HeadStands(w)
 }
 
 // Observe returns what has been heard of one chain. postedStand says that settlement's agreed head stands.

@@ -1,0 +1,76 @@
+package check
+
+import (
+	"sync"
+	"time"
+
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
+)
+
+// quietSpan is how long a chain's observation is kept, while the state stays the same and none of its nodes answers.
+const quietSpan = 100 * time.Millisecond
+
+// heard keeps each chain's observation from one [Support] to the next. Most chains have no news in that time.
+type heard struct {
+	mu     sync.Mutex
+	state  *safety.State
+	chains []observation
+}
+
+// observation is what [verdict.Observe] gives for some nodes, at both ends of a span of time.
+type observation struct {
+	safety.Observation
+	nodes       *verdict.Nodes
+	postedStand bool
+	from, until time.Time
+}
+
+// observed is [verdict.Observed] at some time. lasts reports whether the same blocks stand supportLife later, and it is then as of that time.
+func (h *heard) observed(state *safety.State, readings verdict.Readings, at time.Time) (_ []safety.Observation, lasts bool) {
+	end := at.Add(supportLife)
+	recorded, posted := verdict.ObserveSettlement(state, readings, at)
+	recordedAtEnd, postedAtEnd := verdict.ObserveSettlement(state, readings, end)
+	observed := make([]safety.Observation, len(state.Network().Chains))
+	settlementLasts := recorded == recordedAtEnd && posted == postedAtEnd
+	if settlementLasts && (!recorded || h.fill(observed, state, readings, posted, at)) {
+		return observed, true
+	}
+	observed, _ = verdict.Observed(state, readings, at)
+	return observed, false
+}
+
+// fill sets each chain's observation, and reports whether they all last for supportLife.
+func (h *heard) fill(observed []safety.Observation, state *safety.State, readings verdict.Readings, posted bool, at time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.state != state {
+		h.state, h.chains = state, append(h.chains[:0], make([]observation, len(observed))...)
+	}
+	end := at.Add(supportLife)
+	for i := range observed {
+		o, nodes := &h.chains[i], readings.Nodes(i)
+		serves := o.nodes == nodes && o.postedStand == posted && !at.Before(o.from) && !end.After(o.until)
+		if !serves && !o.renew(state.Chain(i), nodes, posted, at) {
+			return false
+		}
+		observed[i] = o.Observation
+	}
+	return true
+}
+
+// renew observes a chain, unless the result would not last for supportLife.
+func (o *observation) renew(c safety.Chain, nodes *verdict.Nodes, posted bool, at time.Time) bool {
+	now := verdict.Observe(c, nodes, posted, verdict.ForSupport(at))
+	until := at.Add(quietSpan)
+	later := verdict.Observe(c, nodes, posted, verdict.ForSupport(until))
+	if later != now {
+		until = at.Add(supportLife)
+		later = verdict.Observe(c, nodes, posted, verdict.ForSupport(until))
+	}
+	if later.Through != now.Through {
+		return false
+	}
+	*o = observation{later, nodes, posted, at, until}
+	return true
+}
