@@ -38,6 +38,8 @@ func (t *trips) hear(s *Status, nowMicros uint64) {
 	}
 }
 
+func (t *trips) known() bool { return len(t.recentMicros) == tripsKept }
+
 // echo is the peer's clock, plus the time for which we have held it.
 func (t *trips) echo(nowMicros uint64) uint64 {
 	if t.theirMicros == 0 {
@@ -58,7 +60,7 @@ func (e *Engine) quorumMicros(pick func([]uint64) uint64) uint64 {
 		voters++
 		if other.ID == e.member.id {
 			near = append(near, 0)
-		} else if e.linked(other.Name) != nil && len(e.peer(other.Name).trips.recentMicros) == tripsKept {
+		} else if e.linked(other.Name) != nil && e.peer(other.Name).trips.known() {
 			near = append(near, pick(e.peer(other.Name).trips.recentMicros))
 		}
 	}

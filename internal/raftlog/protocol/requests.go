@@ -28,6 +28,8 @@ type Result struct {
 // request is pursued through changes of leader and rejoins, until it has a result or is canceled.
 type request struct {
 	proposal *Proposal // nil for a read
+	urgent   bool
+	began    time.Time
 	sentAt   time.Time
 	sentTerm uint64
 }
@@ -60,7 +62,9 @@ func (e *Engine) begin(now time.Time, p *Proposal) RequestID {
 	if p != nil {
 		p.ID = e.lastRequest
 	}
-	e.requests[e.lastRequest] = &request{proposal: p}
+	urgent := p != nil && p.Change == nil && e.cfg.Urgent != nil && e.cfg.Urgent(p.Record)
+	e.requests[e.lastRequest] = &request{proposal: p, urgent: urgent, began: now}
+	e.news = e.news || urgent
 	e.sendRequest(e.lastRequest)
 	return e.lastRequest
 }

@@ -80,7 +80,7 @@ func (s *storm) load(n int) {
 	case n%3 == 0:
 		v.read()
 	default:
-		v.append(fmt.Sprint("record ", n))
+		v.append(fmt.Sprint([]string{"urgent record ", "record ", "record "}[n%3], n))
 	}
 	s.after(s.upTo(40*ms), func() { s.load(n + 1) })
 }

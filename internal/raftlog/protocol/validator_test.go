@@ -70,6 +70,7 @@ func start(validators ...*validator) {
 		v.engine = protocol.New(v.clock(), protocol.Config{
 			Name: v.name, Peer: cmp.Or(v.movedTo, v.name), Voters: v.configured(), Timeout: timeout, Logger: slog.New(tracer{v: v}),
 			Random:    rand.New(rand.NewPCG(v.random.Uint64(), 0)),
+			Urgent:    func(record []byte) bool { return strings.HasPrefix(string(record), "urgent") },
 			ReaderMay: func(record []byte) bool { return string(record) != "resume" },
 
 			MaxMembers: v.maxMembers,
@@ -156,6 +157,9 @@ func (v *validator) step(input func(now time.Time)) {
 		v.send(v.name, envelope)
 	}
 	v.useDisk(effects)
+	if effects.Wake > 0 {
+		v.later(effects.Wake, v.engine.Wake)
+	}
 	if effects.Fetch != nil {
 		v.fetch(effects.Fetch)
 	}
