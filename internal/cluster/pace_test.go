@@ -1,0 +1,130 @@
+package cluster
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/peer"
+	"github.com/meridian-network/belay/internal/raftlog"
+)
+
+const nearTrip = 100 * time.Microsecond
+
+// nearVoters is one real confirmer, and a mesh on which the other two voters reply after nearTrip.
+type nearVoters struct {
+	*Confirmer
+	t        *testing.T
+	handler  peer.Handler
+	requests atomic.Int64
+}
+
+func newNearVoters(t *testing.T) *nearVoters {
+	v, replica := &nearVoters{t: t}, NewReplica(nil, quiet, nil)
+	voters := []config.Voter{{Name: "a"}, {Name: "b"}, {Name: "c"}}
+	electorate := raftlog.Electorate{Voters: voters, Generation: 1, IDs: make([]uint64, len(voters))}
+	replica.Store(&Snapshot{Index: 1, Electorate: electorate, VotersSince: 1})
+	admission := func() raftlog.Admission { return raftlog.Admission{Generation: 1, RosterAt: 1} }
+	v.Confirmer = NewConfirmer("a", replica, admission, v)
+	v.Demand()
+	time.Sleep(time.Second)
+	v.requests.Store(0)
+	return v
+}
+
+func (v *nearVoters) Handle(_ peer.Channel, h peer.Handler) { v.handler = h }
+
+func (v *nearVoters) Send(to string, _ peer.Channel, data []byte) {
+	v.requests.Add(1)
+	request, _ := decodeBarrierMessage(data)
+	reply := BarrierMessage{Reply: true, ID: request.ID, Index: request.Index}
+	time.AfterFunc(nearTrip, func() { v.handler.Receive(to, reply.encode()) })
+}
+
+// ask returns how long a question waits.
+func (v *nearVoters) ask(demand func()) time.Duration {
+	arrived := time.Now()
+	demand()
+	if _, err := v.Await(v.t.Context(), arrived); err != nil {
+		v.t.Error(err)
+	}
+	return time.Since(arrived)
+}
+
+// stream sends checks at an interval for a second, without waiting for their answers.
+func (v *nearVoters) stream(interval time.Duration) {
+	var checks sync.WaitGroup
+	for range time.Second / interval {
+		checks.Go(func() {
+			if took := v.ask(v.DemandPaced); took > roundPace+2*nearTrip {
+				v.t.Errorf("a check waited %v", took)
+			}
+		})
+		time.Sleep(interval)
+	}
+	checks.Wait()
+}
+
+func TestPaceGathersASteadyStreamOfChecks(t *testing.T) {
+	for _, interval := range []time.Duration{170 * time.Microsecond, 900 * time.Microsecond} {
+		synctest.Test(t, func(t *testing.T) {
+			v := newNearVoters(t)
+			v.stream(interval)
+			if rounds := v.requests.Load() / 2; rounds > 650 {
+				t.Errorf("with a check every %v, a second took %d rounds", interval, rounds)
+			}
+		})
+	}
+}
+
+func TestPaceDelaysNoLoneCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := newNearVoters(t)
+		for pause := roundPace; pause < time.Second; pause += pause / 3 {
+			if took := v.ask(v.DemandPaced); took > nearTrip {
+				t.Errorf("a check waited %v", took)
+			}
+			time.Sleep(pause)
+		}
+	})
+}
+
+func TestPaceDelaysNoOtherQuestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := newNearVoters(t)
+		var load sync.WaitGroup
+		load.Go(func() { v.stream(170 * time.Microsecond) })
+		for range 100 {
+			time.Sleep(7300 * time.Microsecond)
+			if took := v.ask(v.Demand); took > 2*nearTrip {
+				t.Errorf("a question waited %v", took)
+			}
+		}
+		load.Wait()
+	})
+}
+
+func TestPaceHardlySlowsClientsThatAwaitEachAnswer(t *testing.T) {
+	const checks = 1000
+	for _, count := range []int{1, 4, 16} {
+		synctest.Test(t, func(t *testing.T) {
+			v, began := newNearVoters(t), time.Now()
+			var clients sync.WaitGroup
+			for range count {
+				clients.Go(func() {
+					for range checks {
+						v.ask(v.DemandPaced)
+						time.Sleep(nearTrip)
+					}
+				})
+			}
+			clients.Wait()
+			if each := time.Since(began) / checks; each > 2*nearTrip*115/100 {
+				t.Errorf("with %d clients, a check took %v", count, each)
+			}
+		})
+	}
+}
