@@ -128,3 +128,17 @@ func TestPaceHardlySlowsClientsThatAwaitEachAnswer(t *testing.T) {
 		})
 	}
 }
+
+func TestSubscribersThatWakeInTurnShareOneRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := newNearVoters(t)
+		published := time.Now()
+		for range 100 {
+			time.Sleep(nearTrip / 10)
+			v.DemandSince(published)
+		}
+		if _, err := v.Await(t.Context(), published); err != nil || v.requests.Load() != 2 {
+			t.Errorf("got %v, after %d requests", err, v.requests.Load())
+		}
+	})
+}

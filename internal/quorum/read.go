@@ -35,9 +35,13 @@ var ErrCatchingUp = &api.Error{Code: api.CodeRetry, Message: "the cluster has be
 
 // Read returns a snapshot confirmed as of now.
 func (a *Access) Read(ctx context.Context) (*cluster.Snapshot, error) {
-	arrived := time.Now()
+	return a.ReadAsOf(ctx, time.Now())
+}
+
+// ReadAsOf returns a snapshot confirmed for a question that arrived at a time.
+func (a *Access) ReadAsOf(ctx context.Context, arrived time.Time) (*cluster.Snapshot, error) {
 	if a.Ready() {
-		a.Confirmer.Demand()
+		a.Confirmer.DemandSince(arrived)
 		if snapshot, ok := a.Confirmed(ctx, arrived); ok {
 			return snapshot, nil
 		}
