@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -35,6 +36,8 @@ const (
 	maxMessageBytes = 16 << 20
 	// Messages for a channel that has this much queued are dropped.
 	maxQueuedBytes = 64 << 20
+	// A socket that says that it has room takes this much at once.
+	maxDirectBytes = 2 << 10
 )
 
 var errBadFrame = errors.New("malformed frame")
@@ -45,6 +48,12 @@ type link struct {
 	dialer string // the name of the validator that opened it
 	close  func()
 	closed chan struct{}
+	// hasRoom reports whether a small write would return at once.
+	hasRoom func() bool
+
+	// writing is held from taking frames until they are written, and guards frames.
+	writing sync.Mutex
+	frames  []byte
 
 	mu     sync.Mutex
 	queues [channels]queue
@@ -57,7 +66,7 @@ type queue struct {
 }
 
 func newLink(conn net.Conn, dialer string) *link {
-	l := &link{conn: conn, dialer: dialer, closed: make(chan struct{}), queued: latest.NewPrompt()}
+	l := &link{conn: conn, dialer: dialer, closed: make(chan struct{}), hasRoom: roomTest(conn), queued: latest.NewPrompt()}
 	l.close = sync.OnceFunc(func() {
 		close(l.closed)
 		go conn.Close() // TLS may wait seconds to say goodbye
@@ -65,42 +74,77 @@ func newLink(conn net.Conn, dialer string) *link {
 	return l
 }
 
+// send never waits. It writes a small message itself if it can, as waking the writer would cost more than the write.
 func (l *link) send(c Channel, message []byte) {
+	if l.enqueue(c, message) > maxDirectBytes || !l.writing.TryLock() {
+		l.queued.Send()
+		return
+	}
+	defer l.writing.Unlock()
+	if !l.hasRoom() || !l.writeOnce(maxDirectBytes) {
+		l.queued.Send()
+	}
+}
+
+// enqueue returns how many bytes are then queued.
+func (l *link) enqueue(c Channel, message []byte) int {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	if q := &l.queues[c]; q.bytes < maxQueuedBytes {
 		q.messages, q.bytes = append(q.messages, message), q.bytes+len(message)
 	}
-	l.mu.Unlock()
-	l.queued.Send()
+	return l.queuedBytes()
 }
 
-// write sends what is queued, until the stream is closed.
+func (l *link) queuedBytes() (sum int) {
+	for _, q := range l.queues {
+		sum += q.bytes + frameHeaderBytes*len(q.messages)
+	}
+	return sum
+}
+
+// write sends what the senders have left queued, until the stream is closed.
 func (l *link) write() {
-	defer l.close()
 	keepAlive := time.NewTicker(streamTimeout / 5)
 	defer keepAlive.Stop()
-	var frames []byte
 	for {
-		if frames = l.take(frames[:0]); len(frames) == 0 {
-			select {
-			case <-l.closed:
-				return
-			case <-l.queued:
-				continue
-			case <-keepAlive.C:
-				frames = appendFrame(frames, 0, frameKeepAlive, nil)
-			}
-		}
-		if _, err := l.conn.Write(frames); err != nil {
+		select {
+		case <-l.closed:
 			return
+		case <-l.queued:
+			l.writing.Lock()
+			for l.writeOnce(math.MaxInt) {
+			}
+		case <-keepAlive.C:
+			l.writing.Lock()
+			l.put(appendFrame(nil, 0, frameKeepAlive, nil))
 		}
+		l.writing.Unlock()
 	}
 }
 
+// writeOnce reports whether it has written anything. It does not if more than a limit is queued.
+func (l *link) writeOnce(limitBytes int) bool {
+	l.frames = l.take(l.frames[:0], limitBytes)
+	return len(l.frames) > 0 && l.put(l.frames)
+}
+
+// put closes the stream if the write fails.
+func (l *link) put(frames []byte) bool {
+	_, err := l.conn.Write(frames)
+	if err != nil {
+		l.close()
+	}
+	return err == nil
+}
+
 // take appends frames for one write, the most urgent first.
-func (l *link) take(frames []byte) []byte {
+func (l *link) take(frames []byte, limitBytes int) []byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.queuedBytes() > limitBytes {
+		return frames
+	}
 	for c := range channels {
 		for q := &l.queues[c]; len(q.messages) > 0 && len(frames) < maxFrameBytes; {
 			payload, kind := q.messages[0], frameLast

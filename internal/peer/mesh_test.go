@@ -2,11 +2,13 @@ package peer
 
 import (
 	"bytes"
+	"encoding/binary"
 	"net"
 	"net/http"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/meridian-network/belay/internal/config"
@@ -77,7 +79,7 @@ func TestAnUrgentMessageOvertakesALargeOneThatIsUnderWay(t *testing.T) {
 	sender, receiver := newLink(near, "a"), newLink(far, "a")
 	defer sender.close()
 	sender.send(Log, make([]byte, 4<<20))
-	first := sender.take(nil)
+	first := sender.take(nil, maxQueuedBytes)
 	sender.send(Barrier, []byte("urgent"))
 	go func() { _, _ = near.Write(first); sender.write() }()
 	var order []Channel
@@ -118,5 +120,36 @@ func TestFilesThatDoNotFitTogetherLeaveTheOldCertificateInUse(t *testing.T) {
 	}
 	if got, err := hello(transport, addr); got != "hello" {
 		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestSendersNeitherWaitForAPeerThatIsStuckNorLoseTheirOrder(t *testing.T) {
+	const senders, each = 4, 8000 // far more than the sockets hold
+	a, b := newMeshed(t, "a", nil), newMeshed(t, "b", nil)
+	a.Connect(map[string]string{b.name: b.address})
+	awaitOneStream(t, a, b)
+	if !a.link(b.name).hasRoom() || !b.link(a.name).hasRoom() {
+		t.Error("an idle stream has no room, so every message wakes the writer")
+	}
+	var sending sync.WaitGroup
+	for sender := range senders {
+		sending.Go(func() {
+			for n := range uint32(each) {
+				a.Send(b.name, Log, append(binary.BigEndian.AppendUint32([]byte{byte(sender)}, n), make([]byte, 500)...))
+			}
+		})
+	}
+	sending.Wait()
+	var next [senders]uint32
+	for range senders * each {
+		select {
+		case message := <-b.received:
+			if n := binary.BigEndian.Uint32(message[1:]); n != next[message[0]] {
+				t.Errorf("message %d came in place of %d", n, next[message[0]])
+			}
+			next[message[0]]++
+		case <-b.closed:
+			t.Fatal("the senders waited until the stream was dropped")
+		}
 	}
 }
