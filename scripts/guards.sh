@@ -36,7 +36,7 @@ guard 'A validator need not catch up with the voters' cluster/tally.go '!t.reach
 guard 'A restarted voter counts before it has recovered' cluster/barrier.go 'serving.RosterAt, index)' '0*serving.RosterAt, index)' internal/cluster .
 guard 'A halt is acknowledged unconfirmed' quorum/change.go $'if snapshot, err = a.Read(ctx); err != nil {\n\t\treturn nil, ErrOutcomeUnknown' \
 	$'if snapshot = a.Replica.Load(); false {\n\t\treturn nil, ErrOutcomeUnknown' test/stories HaltIsNotAcknowledged
-guard 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error) {\n\tsnapshot, err := v.quorum.Read(ctx)' \
+guard 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error) {\n\tsnapshot, err := v.quorum.ReadAsOf(ctx, asked)' \
 	$'([]api.Notice, error) {\n\tsnapshot, err := v.replica.Load(), error(nil)' test/stories CutOffFromTheQuorum
 guard 'A notice needs no seal' safety/seal.go 'before.Rules() >= Rules2' 'false' test/stories APlainStartKeepsNoRollback
 guard 'A recovery keeps an unsealed notice' recovery/saved_log.go 'state, _ = unsealed.Drop(state)' '' test/stories ACountOfAnotherNotice

@@ -1,0 +1,32 @@
+# The roll call
+
+**The problem.** A leader that is paused, or whose machine has died, closes no stream. The voters waited an election timeout for it, 100 ms, and so did any notice.
+Even a killed leader's streams closed only after 30 to 45 ms. A healthy cascade takes a few milliseconds, so the worst one was nearly all this wait.
+
+**The rule** is in `internal/raftlog/protocol/rollcall.go`. While a voter has an urgent record under way, the leader sends heartbeats every 2.4 ms. It counts as lost after a silence of
+
+    timeout / 14  +  2 x (the longest of the last 16 round trips  +  the longest recent stall)
+
+A stall is how late a timer ran: the leader's, which it reports and which halves in 0.9 s, or the caller's own during this roll call. An election still needs a quorum that has lost the leader.
+A record goes to a new leader as soon as that is known, as it did before.
+
+## The options
+
+| Option | Result |
+|---|---|
+| A shorter election timeout | Not built. Heartbeats would cost ten times as much all day, and every stall of 10 ms would be an election. |
+| One call, and a fixed wait of 10 ms | A review's trial. Its worst cascade on `cascades-leader.yaml` went from 62 to 44 ms with the leader killed, and from 116 to 29 paused. It misses a leader that stops after it has answered, as between a notice and its seal. Between regions every call would be an election. |
+| **Quick heartbeats for as long as the record waits, and a measured wait** | Chosen. |
+
+[The cascade's path](cascade-path.md) has the figures from real processes.
+
+## What it does not do
+
+- A reader's record calls no roll, or a stolen reader's key could keep the voters on edge. An announcement that reaches only readers still waits the whole timeout.
+- A refutation travels among digests, which are not urgent. Its seal is.
+- A leader that has run smoothly, and then stalls for 10 ms during a roll call, is replaced. Nothing can tell that from a pause, and it costs an election.
+
+`rollcall_test.go` has no election with links of 5 to 70 ms each way, with stalls that grow to 300 ms at the leader, the followers or all, with slow disks, or while a slow or distant leader hands over.
+
+**A wrong guess.** The caller's own stalls were at first remembered like the leader's. A voter that had been paused would then have waited 50 ms for a leader that was killed 2 s later.
+Its own stall matters only while the answer may be lying unread.
