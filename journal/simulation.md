@@ -235,6 +235,22 @@ several waits, each within its own bound, follow each other. Nothing yet budgets
 | A log reappeared behind nodes that had frozen on blocks announced as dropped. It is now allowed. | 3730598 |
 | The only voter's clock stood still while settlement's node moved and froze. It took that move for new, and abandoned a dead chain after 2.4 s of the 5 s that should count. Not mended. | 4221370 |
 
+## A chain's word, and an agent's
+
+Seeds from 8000000 on aim at the notices that do not wait for settlement. Lower seeds draw none of this. Half of the chains say `unsent` when that is true, and most have an agent.
+The faults are a false word, a rollback of sent blocks, a brief rival, dead and paused agents, a consumer that is sealed as its source falls, and one that flaps between two blocks meanwhile.
+The agent is a model whose word is always true. The validator's side of it is the product's.
+
+| The judge | Rule |
+|---|---|
+| allows | A block that was announced as unsent may fall though it is posted, unless an earlier status had shown its batch. An agent's word allows nothing. |
+| demands | The notice of unsent blocks comes within 300 ms, if the cluster has had no fault for a second. Before the quick path was built, 24 of 90 seeds broke this. |
+| demands | A block whose declaration a notice has overtaken falls within 1.3 s, of which 1 s is for its nodes. Only about one seed in thirty is calm enough to time that. |
+| demands | `belay_block` does not call a flapping chain's doomed block live once its clock has run out. |
+
+Two early failures were the judge's. In 8000371 a paused cluster first got a block after its announcement, under a child, and the judge wanted a notice for `rolled-back`.
+In 8001337 a chain went back to a doomed block that it had announced, and built nothing for 12 s. The judge timed a cascade for a block that its own chain had rolled back.
+
 ## Wrong guesses
 
 - The first fault that spoiled a validator's state added a key, and nobody noticed: the fingerprint left keys out. That was a bug in Belay.
