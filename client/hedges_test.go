@@ -7,13 +7,14 @@ import (
 
 func TestSlowValidatorsAreSentFewRepeats(t *testing.T) {
 	r := router{validators: []*validator{{}, {}, {}}}
+	l := new(lane)
 	const requests = 10_000
 	repeats := 0
 	for n := range requests {
-		order, atOnce := r.route(time.Now().Add(time.Duration(n) * time.Second))
+		order, atOnce := r.route(l, time.Now().Add(time.Duration(n)*time.Second))
 		repeats += atOnce - 1
 		for _, v := range order[1:] {
-			if r.rate(v, false); r.payForHedge() {
+			if r.rate(v, false); r.payForHedge(l) {
 				repeats++
 			}
 		}
@@ -25,11 +26,12 @@ func TestSlowValidatorsAreSentFewRepeats(t *testing.T) {
 
 func TestADeadValidatorDoesNotTakeAllTheProbes(t *testing.T) {
 	good, dead, stumbled := new(validator), new(validator), new(validator)
-	r := router{validators: []*validator{good, dead, stumbled}, hedgeDebt: maxHedgeDebt / 2}
+	r := router{validators: []*validator{good, dead, stumbled}}
+	l := &lane{hedgeDebt: maxHedgeDebt / 2}
 	r.rate(dead, false)
 	r.rate(stumbled, false)
 	for n := range 3 * hedgePrice {
-		if order, atOnce := r.route(time.Now().Add(time.Duration(n+1) * time.Second)); atOnce == 2 && order[1] == stumbled {
+		if order, atOnce := r.route(l, time.Now().Add(time.Duration(n+1)*time.Second)); atOnce == 2 && order[1] == stumbled {
 			return
 		}
 	}

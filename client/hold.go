@@ -2,18 +2,20 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/coder/websocket"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
 )
 
-// A check with a wait first makes an ordinary pass over the validators, without it. So it
-// holds up no other check of its batch, and a slow reply still means a slow validator.
-// Only if that pass ends in retry is a validator asked to hold it, over a WebSocket on which
-// answers come in any order. If that validator fails, or becomes unsure, the check starts again.
+// A check with a wait first makes an ordinary pass over the validators, in which each replies at once. So a
+// slow reply still means a slow validator. On the check stream, one that is sure of its retry goes on to hold the
+// check. Otherwise a validator is asked to hold it once the pass has ended in retry. For JSON that takes a
+// WebSocket on which answers come in any order. If the validator fails, or becomes unsure, the check starts again.
 
 const (
 	// A validator that holds checks is given up far sooner than one that pushes notices,
@@ -25,11 +27,9 @@ const (
 	firstUnsureHold = 100 * time.Millisecond
 	// holdLinger gathers checks into few batches, since each batch is woken by every new block.
 	holdLinger = 10 * time.Millisecond
-	// Two passes of one check are apart by its age, within these bounds, even if nobody will hold it.
-	minPassInterval, maxPassInterval = 10 * time.Millisecond, 500 * time.Millisecond
 )
 
-// holder has the checks that one validator holds, or is about to.
+// holder has the JSON checks that one validator holds, or is about to.
 type holder struct {
 	mu sync.Mutex
 	// open is set while a goroutine runs the socket. When it stops, it takes all the checks back.
@@ -41,23 +41,53 @@ type holder struct {
 	arrived chan struct{}
 }
 
-// finish ends a call's pass over the validators.
-func (c *Client) finish(passed *call) {
-	passed.finished = true
-	if passed.over(time.Now()) {
-		passed.done(passed.answer, passed.err)
-		return
+func (v *validator) maxHoldSilence() time.Duration {
+	return maxHoldSilence + 4*time.Duration(v.lastTook.Load())
+}
+
+// finish goes on with calls whose passes the caller has ended. Those with time left are held, or asked again.
+func (c *Client) finish(passed []*call) {
+	now, toHold := time.Now(), map[*validator][]*call{}
+	for _, call := range passed {
+		nobodyWillHold := call.from == nil || call.answer.Reason == api.ReasonOverloaded
+		if nobodyWillHold || call.endsWith(call.outcome, now) {
+			c.goOn(call, call.outcome, now, now)
+			continue
+		}
+		held := call.sequel(call.outcome, now)
+		if held.unsure() && !c.retries.payForLater(now, 1) {
+			c.askAgain(held, now)
+		} else {
+			toHold[call.from] = append(toHold[call.from], held)
+		}
 	}
-	held := *passed // Stragglers of the pass still look at the original.
-	held.heldAt = time.Now()
-	if v := held.from; v == nil || held.answer.Reason == api.ReasonOverloaded || !c.hold(v, &held) {
-		c.askAgain(&held)
+	for v, calls := range toHold {
+		if !c.spawn(func() { c.holdAll(v, calls) }) {
+			for _, held := range calls {
+				held.done(unanswered, ErrClosed)
+			}
+		}
 	}
 }
 
-// over reports whether a call's outcome is its last.
-func (c *call) over(now time.Time) bool {
-	return c.answer.Verdict != api.Retry || definite(c.err) || c.deadline().Sub(now) < time.Millisecond
+// holdAll asks a validator to hold calls. Those that it does not take are asked again.
+func (c *Client) holdAll(v *validator, calls []*call) {
+	said, err := c.askOnStream(v, calls, false)
+	now, inJSON := time.Now(), errors.Is(err, errNoStream)
+	for i, held := range calls {
+		switch {
+		case !inJSON && held.endPass():
+			held.note(said[i], v)
+			c.askAgain(held, now)
+		case inJSON && !c.hold(v, held):
+			c.askAgain(held, now)
+		}
+	}
+}
+
+// endsWith reports whether an outcome is a call's last.
+func (c *call) endsWith(last outcome, now time.Time) bool {
+	return last.answer.Verdict != api.Retry || c.deadline().Sub(now) < time.Millisecond || definite(last.err)
 }
 
 func (c *call) deadline() time.Time {
@@ -65,31 +95,16 @@ func (c *call) deadline() time.Time {
 	return c.began.Add(time.Duration(min(c.check.WaitMS, day)) * time.Millisecond)
 }
 
-// holdFor says how long a validator is to hold a call.
-func (c *call) holdFor(now time.Time) time.Duration {
+// holdFor says how long a validator is to hold a call, given whether it was unsure of it.
+func (c *call) holdFor(now time.Time, unsure bool) time.Duration {
 	left := max(c.deadline().Sub(now), 0) + time.Millisecond // The wire rounds down.
-	if c.answer.Reason.Unsure() {
+	if unsure {
 		return min(left, max(firstUnsureHold, 3*now.Sub(c.began)))
 	}
 	return left
 }
 
-// askAgain starts a new pass for a call that no validator holds any more, unless its wait is up.
-func (c *Client) askAgain(held *call) {
-	again := func() {
-		fresh := &call{check: held.check, tag: held.tag, done: held.done, began: held.began}
-		if held.over(time.Now()) {
-			held.done(held.answer, held.err)
-		} else if err := c.queue.push(fresh); err != nil {
-			held.done(unanswered, err)
-		}
-	}
-	interval := min(max(held.heldAt.Sub(held.began), minPassInterval), maxPassInterval)
-	pause := min(time.Until(held.heldAt.Add(interval)), time.Until(held.deadline()))
-	if pause <= 0 || held.over(time.Now()) || !c.spawn(func() { sleep(c.closing, pause); again() }) {
-		again()
-	}
-}
+func milliseconds(d time.Duration) hexutil.Uint64 { return hexutil.Uint64(max(d.Milliseconds(), 0)) }
 
 // hold gives a call to a validator to hold, unless too many are held, or the client is closed.
 func (c *Client) hold(v *validator, held *call) bool {
@@ -111,7 +126,7 @@ func (c *Client) hold(v *validator, held *call) bool {
 func (c *Client) keepHolding(v *validator) {
 	h := &v.holder
 	err := socket{
-		heartbeat: holdHeartbeat, maxSilence: maxHoldSilence + 4*time.Duration(v.lastTook.Load()),
+		heartbeat: holdHeartbeat, maxSilence: v.maxHoldSilence(),
 		speak: h.speak,
 		hear:  func(_ context.Context, text []byte) error { return c.release(v, text) },
 	}.run(c.closing, v)
@@ -121,10 +136,10 @@ func (c *Client) keepHolding(v *validator) {
 	h.mu.Unlock()
 	for _, held := range sent {
 		c.observe(v, held, held.heldAt, time.Now(), outcome{unanswered, err})
-		c.askAgain(held)
+		c.askAgain(held, time.Now())
 	}
 	for _, held := range unsent {
-		c.askAgain(held)
+		c.askAgain(held, time.Now())
 	}
 }
 
@@ -159,7 +174,7 @@ func (h *holder) nextBatch() *[]byte {
 		held.heldAt, h.sent[h.nextID] = now, held
 		h.nextID++
 	}
-	return encodeChecks(batch, firstID, func(held *call) time.Duration { return held.holdFor(now) })
+	return encodeChecks(batch, firstID, func(held *call) time.Duration { return held.holdFor(now, held.answer.Reason.Unsure()) })
 }
 
 // release takes one part of a reply.
@@ -176,7 +191,7 @@ func (c *Client) release(v *validator, text []byte) error {
 		}
 		c.observe(v, held, held.heldAt, received, r.outcome)
 		held.outcome = r.outcome
-		c.askAgain(held)
+		c.askAgain(held, time.Now())
 	}
 	return err
 }

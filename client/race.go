@@ -27,6 +27,8 @@ type errand[R any] interface {
 	// prepare returns an attempt at what is still open, to be run in another
 	// goroutine.
 	prepare(v *validator) func() (R, showing)
+	// affordable reports whether the retry budget allows another attempt.
+	affordable() bool
 	// absorb takes an attempt's result, and reports whether nothing is left open.
 	absorb(result R) (complete bool)
 }
@@ -34,6 +36,7 @@ type errand[R any] interface {
 // race is the state of one errand's pass over the validators.
 type race[R any] struct {
 	client   *Client
+	lane     *lane
 	errand   errand[R]
 	patience time.Duration
 	// A validator moves from unasked to pending, and leaves that when its attempt ends.
@@ -59,9 +62,10 @@ type reply[R any] struct {
 // run puts an errand to one validator after another, without giving up on the
 // earlier ones, until it is complete, all have had their turn, or enough are unsure.
 // It fails only if ctx ends or the client is closed.
-func run[R any](ctx context.Context, c *Client, pace *pace, errand errand[R]) error {
-	order, atOnce := c.router.route(time.Now())
-	r := race[R]{client: c, errand: errand, patience: pace.patience(), unasked: order, replies: make(chan reply[R], len(order))}
+func run[R any](ctx context.Context, c *Client, lane *lane, errand errand[R]) error {
+	order, atOnce := c.router.route(lane, time.Now())
+	r := race[R]{client: c, lane: lane, errand: errand, patience: lane.patience(), unasked: order}
+	r.replies = make(chan reply[R], len(order))
 	r.timer = time.NewTimer(r.patience)
 	defer r.timer.Stop()
 	for range atOnce {
@@ -72,7 +76,7 @@ func run[R any](ctx context.Context, c *Client, pace *pace, errand errand[R]) er
 		select {
 		case reply := <-r.replies:
 			if reply.showing == fit && r.best != fit {
-				pace.observe(reply.took)
+				lane.observe(reply.took)
 			}
 			if errand.absorb(reply.result) {
 				return nil
@@ -119,6 +123,13 @@ func (r *race[R]) onIncomplete(reply reply[R]) {
 			r.unasked = nil
 		}
 	}
+	if len(r.unasked) > 0 && reply.from == r.awaited {
+		// To leave a validator that has failed, for one that has not, never multiplies the load.
+		failsOver := reply.showing != fit && r.client.router.trusts(r.unasked[0])
+		if !failsOver && !r.errand.affordable() {
+			r.unasked = nil
+		}
+	}
 	switch {
 	case len(r.unasked) > 0 && reply.from == r.awaited:
 		r.ask()
@@ -135,7 +146,7 @@ func (r *race[R]) onSilence() bool {
 		return r.best == unreached
 	case len(r.unasked) > 0:
 		r.client.router.rate(r.awaited, false)
-		if r.unpaid = !r.unpaid && !r.client.router.payForHedge(); r.unpaid {
+		if r.unpaid = !r.unpaid && !r.client.router.payForHedge(r.lane); r.unpaid {
 			r.timer.Reset(unpaidPatience + 2*r.patience)
 			break
 		}

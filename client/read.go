@@ -103,7 +103,7 @@ func (c *Client) callWithin(ctx context.Context, timeout time.Duration, result a
 		return err
 	}
 	r := request{body: body, timeout: timeout}
-	if err := run(ctx, c, &c.readPace, &r); err != nil {
+	if err := run(ctx, c, &c.reads, &r); err != nil {
 		return err
 	}
 	return r.best.into(result)
@@ -149,6 +149,9 @@ func (r *request) prepare(v *validator) func() (returned, showing) {
 		return got, unreached
 	}
 }
+
+// affordable is always true: a sequencer cannot do without its gate.
+func (r *request) affordable() bool { return true }
 
 func (r *request) absorb(got returned) bool {
 	if got.settled() || !r.best.refused() { // A validator's reason says more than a broken connection.

@@ -32,9 +32,10 @@ type validator struct {
 	// streams is for what fasthttp cannot do: WebSockets, and a backup.
 	streams *http.Client
 	// token, if set, makes the credentials for a request.
-	token   func() (string, error)
-	answers answerMemo
-	holder  holder
+	token    func() (string, error)
+	answers  answerMemo
+	holder   holder
+	streamer streamer
 
 	outstanding atomic.Int32
 	// lastTook is how long its latest reply took, in nanoseconds.

@@ -4,6 +4,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/internal/base/hashing"
+	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -56,9 +57,14 @@ func (x *exchange) completeClaims() {
 		x.checks.Claims[claim].Checksum = u.hashes[i]
 	}
 	// The claims may have moved as they grew, and left the questions with old copies.
-	rest := x.checks.Claims
-	for i := range x.checks.Questions {
-		n := len(x.checks.Questions[i].Claims)
-		x.checks.Questions[i].Claims, rest = rest[:n:n], rest[n:]
+	shareOutClaims(&x.checks)
+}
+
+// shareOutClaims points each question at its own part of the batch's claims.
+func shareOutClaims(b *check.Batch) {
+	rest := b.Claims
+	for i := range b.Questions {
+		n := len(b.Questions[i].Claims)
+		b.Questions[i].Claims, rest = rest[:n:n], rest[n:]
 	}
 }

@@ -190,7 +190,7 @@ func (x *exchange) decodeCheck(id []byte, dialect dialect, params Params) error 
 	case err != nil:
 		return err
 	case q.MinLevel == 0:
-		return malformed("a check needs a known minimum level")
+		return errNoLevel
 	case asked.Executing.Timestamp == nil:
 		return malformed("a check needs an executing timestamp")
 	case asked.Executing.ChainID == nil:

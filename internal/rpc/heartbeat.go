@@ -21,6 +21,11 @@ func (s *Server) node(ctx context.Context) (api.Node, error) {
 	if !exchangeOf(ctx).streams() {
 		return s.backend.Node(), nil
 	}
+	return s.recentNode(), nil
+}
+
+// recentNode describes the validator for a heartbeat.
+func (s *Server) recentNode() api.Node {
 	last := s.heartbeat.Load()
 	// One caller renews it, and the others have the old one meanwhile.
 	if last == nil || time.Since(last.at) >= heartbeatLife && s.heartbeat.CompareAndSwap(last, &heartbeat{last.node, time.Now()}) {
@@ -28,5 +33,5 @@ func (s *Server) node(ctx context.Context) (api.Node, error) {
 		last.node.Members, last.node.Backfill, last.node.History = []api.Member{}, nil, nil
 		s.heartbeat.Store(last)
 	}
-	return last.node, nil
+	return last.node
 }

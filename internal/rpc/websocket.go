@@ -15,6 +15,7 @@ import (
 	"github.com/valyala/fasthttp/fasthttpadaptor"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/api/checkstream"
 	"github.com/meridian-network/belay/internal/rpc/admit"
 )
 
@@ -25,6 +26,8 @@ type session struct {
 	conn   *websocket.Conn
 	// streams is set if the client asked for [api.StreamProtocol].
 	streams bool
+	// sends is the kind of its messages: binary on a check stream, and otherwise text.
+	sends websocket.MessageType
 	// ctx ends with the session. Ending it during a read or a write closes conn.
 	ctx context.Context
 	end context.CancelFunc
@@ -101,17 +104,24 @@ func (s *Server) serveWebSocket(w http.ResponseWriter, r *http.Request, from cal
 	defer admit.Pause(from.conn.Context())
 	conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{
 		InsecureSkipVerify: true, // The origin has been checked already.
-		Subprotocols:       []string{api.StreamProtocol},
+		Subprotocols:       []string{checkstream.Protocol, api.StreamProtocol},
 	})
 	if err != nil {
 		return
 	}
-	conn.SetReadLimit(-1) // An exchange has its own, and says why.
-	c := &session{server: s, conn: conn, streams: conn.Subprotocol() != "", subscriptions: map[string]subscription{}}
+	c := &session{server: s, conn: conn, streams: conn.Subprotocol() == api.StreamProtocol, subscriptions: map[string]subscription{}}
 	c.ctx, c.end = context.WithCancel(from.conn.Context())
 	from.session = c
 	c.caller = from
-	c.serve()
+	if conn.Subprotocol() == checkstream.Protocol {
+		c.sends = websocket.MessageBinary
+		conn.SetReadLimit(checkstream.MaxFrameBytes)
+		c.serveChecks()
+	} else {
+		c.sends = websocket.MessageText
+		conn.SetReadLimit(-1) // An exchange has its own, and says why.
+		c.serve()
+	}
 	admit.Pause(from.conn.Context())
 	c.end()
 	_ = conn.CloseNow()
@@ -166,7 +176,7 @@ func (c *session) write(ctx context.Context, parts ...[]byte) bool {
 	err := c.caller.conn.Send(ctx, func() error {
 		sending, cancel := context.WithTimeout(c.ctx, c.server.transferTimeout)
 		defer cancel()
-		return writeMessage(sending, c.conn, parts)
+		return writeMessage(sending, c.conn, c.sends, parts)
 	})
 	if err != nil {
 		c.end()
@@ -174,11 +184,11 @@ func (c *session) write(ctx context.Context, parts ...[]byte) bool {
 	return err == nil
 }
 
-func writeMessage(ctx context.Context, conn *websocket.Conn, parts [][]byte) error {
+func writeMessage(ctx context.Context, conn *websocket.Conn, kind websocket.MessageType, parts [][]byte) error {
 	if len(parts) == 1 {
-		return conn.Write(ctx, websocket.MessageText, parts[0])
+		return conn.Write(ctx, kind, parts[0])
 	}
-	w, err := conn.Writer(ctx, websocket.MessageText)
+	w, err := conn.Writer(ctx, kind)
 	if err != nil {
 		return err
 	}

@@ -41,8 +41,21 @@ type asking struct {
 
 // Submit asks a question. It writes the question, with all its attempts so far, before it calls done.
 func (a *Asker) Submit(q *Question, done func(api.Answer)) {
-	deadline := time.Now().Add(time.Duration(q.Check.WaitMS) * time.Millisecond)
-	a.Client.Submit(q.Check, q, (&asking{Question: q, asker: a, deadline: deadline, done: done}).answered)
+	a.Client.Submit(q.Check, q, a.submission(q, time.Now(), done).Done)
+}
+
+// SubmitAll is [Asker.Submit] for questions that leave together.
+func (a *Asker) SubmitAll(questions []*Question, done func(api.Answer)) {
+	now, all := time.Now(), make([]client.Submission, len(questions))
+	for i, q := range questions {
+		all[i] = a.submission(q, now, done)
+	}
+	a.Client.SubmitAll(all)
+}
+
+func (a *Asker) submission(q *Question, now time.Time, done func(api.Answer)) client.Submission {
+	deadline := now.Add(time.Duration(q.Check.WaitMS) * time.Millisecond)
+	return client.Submission{Check: q.Check, Tag: q, Done: (&asking{Question: q, asker: a, deadline: deadline, done: done}).answered}
 }
 
 func (q *asking) answered(answer api.Answer, err error) {

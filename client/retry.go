@@ -1,0 +1,145 @@
+package client
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+const (
+	// The retry budget holds maxRetries at most, and gains retriesPerSecond whatever else happens.
+	maxRetries, retriesPerSecond = 1 << 14, 2000
+	// reservedRetries are kept for checks on their first pass over the validators.
+	reservedRetries = 2 * maxBatchChecks
+	// retryReward is what a retry earns if it is the first to get a sure reply. It is more than the retry cost, so
+	// the checks that waited through a fault are sent at a rate that doubles with each round trip.
+	retryReward = 2
+
+	// Two passes of one check are apart by its age, within these bounds, even if nobody will hold it.
+	minPassInterval, maxPassInterval = 10 * time.Millisecond, 500 * time.Millisecond
+	// pauseStep is how late a pause may end, so that pauses which end close together share a timer.
+	pauseStep = 5 * time.Millisecond
+	maxPaused = 1 << 20
+)
+
+// retryBudget limits the attempts at checks after their first: hedges, moves to another validator, and later passes.
+// Each new check earns one. So while nobody can answer, the client sends about twice what it is given, and no more.
+// Other calls, such as a sequencer's gate and announcements, never draw on it. Its zero value is full.
+type retryBudget struct {
+	mu sync.Mutex
+	// spent is how far it is from full, as of countedAt.
+	spent     float64
+	countedAt time.Time
+}
+
+func (b *retryBudget) earn(retries int) {
+	if retries > 0 {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.spent = max(0, b.spent-float64(retries))
+	}
+}
+
+func (b *retryBudget) reward(successes int) { b.earn(retryReward * successes) }
+
+// charge takes retries that are made in any case.
+func (b *retryBudget) charge(now time.Time, retries int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.refill(now)
+	b.spent = min(maxRetries, b.spent+float64(retries))
+}
+
+// allows reports whether the budget has so many retries.
+func (b *retryBudget) allows(now time.Time, retries int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.refill(now)
+	return b.spent+float64(retries) <= maxRetries
+}
+
+// payForLater takes retries for checks that have had their first pass, if there are so many to spare.
+func (b *retryBudget) payForLater(now time.Time, retries int) bool {
+	if !b.allows(now, retries+reservedRetries) {
+		return false
+	}
+	b.charge(now, retries)
+	return true
+}
+
+func (b *retryBudget) refill(now time.Time) {
+	if now.After(b.countedAt) {
+		b.spent, b.countedAt = max(0, b.spent-now.Sub(b.countedAt).Seconds()*retriesPerSecond), now
+	}
+}
+
+// paused has the calls that wait for their next pass, with no validator to hold them.
+type paused struct {
+	mu sync.Mutex
+	// until has them by the time at which they go on, in steps since the epoch.
+	until map[time.Duration][]*call
+	epoch time.Time
+	count int
+}
+
+// goOn ends a call with an outcome, or has it asked again if that is retry and its wait is not up.
+// The attempt that gave the outcome was sent at some time.
+func (c *Client) goOn(passed *call, last outcome, sent, now time.Time) {
+	if passed.endsWith(last, now) {
+		passed.done(last.answer, last.err)
+	} else {
+		c.askAgain(passed.sequel(last, sent), now)
+	}
+}
+
+// askAgain starts a new pass for a call that no validator holds any more, once that is due and paid for.
+// If its wait is up first, the call ends with the outcome that it has.
+func (c *Client) askAgain(held *call, now time.Time) {
+	interval := min(max(held.heldAt.Sub(held.began), minPassInterval), maxPassInterval)
+	var err error
+	switch due := held.heldAt.Add(interval); {
+	case held.endsWith(held.outcome, now):
+		held.done(held.answer, held.err)
+	case c.closing.Err() != nil:
+		err = ErrClosed
+	case due.After(now):
+		err = c.pause(held, due)
+	case c.retries.payForLater(now, 1):
+		err = c.queue.push(held.sequel(outcome{}, time.Time{}))
+	default: // At random, so that calls which began together come back one after another.
+		err = c.pause(held, now.Add(minPassInterval+rand.N(maxPassInterval)))
+	}
+	if err != nil {
+		held.done(unanswered, err)
+	}
+}
+
+// pause gives a call to askAgain at some time, or at the end of its wait.
+func (c *Client) pause(held *call, until time.Time) error {
+	p := &c.paused
+	step := min(until.Sub(p.epoch), held.deadline().Sub(p.epoch)).Truncate(pauseStep) + pauseStep
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.count >= maxPaused {
+		return ErrBacklog
+	}
+	if p.until[step] == nil && !c.spawn(func() { c.resumeAt(step) }) {
+		return ErrClosed
+	}
+	p.until[step], p.count = append(p.until[step], held), p.count+1
+	return nil
+}
+
+func (c *Client) resumeAt(step time.Duration) {
+	p := &c.paused
+	sleep(c.closing, step-time.Since(p.epoch))
+	p.mu.Lock()
+	calls := p.until[step]
+	delete(p.until, step)
+	p.count -= len(calls)
+	p.mu.Unlock()
+	now := time.Now()
+	for _, held := range calls {
+		c.askAgain(held, now)
+	}
+}

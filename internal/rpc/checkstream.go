@@ -1,0 +1,284 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/api/checkstream"
+	"github.com/meridian-network/belay/internal/check"
+	"github.com/meridian-network/belay/internal/rpc/admit"
+)
+
+const (
+	// maxRejected is how many malformed checks' results may wait to leave with other results.
+	maxRejected = 64
+	// freeResultBytes of a stream's buffers count as part of its connection.
+	freeResultBytes = 16 << 10
+	// decodedBytesPerByte bounds what a byte of a frame takes while it is decoded.
+	decodedBytesPerByte = 8
+)
+
+var errNoLevel = malformed("a check needs a known minimum level")
+
+// checkStream is a WebSocket that speaks [checkstream.Protocol]. One goroutine reads its frames into a queue.
+// Another decides them, and writes the results. Each works in its own turn, on the client's account.
+type checkStream struct {
+	*session
+	account *admit.Account
+	queue   check.Queue
+	// nextID is the ID that the next frame must begin with. Only the reader uses it.
+	nextID uint64
+
+	// pending guards what the reader leaves for the writer.
+	pending sync.Mutex
+	// rejected has results for malformed checks, which never enter the queue.
+	rejected []checkstream.Result
+	// arrivals has the frames in the queue that have had no result, oldest first.
+	arrivals []arrival
+}
+
+type arrival struct {
+	firstID uint64
+	at      time.Time
+}
+
+// serveChecks reads frames until the connection fails, or the client breaks the format.
+func (c *session) serveChecks() {
+	account, key := c.server.accountOf(c.caller)
+	s, client := &checkStream{session: c, account: account}, c.server.clientOf(account, key)
+	s.queue.Open(c.server.backend, client)
+	readerStopped := make(chan struct{})
+	defer close(readerStopped)
+	c.running.Go(func() {
+		s.writeResults(client.Keyed)
+		c.end()
+		<-readerStopped
+		s.queue.Close()
+	})
+	var err error
+	for err == nil {
+		err = s.readFrame()
+	}
+	if errors.Is(err, checkstream.ErrBadFrame) {
+		admit.Pause(c.ctx)
+		_ = c.conn.Close(websocket.StatusProtocolError, err.Error())
+	}
+}
+
+var errAccountChanged = errors.New("the stream's key has come into force, or has been revoked")
+
+func (s *checkStream) readFrame() error {
+	kind, body, err := s.conn.Reader(s.ctx)
+	if err != nil {
+		return err
+	}
+	x := s.server.newExchange(s.caller)
+	defer x.release()
+	if x.account != s.account {
+		return errAccountChanged // The client connects again, and gets a queue on the right account.
+	}
+	slow := time.AfterFunc(s.server.transferTimeout, s.end)
+	err = x.readFrame(body)
+	slow.Stop()
+	switch {
+	case err != nil:
+		return err
+	case kind != websocket.MessageBinary:
+		return checkstream.ErrBadFrame
+	}
+	switch frame, kind := checkstream.Open(x.body); {
+	case kind == checkstream.Checks:
+		return s.take(x, &frame)
+	case kind == checkstream.Ping && frame.End() == nil:
+		s.write(s.ctx, checkstream.AppendPong(nil, s.server.recentNode().Ready))
+		return nil
+	}
+	return checkstream.ErrBadFrame
+}
+
+// readFrame takes in the body. If there is no memory for it, the exchange is refused, and keeps only the header.
+func (x *exchange) readFrame(body io.Reader) error {
+	if err := x.read(body); !errors.Is(err, errOverloaded) {
+		return err
+	}
+	const headerBytes = 32
+	header := make([]byte, headerBytes)
+	n := copy(header, x.body)
+	x.dropBuffers()
+	x.memory.Resize(0)
+	more, err := io.ReadFull(body, header[n:])
+	x.body, x.refused = header[:n+more], true
+	if err == nil { // Otherwise the frame has ended, or the next read fails too.
+		_, _ = io.Copy(io.Discard, body)
+	}
+	return nil
+}
+
+// take submits a frame's checks, or refuses them all.
+func (s *checkStream) take(x *exchange, frame *checkstream.Reader) error {
+	header, began := frame.Header(), time.Now()
+	if header.Count == 0 || header.FirstID != s.nextID {
+		return checkstream.ErrBadFrame
+	}
+	s.nextID = header.ID(header.Count)
+	x.turn = admit.Hold(s.ctx)
+	if x.refused || !x.cover(decodedBytesPerByte*len(x.body)+header.Count*responseBytes) {
+		s.refuse(header)
+		return nil
+	}
+	if err := x.decodeFrame(frame, header); err != nil {
+		return err
+	}
+	var batch *check.Batch
+	if len(x.checks.Questions) > 0 {
+		if batch = x.copyChecks(header.FirstID); batch == nil {
+			s.refuse(header)
+			return nil
+		}
+	}
+	var urgent checkstream.ResultWriter
+	s.pending.Lock()
+	s.rejected = x.appendRejected(s.rejected, header.Span)
+	if batch == nil || len(s.rejected) > maxRejected {
+		s.moveRejected(&urgent)
+	}
+	if batch != nil {
+		s.arrivals = append(s.arrivals, arrival{header.FirstID, began})
+	}
+	s.pending.Unlock()
+	if batch != nil {
+		s.queue.Submit(batch)
+	}
+	if len(urgent.Frame) > 0 {
+		s.write(s.ctx, urgent.Frame)
+	}
+	return nil
+}
+
+// refuse answers all of a frame's checks as overloaded.
+func (s *checkStream) refuse(header checkstream.Header) {
+	s.server.metrics.checks.WithLabelValues(string(api.Retry), string(api.ReasonOverloaded)).Add(float64(header.Count))
+	s.write(s.ctx, checkstream.AppendOverloaded(nil, header.Span))
+}
+
+// moveRejected is called with the pending lock held.
+func (s *checkStream) moveRejected(to *checkstream.ResultWriter) {
+	for i := range s.rejected {
+		to.Add(&s.rejected[i])
+	}
+	s.rejected = nil
+}
+
+// decodeFrame makes a call of each check, by the same rules as JSON's.
+func (x *exchange) decodeFrame(frame *checkstream.Reader, header checkstream.Header) error {
+	giveBack := check.OnceUnsure
+	if header.GiveBack {
+		giveBack = check.IfUnsure
+	}
+	asked := api.Check{AccessList: x.entries}
+	for range header.Count {
+		frame.Check(&asked)
+		if asked.MinLevel < api.LocalUnsafe || asked.MinLevel > api.Finalized {
+			x.calls = append(x.calls, call{err: errNoLevel})
+			continue
+		}
+		firstClaim := len(x.checks.Claims)
+		for i := range asked.Messages {
+			x.addMessage(asked.Messages[i])
+			x.yieldAfter(i + 1)
+		}
+		x.entries = asked.AccessList
+		x.addCheck(nil, belayCheck, check.Question{
+			Executing: asked.Executing, MinLevel: asked.MinLevel, Wait: check.WaitOf(uint64(asked.WaitMS)), GiveBack: giveBack,
+		}, firstClaim)
+		x.yieldAfter(len(x.calls))
+	}
+	if err := frame.End(); err != nil {
+		return err
+	}
+	x.completeClaims()
+	return nil
+}
+
+// copyChecks returns the exchange's questions in a batch that outlives it, or nil if the account lacks the memory.
+func (x *exchange) copyChecks(firstID uint64) *check.Batch {
+	b := check.NewBatch(x.account, len(x.checks.Questions), len(x.checks.Claims))
+	if b == nil {
+		return nil
+	}
+	b.Questions, b.Claims = append(b.Questions, x.checks.Questions...), append(b.Claims, x.checks.Claims...)
+	shareOutClaims(b)
+	for i := range b.Questions {
+		b.Questions[i].ID += firstID
+	}
+	return b
+}
+
+func (x *exchange) appendRejected(results []checkstream.Result, frame checkstream.Span) []checkstream.Result {
+	for i := range x.calls {
+		switch c := &x.calls[i]; {
+		case c.err != nil:
+			results = append(results, checkstream.Result{ID: frame.ID(i), Error: c.err})
+		case c.malformed:
+			results = append(results, checkstream.Result{ID: frame.ID(i), Answer: malformedAnswer})
+		}
+	}
+	return results
+}
+
+// writeResults decides checks and sends their results, until the session ends or there is no memory for them.
+// Only a client with a key keeps large buffers while it is idle.
+func (s *checkStream) writeResults(keepsBuffers bool) {
+	var turn admit.Turn
+	defer turn.End()
+	ctx, memory := turn.In(s.ctx), s.account.Borrow(admit.Memory)
+	defer memory.Resize(0)
+	var out checkstream.ResultWriter
+	for turn.Take(ctx, s.account) && s.nextFrame(ctx, &out) {
+		owed := max(0, s.queue.Bytes()+cap(out.Frame)-freeResultBytes)
+		if !memory.Resize(owed) || !s.write(ctx, out.Frame) {
+			return
+		}
+		if owed > 0 && (!keepsBuffers || s.account.Scarce(admit.Memory)) {
+			s.queue.DropResults()
+			out.Frame = nil
+			memory.Resize(0)
+		}
+	}
+}
+
+// nextFrame waits for results and encodes them, unless the session ends.
+func (s *checkStream) nextFrame(ctx context.Context, out *checkstream.ResultWriter) bool {
+	results, metrics := s.queue.Next(ctx), s.server.metrics
+	if ctx.Err() != nil {
+		return false
+	}
+	out.Reset()
+	valid, highestID := 0, uint64(0)
+	for i := range results {
+		result := checkstream.Result{ID: results[i].ID, Answer: results[i].Answer, Held: results[i].Held}
+		if !result.Held {
+			valid += metrics.count(result.Answer)
+		}
+		if result.Answer.Reason == check.Panicked.Reason {
+			result.Error = errPanicked
+		}
+		out.Add(&result)
+		highestID = max(highestID, result.ID)
+	}
+	metrics.valid.Add(float64(valid))
+	s.pending.Lock()
+	defer s.pending.Unlock()
+	s.moveRejected(out)
+	for len(s.arrivals) > 0 && s.arrivals[0].firstID <= highestID {
+		metrics.checkSeconds.Observe(time.Since(s.arrivals[0].at).Seconds())
+		s.arrivals = s.arrivals[1:]
+	}
+	return true
+}
