@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Finds one 4-core validator's capacity under peak's ingest, for single calls and for batches.
-# The run around the searches is judged. It needs about 16 cores, and takes four minutes.
+# Finds one 4-core validator's capacity under peak's ingest, for single calls, JSON batches and the check stream.
+# The run around the searches is judged. It needs about 24 cores, and takes six minutes.
 #
 #   scripts/capacity.sh runs/capacity
 set -euo pipefail
@@ -22,4 +22,5 @@ key=$("$belay" keys issue capacity --config "$dir/nodes/validator-0/belay.yaml")
 load() { taskset -c "0-$(($(nproc) - 5))" "$meridian" capacity --dir "$dir" --key "$key" "$@"; }
 load --out "$dir/single.json"
 load --batch 100 --out "$dir/batch.json"
+load --stream --batch 256 --from 1000000 --out "$dir/stream.json"
 wait "$run"

@@ -2,7 +2,7 @@
 # That takes the ages, skews and forged share of its checks from here.
 name: capacity
 seed: 8
-duration: 220s
+duration: 330s
 network: {chains: 12, block_time: 2s, users: 3000000, expiry_window: 168h}
 settlement: {block_time: 12s, batch_interval: 30s, finality_delay: 48s}
 cluster: {voters: 1, readers: 0, entry_points: 1}

@@ -10,18 +10,23 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/meridian-network/belay/client"
 )
 
 // firstPause comes before the first retry. Each next is twice as long.
 const firstPause = 2 * time.Millisecond
 
-// caller is one HTTP/1.1 connection. It waits for each reply before it sends another request.
+// caller is one HTTP/1.1 connection, or one user of a client.
+// It waits for each reply before it sends another request.
 type caller struct {
 	addr string
 	// authorization is a whole line of the header, or empty.
 	authorization string
 	deck          *deck
 	random        *rand.Rand
+	// client is set if checks go on the check stream.
+	client *client.Client
 
 	conn          net.Conn
 	in            *bufio.Reader
@@ -47,7 +52,7 @@ func (c *caller) serve(due <-chan time.Time, end time.Time) ([]sample, error) {
 			c.cards[i] = c.deck.draw(c.random)
 		}
 		if err := c.ask(at); err != nil {
-			return nil, fmt.Errorf("%w\nasked: %s", err, c.body)
+			return nil, err
 		}
 	}
 	return c.samples, nil
@@ -55,13 +60,15 @@ func (c *caller) serve(due <-chan time.Time, end time.Time) ([]sample, error) {
 
 // ask sends the cards, and again those that get a retry, for as long as they could still be in time.
 func (c *caller) ask(due time.Time) error {
+	askOnce := c.askInJSON
+	if c.client != nil {
+		askOnce = c.askOnStream
+	}
 	for open, pause := c.cards, firstPause; ; pause *= 2 {
-		c.compose(open)
-		if c.exchange() != nil {
-			c.hangUp()
-			return nil //nolint:nilerr // They stay unanswered, which is slow but not wrong.
+		left, err := askOnce(open)
+		if errors.Is(err, errNoReply) {
+			return nil // They stay unanswered, which is slow but not wrong.
 		}
-		left, err := retried(c.response.Body(), open)
 		took := time.Since(due)
 		c.samples = append(c.samples, sample{took, len(open) - len(left)})
 		if open = left; len(open) == 0 || took+pause > Bound {
@@ -71,7 +78,25 @@ func (c *caller) ask(due time.Time) error {
 	}
 }
 
+var errNoReply = errors.New("no reply")
+
+func (c *caller) askInJSON(asked []*card) ([]*card, error) {
+	c.compose(asked)
+	if c.exchange() != nil {
+		c.hangUp()
+		return nil, errNoReply
+	}
+	left, err := retried(c.response.Body(), asked)
+	if err != nil {
+		return nil, fmt.Errorf("%w\nasked: %s", err, c.body)
+	}
+	return left, nil
+}
+
 func (c *caller) connect(until time.Time) error {
+	if c.client != nil {
+		return nil
+	}
 	if c.conn == nil {
 		conn, err := net.DialTimeout("tcp", c.addr, time.Until(until))
 		if err != nil {

@@ -49,7 +49,9 @@ type Options struct {
 	// Batch is the checks in a request. One is a plain interop_checkAccessList call, as an
 	// OP Stack node makes. More are belay_check calls, half of them with access lists.
 	Batch int
-	// Connections each carry one request at a time.
+	// Stream sends the batches through the Go client, on the check stream. A batch is timed until its last answer.
+	Stream bool
+	// Connections each carry one request at a time. On the check stream, that many batches share a few connections.
 	Connections int
 	// From is the first step's checks a second.
 	From float64
@@ -69,6 +71,11 @@ func Search(ctx context.Context, o Options) ([]Step, error) {
 	defer cancel()
 	g := newGenerator(o, feed.Follow(ctx, o.Plan, o.Chains))
 	defer g.close()
+	if o.Stream {
+		if err := g.useStreams(); err != nil {
+			return nil, err
+		}
+	}
 	var steps []Step
 	at := max(0, time.Since(o.Plan.Start)).Truncate(stepPeriod) + stepPeriod
 	for i := range cmp.Or(len(o.Rates)*sustainedSteps, searchSteps+holdSteps) {

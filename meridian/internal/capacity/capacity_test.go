@@ -1,11 +1,14 @@
 package capacity
 
 import (
+	"encoding/json"
 	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/meridian/internal/feed"
 	"github.com/meridian-network/belay/meridian/internal/runner"
 	"github.com/meridian-network/belay/meridian/meridiantest"
@@ -75,10 +78,25 @@ func TestEveryAnswerIsCompared(t *testing.T) {
 		if err != nil {
 			right = wrong
 		}
-		if right != c.right {
+		if right != c.right || rightOnStream(c.genuine, c.forged) != c.right {
 			t.Errorf("%s: got %d, want %d", reply, right, c.right)
 		}
 	}
+}
+
+// rightOnStream counts the right answers among a genuine check's and a forged one's. It gives -1 if either is wrong.
+func rightOnStream(responses ...string) int {
+	var answers []api.Answer
+	for _, text := range responses {
+		var response struct{ Result api.Answer }
+		_ = json.Unmarshal([]byte("{"+text), &response) // A missing answer has no verdict.
+		answers = append(answers, response.Result)
+	}
+	left, err := retriedOnStream(answers, []*card{{}, {forged: true}})
+	if err != nil {
+		return -1
+	}
+	return len(answers) - len(left)
 }
 
 func TestARealValidatorAgrees(t *testing.T) {
@@ -93,9 +111,16 @@ func TestARealValidatorAgrees(t *testing.T) {
 	}
 	time.Sleep(time.Until(plan.Start))
 	d := newDeck(plan, feed.Follow(t.Context(), plan, chains))
-	for _, batch := range []int{1, 100} {
+	const onStream = 256
+	for _, batch := range []int{1, 100, onStream} {
 		c := newCaller(endpoints.Validators[0].RPC, batch, d, rand.New(rand.NewPCG(1, 2)))
 		defer c.hangUp()
+		if batch == onStream {
+			if c.client, err = client.New([]string{endpoints.Validators[0].RPC}, client.Options{}); err != nil {
+				t.Fatal(err)
+			}
+			defer c.client.Close()
+		}
 		for right, deadline := 0, time.Now().Add(time.Minute); right < 1000; {
 			d.refresh(time.Now())
 			due := make(chan time.Time, 1)
