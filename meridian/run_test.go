@@ -106,6 +106,35 @@ func TestBlocksThatShareTimestampsAreJudged(t *testing.T) {
 	wantAllKept(t, dir)
 }
 
+const agentsAndADerivedChain = `
+duration: 20s
+network: {chains: 2, derived: [1], nodes: {per_chain: 2}}
+settlement: {block_time: 2s, batch_interval: 6s, finality_delay: 8s}
+checks: {min_level: {cross-unsafe: 0.7, cross-safe: 0.2, finalized: 0.1}, mix: {real: 0.9, rolled_back: 0.1}}
+events:
+  - {at: 5s, do: rollback, chain: 0, depth: 2}
+  - {at: 8s, do: kill, node: agent-1, for: 3s}
+  - {at: 9s, do: rollback, chain: 1, depth: 2}
+  - {at: 12s, do: kill, node: follower, for: 1s}
+  - {at: 15s, do: halt, for: 2s}
+`
+
+func TestAgentsAndDerivedChainsAreJudged(t *testing.T) {
+	t.Parallel()
+	dir := meridiantest.Folder(t)
+	t.Log(succeed(t, "run", workloadFile(t, agentsAndADerivedChain), "--out", dir, "--agents"))
+	wantAllKept(t, dir)
+	report := readReport(t, dir)
+	if len(report.Events) != 5 || report.AgentCores == 0 {
+		t.Errorf("%d events were fired, and the agents took %v cores", len(report.Events), report.AgentCores)
+	}
+	for chain, levels := range report.Timeline.Levels {
+		if heads := levels[len(levels)-1].Heads; heads[len(heads)-1] <= 1 {
+			t.Errorf("chain %d finalized nothing: its heads are %v", chain, heads)
+		}
+	}
+}
+
 // tiny has 5 nodes, and pauses one of them, since a stopped process takes no notice of most signals.
 const tiny = `
 network: {chains: 2}

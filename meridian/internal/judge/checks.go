@@ -7,7 +7,7 @@ import (
 	"github.com/meridian-network/belay/meridian/internal/history"
 )
 
-func (t *trial) judgeCheck(found *findings, q *history.Check) {
+func (t *trial) judgeCheck(found *findings, asker string, q *history.Check) {
 	for i := range q.Attempts {
 		a := &q.Attempts[i]
 		found.answers[outcome(a.Answer)]++
@@ -20,6 +20,7 @@ func (t *trial) judgeCheck(found *findings, q *history.Check) {
 			t.judgeCutOff(found, q, a, w)
 			t.judgeEvidence(found, q, a, w)
 			t.judgeRetry(found, q, a, w)
+			t.judgeHold(found, asker, q, a)
 		}
 		t.judgeWaiting(found, q, a, w)
 		t.judgeFallenLogs(found, q, a, w)

@@ -167,6 +167,14 @@ var doubtPairs = []pair{
 		s.at(3).grow(chainA)
 		s.at(either(bad, 10.9, 11.1)).answer(retry, a.log(0))
 	}},
+	{"a check that is held for a spare node counts as a retry", []rule{ruleNoRetry}, func(s *story, bad bool) {
+		s.threeNodes(10)
+		a := s.grow(chainA)
+		s.kill(replica0, 20)
+		q := s.check(unsafe, a.log(0))
+		q.Attempts[0].Received = s.at(either(bad, 3.2, 2.9)).now
+		s.out.Write(q)
+	}},
 	{"a slow validator causes a retry at another after its first 2 s", []rule{ruleSlowPeer}, func(s *story, bad bool) {
 		a := s.grow(chainA)
 		s.at(3).slow("validator-2", 10)

@@ -92,6 +92,23 @@ func (t *trial) judgeRetry(found *findings, q *history.Check, a *history.Attempt
 	}
 }
 
+// judgeHold takes a check that a validator was still holding, a second before its answer came, for a retry then.
+func (t *trial) judgeHold(found *findings, asker string, q *history.Check, a *history.Attempt) {
+	at := a.Received - promptWait
+	if at <= a.Sent {
+		return
+	}
+	// A connection may take long to recover from a cut.
+	linked := t.maybe.always(window{at - cascadeBound, a.Received}, func(e *epoch) bool {
+		return e.connected(asker, t.validator(a.Validator))
+	})
+	if linked && !t.anyDisturbed(window{at, a.Received}) && !t.stalls.overlap(window{at, a.Received}) {
+		held := history.Attempt{Validator: a.Validator, Sent: a.Sent, Received: at}
+		held.Answer = api.Answer{Verdict: api.Retry, Reason: "still-held"}
+		t.judgeRetry(found, q, &held, t.window(at, at))
+	}
+}
+
 // settledQuestion reports whether the true answer was valid all through w, or invalid because
 // a standing block lacks the log. A log that fell, or rests on one that did, may be in doubt for longer.
 func (t *trial) settledQuestion(q *history.Check, w window) bool {

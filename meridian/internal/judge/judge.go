@@ -56,6 +56,8 @@ type trial struct {
 	surely, maybe steps[*epoch]
 	// disturbed has when something other than a chain's node, a flood or a flap may have slowed a validator.
 	disturbed, floods, flaps windows
+	// stalls has when the machine held up the simulator itself.
+	stalls windows
 	// slow has the events that slow a validator which the others can do without. Only their first 2 s are in disturbed.
 	slow []*history.Event
 	// unsteady has, for each chain, when it or one that it ever depends on was flapping.
@@ -107,6 +109,7 @@ func prepare(dirs []string) (*trial, error) {
 	}
 	t.surely, t.maybe = t.sureEpochs(), t.possibleEpochs()
 	t.gatherDisturbances()
+	t.gatherStalls()
 	t.replayTruth()
 	t.gatherUnsteady()
 	return t, nil
@@ -127,7 +130,7 @@ func (t *trial) judgeFile(file history.File) (*findings, error) {
 				t.judgeBlockReport(found, r)
 			}
 		case *history.Check:
-			t.judgeCheck(found, r)
+			t.judgeCheck(found, file.Node, r)
 			t.timeCheck(found, file.Node, r)
 		}
 	}

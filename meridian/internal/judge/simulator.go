@@ -66,15 +66,19 @@ func (t *trial) reportSimulator(r *Report) {
 // stall is how late a process must wake, or how long a bare quorum write must take, to show that the machine stalled.
 const stall = 50 * history.Millisecond
 
-// machineStalled reports whether the machine's processors or disk were seen to stall during w.
-func (t *trial) machineStalled(w window) bool {
-	wokeLate := func(l *history.Lateness) bool {
+// gatherStalls notes when the machine's processors or disk were seen to stall.
+func (t *trial) gatherStalls() {
+	for _, l := range t.lateness {
 		onlyWakes := l.Duty == history.DutyNodes || l.Duty == history.DutyChecks
-		return onlyWakes && w.overlaps(window{l.From, l.To}) && !t.heldUp(l) &&
-			slices.Max(slices.Collect(maps.Keys(l.Counts))) >= stall
+		if onlyWakes && !t.heldUp(l) && slices.Max(slices.Collect(maps.Keys(l.Counts))) >= stall {
+			t.stalls = append(t.stalls, window{l.From, l.To})
+		}
 	}
-	wroteLate := func(f *history.Floor) bool { return f.Took >= stall && w.overlaps(window{f.At - f.Took, f.At}) }
-	return slices.ContainsFunc(t.lateness, wokeLate) || slices.ContainsFunc(t.floors, wroteLate)
+	for _, f := range t.floors {
+		if f.Took >= stall {
+			t.stalls = append(t.stalls, window{f.At - f.Took, f.At})
+		}
+	}
 }
 
 // heldUp reports whether an event had killed, paused or slowed the node that was late.

@@ -197,7 +197,7 @@ func (t *trial) judgeUnsent(found *findings, a *announcement) {
 	unhealthy := t.anyDisturbed(w) || !t.reachesAll(a.first.chain, window{w.from - cascadeBound, w.to})
 	if found.standsAside(ruleUnsent, asideDisturbed, unhealthy) ||
 		found.standsAside(ruleUnsent, asideOutage, !kept && t.catchesUp(w)) ||
-		found.standsAside(ruleUnsent, asideBusy, !kept && t.machineStalled(w)) {
+		found.standsAside(ruleUnsent, asideBusy, !kept && t.stalls.overlap(w)) {
 		return
 	}
 	if !found.holds(ruleUnsent, kept) {
