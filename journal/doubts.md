@@ -69,7 +69,7 @@ The price is that a restart of under a second, onto a lower head, is only a doub
 
 ## What is left
 
-Belay knows when a consumer was *agreed*, and not when it was published. So one that was published just before the notice, and agreed after it, waits like a later one (C-idle-source).
+Belay knows when a node first showed a consumer, and not when it was published. So one that was published just before the notice, and shown after it, waits like a later one (C-idle-source).
 With no block time, nodes that freeze on an invalid block still refute its late consumer, though the chain may have rebuilt the log. They count as lying.
 A first refusal that takes over a second looks unreached until it comes.
 

@@ -123,3 +123,14 @@ func TestTheWarningLastsOnlyWhileABlockIsDropped(t *testing.T) {
 	s.head = s.blocks[3]
 	warns(api.Block{})
 }
+
+func TestTheSequencersNodeAloneGivesOnlyABriefWarning(t *testing.T) {
+	s := newSceneOfThree(t, 2)
+	low, top := s.blocks[1], s.blocks[2]
+	if s.eachShows(tick, low, top, top); s.rule().Falling != top.Block() {
+		t.Error("it gives none")
+	}
+	if s.eachShows(MaxLag+tick, low, top, top); s.rule().Falling != (api.Block{}) {
+		t.Error("the warning lasts")
+	}
+}

@@ -11,6 +11,31 @@ import (
 // While a rollback waits for settlement, its notice is all but certain. Sequencers can be warned of it, and the blocks
 // that will take the dropped ones' place can be read. Neither decides anything.
 
+// warn notes that the blocks from one up will probably fall.
+func (l *look) warn(first api.Block) {
+	lowest := l.Falling == (api.Block{}) || first.Number < l.Falling.Number
+	if lowest && first.Number > l.agreed.Firm && l.agreed.chain.IsLive(first) {
+		l.Falling = first
+	}
+}
+
+// warnEarly warns as soon as the sequencer's node has left a block, as its rival and the other nodes take a while.
+// Whatever is sealed meanwhile would put the notice off. One node proves nothing, so this lasts only for MaxLag.
+func (l *look) warnEarly() {
+	first := l.nodes.deciding(l.nodes.Agree).lowest(Lately(l.now), func(r *Reading) (uint64, bool) {
+		kept := l.agreed.shares(r.Branch)
+		return kept + 1, kept < l.agreed.Live && r.cameDownTo(kept, l.agreed) && !r.onlyCastsDoubt(l.agreed)
+	})
+	if first <= l.agreed.Posted || first > l.agreed.Live {
+		l.leaving = Suspicion{}
+		return
+	}
+	l.leaving.note(l.agreed.At(first), l.now)
+	if l.now.Sub(l.leaving.Since) < MaxLag {
+		l.warn(l.leaving.About)
+	}
+}
+
 // Surviving returns the live blocks that would be left if each chain lost its blocks from some height, or none for zero.
 // It returns nil if no chain would lose any.
 func Surviving(state *safety.State, lostFrom func(chain int) uint64) (left safety.Cut) {
