@@ -147,8 +147,8 @@ guard 'Gate: a chain is suspected of straying afresh whenever a slow node is unh
 guard 'Gate: finality is not asked for again' verdict/rule.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))' internal/verdict .
 guard 'Gate: an old word on finality counts' verdict/rule.go ' && !r.FinalityAsked.Before(since)' '' internal/verdict .
 guard 'Gate: a low head is not asked for again' verdict/rule.go 'l.ask(&l.Ask, &l.dipped, 0)' 'Lately(l.now)' internal/verdict .
-guard 'Gate: a rival is not asked for again' verdict/rule.go 'rivalFrom(l.ask(&l.Ask, &l.absent, RivalLasts), left)' 'rivalFrom(Lately(l.now), left)' internal/verdict .
-guard 'Gate: a rival need not last' verdict/rule.go '&l.absent, RivalLasts)' '&l.absent, 0)' internal/verdict .
+guard 'Gate: a rival is not asked for again' verdict/rule.go 'rivalFrom(l.ask(&l.Ask, &l.absent, l.rivalMustLast()), left)' 'rivalFrom(Lately(l.now), left)' internal/verdict .
+guard 'Gate: a rival need not last' verdict/rule.go '&l.absent, l.rivalMustLast())' '&l.absent, 0)' internal/verdict .
 
 # The gate: concurring twice.
 guard 'Gate: nodes need concur only once' verdict/gate.go 'n.Agree > 1' 'false' internal/verdict .
