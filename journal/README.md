@@ -47,6 +47,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [One gate](gate.md): the evidence for all that cannot be taken back.
 - [Read, or unreached](read-or-unreached.md): why no wait ends in a guess, the timers that are left, and where Belay is late instead.
 - [Hostile rounds](hostile-rounds.md): four attacks of about an hour each, what they broke, what held, and what is still open.
+- [Falls that wait for nothing](quick-falls.md): the sequencer's word, the agent's, the fence, and the warning.
 - [Doubts](doubts.md): what only looks like a rollback, and why the gate waits.
 - [An announcement binds its chain](binding-announcements.md): no guesses at late copies, or at taking back.
 - [Several nodes](nodes.md): when a block stands, is in doubt or has fallen.

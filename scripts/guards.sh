@@ -180,6 +180,7 @@ guard "Agent: the sequencer's node need not have left" verdict/agent.go 'left &&
 guard 'Agent: a batch that was read counts for nothing' verdict/agent.go ' || p.settlement.hasReadBatchOf(p.index, s.About)' '' internal/verdict .
 guard "Agent: the sequencer's node need not have the block compared" verdict/agent.go ' && own.Has(b)' '' internal/verdict .
 guard 'A consumer dates only from when it was agreed' ingest/digest/block.go 't.backdate()' '' test/stories OneNodeShowedBeforeTheNotice
+guard 'A doomed block that returns is reported live' query/block.go 'if q.State.ReturnsUnjudged(' 'if false && q.State.ReturnsUnjudged(' test/stories ThatReturnsIsNeverReportedLive
 guard 'Doubt: only the clocks show a break' verdict/reading.go ' || reply.Breaks != r.Breaks' '' internal/verdict .
 guard "Doubt: settlement's old branch is proof" verdict/doubt.go 'agreed.lacks(r.Tip) && ' 'false && ' internal/verdict .
 guard 'Doubt: a low head under an unread batch is proof' verdict/drops.go 'd.dip && l.agreed.chain.MayBeSettledAt' 'false && l.agreed.chain.MayBeSettledAt' internal/verdict .

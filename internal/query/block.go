@@ -215,6 +215,9 @@ func (q *inquiry) explain(i int, b api.Block) (api.BlockReport, error) {
 	if report.Standing == api.RolledBack && report.Cause == api.CauseRollback && c.UndoneBy(b) == 0 && mayBeOn(q.Readings.Nodes(i), b) {
 		return api.BlockReport{}, &api.Error{Code: api.CodeRetry, Message: "that block is on top of one that was announced as dropped, and the chain may have gone back to that"}
 	}
+	if q.State.ReturnsUnjudged(i, b) {
+		return api.BlockReport{}, errReturnsUnjudged
+	}
 	if report.Standing == api.Live && !q.Vouches(i, c.At(b.Number)) {
 		// What it waits for is most wanted just when a chain is silent, so only the level is withheld.
 		report.Level, report.Settlement = 0, nil
@@ -222,6 +225,11 @@ func (q *inquiry) explain(i int, b api.Block) (api.BlockReport, error) {
 	}
 	addFalls(&report, c)
 	return report, nil
+}
+
+var errReturnsUnjudged = &api.Error{
+	Code:    api.CodeRetry,
+	Message: "that block has returned from a rollback, and is being judged again; `belay status` says what it waits for",
 }
 
 func mayBeOn(nodes *verdict.Nodes, b api.Block) bool {

@@ -1,6 +1,8 @@
 package safety
 
 import (
+	"slices"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
@@ -60,6 +62,17 @@ func (s *State) Explain(i int, b api.Block) api.BlockReport {
 		report.Standing, report.Cause = api.RolledBack, f.Cause
 	}
 	return report
+}
+
+// ReturnsUnjudged reports whether a live block has come back from a rollback, and may have consumed from a fallen one.
+// That source may have fallen long ago, while the block was off the branch.
+func (s *State) ReturnsUnjudged(i int, b api.Block) bool {
+	c := &s.chains[i]
+	if !c.isLive(b) || !c.at(b.Number).Returned {
+		return false
+	}
+	forFallen := func(w Wait) bool { return s.chains[w.Chain].hasFallenBy(w.Number) }
+	return !c.at(b.Number).Digested || slices.ContainsFunc(c.at(b.Number).Waits, forFallen)
 }
 
 // FirstUndoneBy is [Chain.UndoneBy], for a report. That gives a block the notice of its lowest invalid ancestor. But a higher

@@ -58,3 +58,27 @@ func TestAnnouncement_AConsumerThatOneNodeShowedBeforeTheNoticeFalls(t *testing.
 	nodes[1].Lag(nil)
 	v.told("rollback A1: A0", "rollback A1: B0")
 }
+
+// The consumer is announced before Belay has seen it, so it is never read. Its source then falls, and it gets a child.
+func TestAnnouncement_ADoomedBlockThatReturnsIsNeverReportedLive(t *testing.T) {
+	n, v := alone(t)
+	a1 := n.A.Add(hello)
+	b1 := n.B.Head().Child(consume(a1.Message(0)))
+	v.shows("cross-unsafe", a1)
+	announcesUnsent(t, v.sequencerOf(n.B), b1, b1, api.OutcomeRolledBack)
+	n.B.Move(b1)
+	replace(a1)
+	v.told("rollback A1: A0")
+	waitFor(t, "B1 to be kept out", func() bool {
+		report, err := v.client.BlockByNumber(t.Context(), n.B.ID, b1.Number)
+		return isRetry(err) || (err == nil && report.Standing != api.Unknown)
+	})
+	n.B.Add()
+	waitFor(t, "the fall of B1", func() bool {
+		report, err := v.client.BlockByNumber(t.Context(), n.B.ID, b1.Number)
+		if err == nil && report.Standing == api.Live {
+			t.Fatalf("B1 is reported as %+v", report)
+		}
+		return err == nil && report.Standing == api.InvalidBlock
+	})
+}
