@@ -23,6 +23,7 @@ type networkFlags struct {
 	isolate bool
 	agents  bool
 	gather  bool
+	json    bool
 }
 
 func (f *networkFlags) declare(cmd *cobra.Command) {
@@ -38,6 +39,9 @@ func (f *networkFlags) declare(cmd *cobra.Command) {
 	// --agents spares an unannounced rollback its wait for settlement. It is off by default, as an agent is optional, and every
 	// promise must hold without one. Give it to measure or test what agents add. See journal/simulated-agents.md.
 	flags.BoolVar(&f.agents, "agents", false, "run a 'belay agent' beside each chain's node, and have its batcher get blocks through it")
+	// --json measures what a client in another language gets. It is off by default, as the Go client's check stream takes less CPU.
+	// Give it for that comparison, and for a validator from before the stream. See journal/check-stream.md.
+	flags.BoolVar(&f.json, "json", false, "send checks as JSON-RPC calls, and not on the check stream")
 	// --isolate lets you cut and slow links in a network that is already up. No gain was measured. It is off by default, as it needs
 	// unprivileged user namespaces, and a workload that cuts or slows links gets them anyway. Give it to `meridian up` if you will
 	// inject such faults. See journal/real-faults.md and docs/meridian.md.
@@ -48,6 +52,7 @@ func (f *networkFlags) declare(cmd *cobra.Command) {
 func (f *networkFlags) complete(cmd *cobra.Command) (err error) {
 	f.Progress = cmd.OutOrStdout()
 	f.Workload.Cluster.Agents = f.Workload.Cluster.Agents || f.agents
+	f.Workload.Checks.JSON = f.Workload.Checks.JSON || f.json
 	if err := yaml.UnmarshalWithOptions([]byte(f.tuning), &f.Tuning, yaml.Strict()); err != nil {
 		return fmt.Errorf("--tuning: %w", err)
 	}

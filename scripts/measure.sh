@@ -3,6 +3,7 @@
 # A validator gets 4 cores, or 6 for target.yaml. The simulator and the agents share the rest. It needs jq.
 #
 #   scripts/measure.sh real-peak --agents
+#   scripts/measure.sh real-peak --json                                # checks as JSON-RPC calls
 #   scripts/measure.sh target --agents --duration 50s                  # only the first 50 s
 #   scripts/measure.sh cascades-rival-edges --announce-rewinds=false
 #   taskset -c 0-15 scripts/measure.sh peak                            # on half the machine

@@ -52,9 +52,10 @@ type watcher struct {
 func newWatch(p *point) (*watch, error) {
 	pairs := len(p.Validators) * p.Workload.Cluster.EntryPoints
 	w := &watch{point: p, drawer: p.drawer(), every: min(max(pollEvery*time.Duration(pairs)/briskPairs, pollEvery), slowestPoll)}
+	asJSON := p.Workload.Checks.JSON || p.Index == 0 // so that every run judges some answers of that interface
 	for index, url := range p.Validators {
 		record := func(a client.Attempt) { p.history.Write(a.Tag.(*question.Question).Untimed(index, a)) }
-		c, err := client.New([]string{url}, client.Options{Key: p.key, Observe: record})
+		c, err := client.New([]string{url}, client.Options{Key: p.key, JSON: asJSON, Observe: record})
 		if err != nil {
 			w.close()
 			return nil, err
