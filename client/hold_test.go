@@ -37,9 +37,15 @@ func (c *cluster) holder(t *testing.T) *validator {
 }
 
 func TestAHeldCheckDelaysNoOtherAndIsNotPolled(t *testing.T) {
+	for name, options := range carriers {
+		t.Run(name, func(t *testing.T) { holdTwoChecks(t, options.JSON) })
+	}
+}
+
+func holdTwoChecks(t *testing.T, inJSON bool) {
 	cluster := startCluster(t, 1)
 	var retries atomic.Int32
-	belay := cluster.connect(t, client.Options{Observe: func(a client.Attempt) {
+	belay := cluster.connect(t, client.Options{JSON: inJSON, Observe: func(a client.Attempt) {
 		if a.Answer.Verdict == api.Retry && a.Err == nil {
 			retries.Add(1)
 		}
@@ -67,11 +73,13 @@ func TestAHeldCheckMovesWhenItsValidatorIsLost(t *testing.T) {
 		"cut off": func(_ *testing.T, v *validator) { v.cutOff.Store(true) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster := startCluster(t, 3)
-			answers := submit(cluster.connect(t, client.Options{}), waitingFor(101))
-			fault(t, cluster.holder(t))
-			if cluster.Arrive(101); <-answers != valid {
-				t.Error("the check was given up")
+			for carrier, options := range carriers {
+				cluster := startCluster(t, 3)
+				answers := submit(cluster.connect(t, options), waitingFor(101))
+				fault(t, cluster.holder(t))
+				if cluster.Arrive(101); <-answers != valid {
+					t.Error("the check was given up, over", carrier)
+				}
 			}
 		})
 	}

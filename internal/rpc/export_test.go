@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/meridian-network/belay/api/checkstream"
 	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/rpc/admit"
 )
@@ -68,4 +69,12 @@ func (s *Server) Decode(body []byte) Parsed {
 	x := exchange{server: s, body: bytes.Clone(body)}
 	x.decode()
 	return Parsed{x.batch, x.calls, x.checks.Questions}
+}
+
+// DecodeFrame returns the questions of a check stream's frame.
+func DecodeFrame(body []byte) ([]check.Question, error) {
+	var x exchange
+	frame, _ := checkstream.Open(body)
+	err := x.decodeFrame(&frame, frame.Header())
+	return x.checks.Questions, err
 }

@@ -8,6 +8,8 @@ const holdMs = 500
 const unsureHoldMs = 100
 /** Two passes of one check are this far apart, even if nobody will hold it. */
 const passIntervalMs = 100
+/** A check that the retry budget cannot pay for tries again within this time. */
+const maxUnpaidMs = 500
 
 /**
  * A check first makes a pass over the validators without its wait, so that a slow reply still means a slow validator.
@@ -16,18 +18,22 @@ const passIntervalMs = 100
 export async function check(cluster: Cluster, { waitMs = 0, ...question }: Check): Promise<Answer> {
   const deadline = performance.now() + waitMs
   const leftMs = () => Math.ceil(deadline - performance.now())
-  for (;;) {
+  cluster.retries.earn()
+  for (let first = true; ; first = false) {
     const nextPass = performance.now() + passIntervalMs
     const passed = await cluster.race('belay_check', [question])
+    if (!first && !unsure(passed)) cluster.retries.reward()
     let answer = answerOf(passed)
     if (answer.verdict !== 'retry' || leftMs() <= 0) return answer
-    if (answer.reason && answer.reason !== 'overloaded') {
+    const mayBeHeld = answer.reason && answer.reason !== 'overloaded'
+    if (mayBeHeld && (!unsure(passed) || cluster.retries.payForLater())) {
       const wait = Math.min(Math.max(leftMs(), 1), unsure(passed) ? unsureHoldMs : holdMs)
       const held = await cluster.ask(passed.from, encodeRequest('belay_check', [{ ...question, wait }]), wait + holdMs)
       if (!held.error) answer = answerOf(held)
       if (answer.verdict !== 'retry') return answer
     }
     await sleep(Math.max(0, Math.min(nextPass - performance.now(), leftMs())))
+    while (leftMs() > 0 && !cluster.retries.payForLater()) await sleep(Math.min(Math.random() * maxUnpaidMs, leftMs()))
     if (leftMs() <= 0) return answer
   }
 }

@@ -1,6 +1,7 @@
 // Failover. Any validator's answer is as good as another's, so the first definite one wins.
 import { setTimeout as sleep } from 'node:timers/promises'
 import { RpcRequestError } from 'viem'
+import { RetryBudget } from './budget.js'
 import { codeOf, definite, encodeRequest } from './wire.js'
 
 export type Options = {
@@ -75,8 +76,10 @@ export class Cluster {
   readonly validators: Validator[]
   readonly headers: Record<string, string>
   readonly timeoutMs: number
+  readonly retries = new RetryBudget()
   #usualMs = 0
-  #hedgeDebt = 0
+  /** Checks cannot use up the hedges of other calls, such as a sequencer's gate. */
+  #hedgeDebts = { checks: 0, others: 0 }
   /** How far the validators after the preferred one are rotated. */
   #turn = 0
   #announcers = new Map<bigint, Announcer>()
@@ -110,31 +113,42 @@ export class Cluster {
     const pending = new Map<Validator, Promise<Reply>>()
     let best: Reply | undefined
     let doubted = 0
-    this.#hedgeDebt = Math.max(0, this.#hedgeDebt - 1)
+    let attempts = 0
+    const kind = method === 'belay_check' ? 'checks' : 'others'
+    const budget = kind === 'checks' ? this.retries : undefined
+    const debts = this.#hedgeDebts
+    debts[kind] = Math.max(0, debts[kind] - 1)
     while (unasked.length > 0 || pending.size > 0) {
       const next = unasked.shift()
       if (next) pending.set(next, this.#timed(next, body))
-      const reply = await within(this.#silenceMs(unasked, [...pending.keys()], best), Promise.race(pending.values()))
+      if (next && ++attempts > 1) budget?.charge()
+      const reply = await within(this.#silenceMs(debts[kind], unasked, [...pending.keys()], best), Promise.race(pending.values()))
       if (signal?.aborted) unasked.length = 0
       if (!reply) {
         for (const silent of pending.keys()) distrust(silent)
         if (unasked.length === 0 && worth(best) > 0) break
-        this.#hedgeDebt = Math.min(this.#hedgeDebt + hedgePrice, maxHedgeDebt + hedgePrice)
+        debts[kind] = Math.min(debts[kind] + hedgePrice, maxHedgeDebt + hedgePrice)
         continue
       }
-      if (!unsure(reply)) return reply
+      if (!unsure(reply)) {
+        if (attempts > 1) budget?.reward()
+        return reply
+      }
       pending.delete(reply.from)
       if (worth(reply) > worth(best)) best = reply
       if (doubts.includes(reply.result?.reason) && ++doubted === maxDoubts && unasked.length > 0) {
         unasked.length = 0
         this.#turn = Math.floor(Math.random() * (this.validators.length - 1)) // A fixed step could match a caller's cycle of questions.
       }
+      // To leave a validator that has failed, for one that has not, never multiplies the load.
+      const failsOver = unasked.length > 0 && !trusted(reply.from) && trusted(unasked[0])
+      if (budget && !failsOver && !budget.allows()) unasked.length = 0
     }
     return best!
   }
 
   #trustedFirst(): Validator[] {
-    const distrusted = (v: Validator) => Number(v.distrustedUntilMs > performance.now())
+    const distrusted = (v: Validator) => Number(!trusted(v))
     const [preferred, ...rest] = this.validators
     const rotated = rest.map((_, i) => rest[(this.#turn + i) % rest.length])
     return [preferred, ...rotated].sort((a, b) => distrusted(a) - distrusted(b))
@@ -178,9 +192,9 @@ export class Cluster {
   }
 
   /** Says how long a race waits for its next reply, before it asks another validator or gives up on the stragglers. */
-  #silenceMs(unasked: Validator[], pending: Validator[], best?: Reply): number {
+  #silenceMs(hedgeDebt: number, unasked: Validator[], pending: Validator[], best?: Reply): number {
     const hedgeMs = this.#hedgeMs()
-    if (unasked.length > 0) return hedgeMs + (this.#hedgeDebt < maxHedgeDebt ? 0 : unpaidMs)
+    if (unasked.length > 0) return hedgeMs + (hedgeDebt < maxHedgeDebt ? 0 : unpaidMs)
     if (worth(best) > 0) return hedgeMs + 2 * Math.max(...pending.map((v) => v.lastTookMs))
     return this.timeoutMs
   }
@@ -220,6 +234,10 @@ export class Cluster {
     if (!response.ok || result === undefined) throw new Error(`belay: ${new URL(url).host} gave HTTP ${response.status} and no result`)
     return result
   }
+}
+
+function trusted(validator: Validator): boolean {
+  return validator.distrustedUntilMs <= performance.now()
 }
 
 function distrust(validator: Validator) {

@@ -1,6 +1,8 @@
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
 import { createPublicClient, custom } from 'viem'
+import { check } from '../src/check.js'
+import { Cluster } from '../src/cluster.js'
 import { belayActions, type Check, createBelayClient } from '../src/index.js'
 import { cluster, hash, refuses, says, type Script, silent } from './validator.js'
 
@@ -73,4 +75,27 @@ test('checks that are repeated find the one validator of five that hears its cha
   const verdicts: string[] = []
   for (let k = 0; k < 60 && !verdicts.includes('valid'); k++) verdicts.push((await belay.check(question)).verdict)
   assert.ok(verdicts.includes('valid'))
+})
+
+test('an outage does not multiply checks, loses none, and leaves other calls every validator', bounded, async (t) => {
+  let down = true
+  const ailing: Script = ({ method }) =>
+    method === 'belay_check' ? { result: down ? retry('no-quorum') : valid } : { error: { code: -321401, message: 'no quorum' } }
+  const last: Script = (request) => (request.method === 'belay_gate' ? { result: 'open' } : ailing(request))
+  const { urls, validators } = await cluster(t, ailing, ailing, last)
+  const shared = new Cluster(urls, { timeoutMs: forever })
+  const began = performance.now()
+  const checks = 100
+  const ask = (waitMs: number) => Promise.all(Array.from({ length: checks }, () => check(shared, { ...question, waitMs })))
+  while (shared.retries.payForLater());
+  await ask(1500)
+  // A slow machine adds hedges, which have an allowance of their own.
+  const most = 3 * (checks + 32 + (200 * (performance.now() - began)) / 1000)
+  const attempts = validators.reduce((sum, v) => sum + v.asked.length, 0)
+  assert.ok(attempts <= most, `${attempts} attempts, and ${most} are allowed`)
+
+  const waiting = ask(forever)
+  while ((await shared.call('belay_gate').catch(() => 'closed')) !== 'open');
+  down = false
+  assert.ok((await waiting).every(({ verdict }) => verdict === 'valid'))
 })

@@ -1,0 +1,80 @@
+package client_test
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/rpc/rpctest"
+	"github.com/meridian-network/belay/test/eventually"
+)
+
+var carriers = map[string]client.Options{"stream": {}, "JSON": {JSON: true}}
+
+func TestAnOutageDoesNotMultiplyChecksAndLosesNone(t *testing.T) {
+	for name, options := range carriers {
+		t.Run(name, func(t *testing.T) {
+			// These are the documented figures. Batches that are under way together may overdraw a little.
+			const checks, saved, perSecond, overdraft = 10_000, 16_384, 2000, 2048
+			cluster, began := startCluster(t, 3), time.Now()
+			for _, v := range cluster.validators {
+				v.cutOff.Store(true)
+			}
+			var attempts, answered atomic.Int64
+			options.Observe = func(client.Attempt) { attempts.Add(1) }
+			belay, brief, patient := cluster.connect(t, options), checkOf(0), waitingFor(85)
+			brief.WaitMS = 500
+			_, _ = belay.CheckAll(t.Context(), slices.Repeat([]api.Check{brief}, checks))
+			// A slow machine adds hedges, which have an allowance of their own.
+			const hedges = 32*256 + checks/2
+			most := 2*checks + saved + overdraft + hedges + int64(perSecond*time.Since(began).Seconds())
+			if t.Log(attempts.Load(), "attempts"); attempts.Load() > most {
+				t.Errorf("want %d at most", most)
+			}
+
+			belay.SubmitAll(slices.Repeat([]client.Submission{{Check: patient, Done: func(answer api.Answer, _ error) {
+				if answer == valid {
+					answered.Add(1)
+				}
+			}}}, checks))
+			before := attempts.Load()
+			eventually.Holds(t, "the checks are refused", func() bool { return attempts.Load() >= before+checks })
+			cluster.validators[2].cutOff.Store(false)
+			eventually.Holds(t, "the gate and every check are answered", func() bool {
+				_, err := belay.Gate(t.Context(), rpctest.Chain)
+				return err == nil && answered.Load() == checks
+			})
+		})
+	}
+}
+
+// BenchmarkOutage offers 40,000 checks a second, each with a wait, while no validator has a quorum for 5 s.
+func BenchmarkOutage(b *testing.B) {
+	const perTick, ticks = 40, 5000
+	for b.Loop() {
+		cluster := startCluster(b, 3)
+		cutOff := func(is bool) {
+			for _, v := range cluster.validators {
+				v.cutOff.Store(is)
+			}
+		}
+		var attempts, answered atomic.Int64
+		belay := cluster.connect(b, client.Options{Observe: func(client.Attempt) { attempts.Add(1) }})
+		cutOff(true)
+		check, start := waitingFor(85), time.Now()
+		for i := range perTick * ticks {
+			time.Sleep(time.Until(start.Add(time.Duration(i/perTick) * time.Millisecond)))
+			belay.Submit(check, nil, func(api.Answer, error) { answered.Add(1) })
+		}
+		b.ReportMetric(float64(attempts.Load())/(perTick*ticks), "attempts/check")
+		cutOff(false)
+		healed := time.Now()
+		for answered.Load() < perTick*ticks {
+			time.Sleep(time.Millisecond)
+		}
+		b.ReportMetric(time.Since(healed).Seconds(), "recovery-s")
+	}
+}
