@@ -61,10 +61,49 @@ Otherwise a validator that is short of CPU would turn to the route that costs it
 
 Earlier throw-aways, between machines, took peak's wait p99 from 220 ms to 69-106 this way. With a node as slow as geth, fetching after publication gave 662 ms.
 
-The sequencer pushes to its agent, and the agent keeps the frames until a validator asks. Sending them on before the seal was not built: a validator would have to hold unverifiable bytes for a block that may never exist.
+At first the agent only kept the pushed frames until a validator asked for the published block. That gained little, as the figures below show: the wait was the validators' own hashing, of all chains' blocks at once.
+
+So the agent now tells validators of each push as it begins, with its parent, number and timestamp. Those decide whose turn the block is. That validator hashes the receipts as they come, and works out their root.
+When a header with that root is published, its logs are ready. A draft that is never published is wasted work, so each chain has three places for drafts, and an unused one keeps its place for 5 s.
+
+Announcing a block at its seal would have been simpler, and as quick in Meridian, whose blocks are ready early. A real sequencer publishes at once after its seal, and would gain nothing.
+
 The push is plain receipts and not compact frames, so a sequencer needs no library and spends no time compressing.
 
 Writing each chunk of 128 kB in one call, and not four, gained nothing clear: 2,930 to 3,050 ns a log against 2,740 to 3,160, in three rough runs each of `BenchmarkBlock/pushed` on a busy machine. It was taken out.
 
 ## Figures
 
+These are the first 19 s of `real-peak.yaml`, before any rollback: `taskset -c 0-15 scripts/measure.sh real-peak --agents --duration 19s`. Two such runs shared an AMD EPYC of family 25, with 32 cores and no AVX-512.
+`--announce-rewinds=false` keeps the sequencers from pushing. Each cell has three runs, taken in turn, in ms. All were valid, with no violation.
+
+With 4 cores a validator, and before the quicker hashing of [compact receipts](compact-receipts.md):
+
+| Receipts come | Freshness p50 | Wait p99 | Check p99 | Validators' cores | Agents' |
+|---|---|---|---|---|---|
+| from the nodes | 347, 293, 293 | 491, 317, 327 | 14, 8, 9 | 4.0, 3.4, 3.5 | 0.02 |
+| from agents that read their nodes | 403, 368, 364 | 419, 372, 364 | 36, 33, 39 | 3.6, 3.5, 3.4 | 0.31 to 0.35 |
+| from agents that keep what was pushed | 279, 260, 255 | 287, 260, 255 | 17, 16, 14 | 3.5, 3.5, 3.5 | 0.21 to 0.24 |
+
+I expected agents that read their nodes to gain at once, and they lost. On loopback the bytes cost little, and the agents' bursts shared four cores with the nodes and the entry points.
+
+With `--validator-cores 3`, which leaves those seven, at 83943948 and 5e800513. The host took up to 244 core-seconds from the first two runs of each cell, and at most 1 from the third.
+
+| Receipts come | Freshness p50 | Freshness p99 | Wait p99 | Check p99 | Validators' cores | Agents' |
+|---|---|---|---|---|---|---|
+| from the nodes | 717, 576, 330 | 1,661, 1,055, 556 | 1,573, 866, 391 | 570, 25, 7 | 3.7, 3.6, 3.1 | none |
+| from agents that read their nodes | 605, 368, 293 | 797, 553, 354 | 703, 403, 290 | 57, 14, 11 | 3.4, 3.3, 3.1 | 0.37, 0.32, 0.30 |
+| from agents that keep what was pushed | 477, 427, 270 | 706, 503, 338 | 746, 445, 273 | 32, 31, 9 | 3.4, 3.3, 3.0 | 0.35, 0.26, 0.20 |
+| **pushed, and hashed ahead** | 193, 117, **92** | 338, 173, **117** | 207, 121, **90** | 49, 12, 9 | 3.3, 3.2, 3.0 | 0.33, 0.28, 0.26 |
+
+Pushing cost the sequencers 0.07 to 0.09 core more. In the last row Meridian also pushes two thirds of a block's logs from 1.5 s before it is published, where before it pushed them all at the seal.
+A sequencer that executes a whole block at the last moment would gain less. What the fewer bytes gain between machines was not measured here, and nor was the target.
+
+Rough figures, from a busy machine:
+
+| | |
+|---|---|
+| Asking whether a block is unsent, on loopback (`BenchmarkUnsent`) | 0.1 to 0.2 ms |
+| An idle agent, with three validators | 0.8 ms of CPU a second, and 14 MB; 1.8 ms with a small block every 2 s |
+| The same when validators checked it every 2 s and not 5, and it polled its node every second and not every 5 | 1.9 and 2.4 ms |
+| An agent's CPU when receipts are pushed | 56% making frames, 19% reading the socket, 11% sending |

@@ -6,15 +6,19 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/agentlink"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/provision"
+	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/eventually"
 	"github.com/meridian-network/belay/test/loopback"
 )
@@ -26,6 +30,15 @@ func replaceIn(t *testing.T, path, old, with string) {
 		t.Fatalf("%s has no %q:\n%s", path, old, text)
 	}
 	must(t, os.WriteFile(path, []byte(strings.Replace(string(text), old, with, 1)), 0o600))
+}
+
+func metricsText(t *testing.T, validatorFile string) string {
+	reply, err := http.Get("http://" + load(t, validatorFile).Listen.RPC + "/metrics")
+	must(t, err)
+	defer reply.Body.Close()
+	text, err := io.ReadAll(reply.Body)
+	must(t, err)
+	return string(text)
 }
 
 // awaitAgent returns a validator's client of the first chain's agent, once that has read its node.
@@ -113,13 +126,35 @@ func TestStatusDoctorAndMetricsShowAnAgent(t *testing.T) {
 	outcome{0, "Agents: 1 of 1 well, and 1 can say that blocks were never sent"}.eventuallyOf(t, "status", "-c", file)
 	outcome{0, "and can say that blocks were never sent"}.eventuallyOf(t, "doctor", "-c", file)
 	eventually.Holds(t, "the metrics have the agent", func() bool {
-		reply, err := http.Get("http://" + load(t, file).Listen.RPC + "/metrics")
-		must(t, err)
-		defer reply.Body.Close()
-		text, _ := io.ReadAll(reply.Body)
-		return strings.Contains(string(text), `belay_agent_says_unsent{chain="901"} 1`)
+		return strings.Contains(metricsText(t, file), `belay_agent_says_unsent{chain="901"} 1`)
 	})
 
 	n.settlement.post(n.a.Move(n.a.genesis.ChildAt(uint64(time.Now().Add(time.Hour).Unix()))))
 	outcome{exitAttention, "a block was posted that it never released"}.eventuallyOf(t, "status", "-c", file)
+}
+
+func TestAValidatorHashesAPushedBlockAhead(t *testing.T) {
+	t.Parallel()
+	n, dir, host := newNetwork(t), filepath.Join(t.TempDir(), "cluster"), loopback.Host(t)
+	outcome{0, "is ready"}.of(t, n.initArgs(dir, "--voter", host, "--agent", "901="+host)...)
+	file, agentFile := provision.ConfigPath(dir, "validator-0"), provision.AgentConfigPath(dir, n.a.ID)
+	replaceIn(t, agentFile, "receipts: true", "receipts: true\nsequencer:\n  listen: "+host+":9657")
+	background(t, "agent", "-c", agentFile)
+	background(t, "serve", "-c", file)
+	sequencer := client.NewAgent("http://" + host + ":9657")
+	defer sequencer.Close()
+	eventually.Holds(t, "a block is hashed ahead", func() bool {
+		block := n.a.Head().Child(chaintest.Emit("hello"))
+		var receipts []*types.Receipt
+		must(t, provision.Call(t.Context(), n.a.endpoint.URL, &receipts, "eth_getBlockReceipts", block.Hash))
+		receipt, err := receipts[0].MarshalBinary()
+		must(t, err)
+		push := sequencer.BeginBlock(block.Parent.Block, block.Time)
+		push.Add(receipt)
+		outcome{0, "901"}.eventuallyOf(t, "status", "-c", file) // This takes the place of executing.
+		push.Seal(block.Hash)
+		n.a.Move(block)
+		outcome{0, "is cross-unsafe"}.eventuallyOf(t, "why", "901", fmt.Sprint(block.Number), "-c", file)
+		return regexp.MustCompile(`belay_agent_blocks_ahead_total [1-9]`).MatchString(metricsText(t, file))
+	})
 }

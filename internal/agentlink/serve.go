@@ -9,10 +9,14 @@ import (
 	"net/http"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/net/netutil"
 
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/message"
 )
+
+// maxAccepted keeps strangers from using up the file descriptors that the batcher needs.
+const maxAccepted = 512
 
 // Listen opens an agent's listener for validators. Its certificate only carries the key, and has no name and no dates.
 func Listen(address string, key config.AgentKey) (net.Listener, error) {
@@ -21,11 +25,15 @@ func Listen(address string, key config.AgentKey) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tls.Listen("tcp", address, &tls.Config{
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return tls.NewListener(netutil.LimitListener(listener, maxAccepted), &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: signer}},
 		DynamicRecordSizingDisabled: true,
-	})
+	}), nil
 }
 
 // Guard passes on only those requests that have the agent's token, and are about its chain.

@@ -78,7 +78,7 @@ func (a *Agent) Write(clusterDir string) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := durable.Mkdir(dir); err != nil {
+	if err := errors.Join(durable.MkdirAll(clusterDir), durable.Mkdir(dir)); err != nil {
 		return err
 	}
 	defer removeAfterError(dir, &err)
