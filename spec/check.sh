@@ -43,8 +43,10 @@ if [[ ${1-} == --quick ]]; then
 	optimize=-O1 table=-w24
 	check "two bootstraps" holds -DBOOTSTRAPS=2 -DWRONG_DISKS=1
 	check "two wrong disks" holds -DBOOTSTRAPS=1 -DWRONG_DISKS=2
+	check "a clean stop" holds -DSTOPS=1 -DBOOTSTRAPS=1 -DWRONG_DISKS=1
 else
 	check "the whole rule" holds "$@"
+	check "two clean stops" holds -DSTOPS=2 -DBOOTSTRAPS=1 -DWRONG_DISKS=2
 fi
 check "no distrust" durable -DWITHOUT_DISTRUST -DBOOTSTRAPS=0
 check "not all voters" durable -DWITHOUT_ALL_VOTERS -DBOOTSTRAPS=1
@@ -52,6 +54,11 @@ check "no commit of all" durable -DWITHOUT_COMMIT_ALL -DBOOTSTRAPS=1
 check "no promise" durable -DWITHOUT_PROMISE
 check "no old log" durable -DWITHOUT_OLD_LOG -DBOOTSTRAPS=1
 check "no majority gate" replicated -DWITHOUT_MAJORITY_GATE -DBOOTSTRAPS=1
+optimize_rest=$optimize optimize=-O0 # these end sooner than the compiler would
+check "no spending" durable -DWITHOUT_SPENDING -DSTOPS=1 -DBOOTSTRAPS=0
+check "not most tickets" durable -DWITHOUT_MOST_TICKETS -DSTOPS=1 -DBOOTSTRAPS=0
+check "a broken promise" alone -DWITHOUT_KEEPING_PROMISE -DSTOPS=1 -DBOOTSTRAPS=1 -DWRONG_DISKS=0
+optimize=$optimize_rest
 
 model=changing_voters.pml
 if [[ ${1-} == --quick ]]; then

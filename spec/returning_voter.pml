@@ -1,10 +1,10 @@
 /*
- * The rule by which a voter comes back (internal/raftlog/protocol: rejoin.go, bootstrap.go, writes.go).
+ * The rule by which a voter comes back (internal/raftlog/protocol: rejoin.go, resume.go, bootstrap.go, writes.go).
  * Run spec/check.sh. Each -DWITHOUT_... takes one guard away, and must break a property.
  *
  * Three voters. Any voter may crash between any two steps, in the middle of a rejoin or
  * a bootstrap too, and may come back with an empty disk or an old one. For one
- * of them, the old one may be a copy taken at any moment.
+ * of them, the old one may be a copy taken at any moment. That one may also stop cleanly, and resume.
  *
  * Properties:
  *   durable     a serving cluster has every acknowledged write that some disk held and kept
@@ -28,6 +28,9 @@
 #ifndef WRONG_DISKS
 #define WRONG_DISKS 2
 #endif
+#ifndef STOPS
+#define STOPS 0
+#endif
 
 #define ALL 7
 #define LEAP 2 /* more terms than a bootstrapper gains by its own election */
@@ -43,7 +46,9 @@ typedef Disk {
 	byte term;    /* of the last entry of its log; 0 if there is none */
 	byte writes;  /* in that log */
 	byte known;   /* of those, the ones known to be committed */
-	byte promise
+	byte promise;
+	byte stop;    /* the number of its last clean stop, or 0 */
+	byte tickets  /* the voters that gave one for that */
 };
 
 Disk disk[3];
@@ -55,6 +60,9 @@ byte term = 1, writes, members = ALL;
 
 /* Bootstraps under way: the term, the voters still in the wait that they reported, and those that promised. */
 byte claim[3], still[3], confirmed[3];
+
+/* Voter 0's clean stops: the one whose ticket each voter would honor, and those that have done so in this wait. */
+byte stops, unspent[3], honored;
 
 /* The environment. */
 Disk copy; /* of voter 0 only, to save states; the voters are alike */
@@ -79,6 +87,12 @@ byte acknowledged, held[3];
 #define enough(set) ((set) == ALL)
 #endif
 
+#ifdef WITHOUT_MOST_TICKETS
+#define vouched (honored != 0)
+#else
+#define vouched (2 * size(honored) > size(disk[0].tickets))
+#endif
+
 #ifdef WITHOUT_MAJORITY_GATE
 #define GATE 1
 #else
@@ -86,10 +100,11 @@ byte acknowledged, held[3];
 #endif
 
 inline assign(to, from) {
-	to.term = from.term; to.writes = from.writes; to.known = from.known; to.promise = from.promise
+	to.term = from.term; to.writes = from.writes; to.known = from.known; to.promise = from.promise;
+	to.stop = from.stop; to.tickets = from.tickets
 }
 
-inline blank(d, first) { d.term = first; d.writes = 0; d.known = 0; d.promise = 0 }
+inline blank(d, first) { d.term = first; d.writes = 0; d.known = 0; d.promise = 0; d.stop = 0; d.tickets = 0 }
 
 inline receive(i, set) {
 	if
@@ -109,10 +124,11 @@ inline replicate(set) { receive(0, set); receive(1, set); receive(2, set) }
 
 inline endWait(i) {
 	still[0] = still[0] & ~bit(i); still[1] = still[1] & ~bit(i); still[2] = still[2] & ~bit(i);
-	claim[i] = 0; still[i] = 0; confirmed[i] = 0
+	claim[i] = 0; still[i] = 0; confirmed[i] = 0;
+	honored = (i == 0 -> 0 : honored)
 }
 
-inline crash(i) { stage[i] = waiting; serving = serving & ~bit(i); endWait(i) }
+inline crash(i) { stage[i] = waiting; serving = serving & ~bit(i); unspent[i] = 0; endWait(i) }
 
 /* A write that no disk holds any more is beyond every rule, and is no longer asked for. */
 inline wrongDisk(i) {
@@ -125,6 +141,9 @@ inline givePromise(i, to) {
 	disk[i].promise = claim[to];
 #endif
 	confirmed[to] = confirmed[to] | bit(i);
+#ifndef WITHOUT_KEEPING_PROMISE
+	honored = (i == 0 -> 0 : honored);
+#endif
 	/* It will not go on with a bootstrap of its own, of a lower term. */
 	if :: i != to -> claim[i] = 0; still[i] = 0; confirmed[i] = 0 :: else fi
 }
@@ -151,10 +170,16 @@ inline withSet(set) {
 	/* Rejoining: my old member is removed and a learner added, which is promoted once it has stored the log. */
 	:: waits(me) && quorum(set) ->
 		endWait(me); replicate(set); members = members & ~bit(me); stage[me] = learning;
+		if :: me == 0 -> unspent[1] = 0; unspent[2] = 0 :: else fi; /* Those were for the member that is removed. */
 #ifdef WITHOUT_OLD_LOG
 		disk[me].term = 0; disk[me].writes = 0
 #endif
 	:: stage[me] == stored && quorum(set) -> replicate(set); members = members | bit(me); stage[me] = promoted
+
+	/* I stop cleanly, and each voter of the set gives me a ticket. */
+	:: me == 0 && stops < STOPS && has(serving, me) && (set & (those(waits) | bit(me))) == 0 ->
+		stops++; crash(me); disk[me].stop = stops; disk[me].tickets = set;
+		unspent[1] = (has(set, 1) -> stops : unspent[1]); unspent[2] = (has(set, 2) -> stops : unspent[2])
 
 	/* A bootstrap begins with a report from each voter of the set. */
 	:: claim[me] == 0 && bootstraps < BOOTSTRAPS && set == (those(waits) & set) && best(me, set) && size(those(hasLog) & set) >= 2 && enough(set) ->
@@ -192,6 +217,15 @@ proctype Voter(byte me) {
 	:: d_step { votes(me) && quorum(those(votes)) && !has(serving, me) && size(members) >= GATE -> serving = serving | bit(me) }
 
 	:: d_step { has(serving, me) && quorum(those(votes)) -> assert((acknowledged & ~writes) == 0) } /* durable */
+
+	/* I honor the ticket that voter 0 shows me, and it resumes. */
+	:: d_step { waits(0) && unspent[me] != 0 && unspent[me] == disk[0].stop ->
+		honored = honored | bit(me);
+#ifndef WITHOUT_SPENDING
+		unspent[me] = 0
+#endif
+	}
+	:: d_step { me == 0 && vouched -> endWait(me); stage[me] = voting }
 
 #ifdef WITHOUT_DISTRUST
 	/* As raft expects: go on with whatever the folder holds. */

@@ -72,6 +72,7 @@ func runChild(encoded string) {
 	handle(cfg.Mux, "/test/append", func(ctx context.Context, record string) (uint64, error) { return l.Append(ctx, []byte(record)) })
 	handle(cfg.Mux, "/test/latest", func(ctx context.Context, _ string) (uint64, error) { return l.Latest(ctx) })
 	handle(cfg.Mux, "/test/leader", func(context.Context, string) (string, error) { return l.Leader(), nil })
+	handle(cfg.Mux, "/test/problem", func(context.Context, string) (string, error) { return l.Problem(), nil })
 	handle(cfg.Mux, "/test/records", func(ctx context.Context, _ string) (string, error) {
 		err := caughtUp(ctx)
 		return strings.Join(machine.copy().records, " "), err

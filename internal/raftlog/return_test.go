@@ -109,3 +109,14 @@ func TestFollowerNoticesALogThatWentBack(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestCleanRestartBesideADeadVoter(t *testing.T) {
+	nodes := startCluster(t, 3)
+	stop(nodes[0])
+	for _, n := range nodes[1:] {
+		n.append(n.cfg.Name)
+		stop(n)
+		start(n)
+	}
+	wantRecords("v1 v2", nodes[1:]...)
+}

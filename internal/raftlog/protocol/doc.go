@@ -7,6 +7,7 @@
 //
 //   - No disk is trusted, because an old one looks like a normal restart. So a raft member lives
 //     only as long as its process, and each start rejoins under a new ID (rejoin.go).
+//     Only a member whose clean stop other voters vouch for may run again (resume.go).
 //   - If there is no quorum to rejoin, all voters stop and report their logs, and the one
 //     with the best bootstraps the cluster (bootstrap.go). spec/ has models of these two rules.
 //   - A history has a name, and no clock orders two of them. Where two have parted, an operator chooses (history.go).

@@ -27,6 +27,7 @@ type validator struct {
 	file       []config.Voter // the voters in its configuration, if not the founders
 	writeTime  time.Duration
 	loadError  error
+	diskFull   bool
 	clockAhead time.Duration // set only while it is down
 	// memory is the file beside its configuration, which outlasts its disk unless it is forgetful.
 	memory    protocol.Memory
@@ -180,8 +181,11 @@ func (v *validator) useDisk(effects protocol.Effects) {
 	if w := effects.Write; w != nil {
 		v.writing = w
 		v.later(v.writeTime/2+v.upTo(v.writeTime), func(now time.Time) {
+			if v.writing = nil; v.diskFull && !w.Optional {
+				v.engine.NoRoom(now)
+				return
+			}
 			v.persist(w)
-			v.writing = nil
 			v.engine.Written(now)
 		})
 	}
@@ -260,7 +264,7 @@ func (tracer) Enabled(context.Context, slog.Level) bool { return true }
 func (t tracer) Handle(_ context.Context, r slog.Record) error {
 	said := strings.TrimPrefix(r.Message, "agreed log: ")
 	t.v.note("%s: %s", t.v.name, said)
-	for _, path := range []string{"rejoining through", "starting the cluster", "standing for election", "handing the leadership", "gone on without", "all must stop", "lost while rejoining"} {
+	for _, path := range []string{"rejoining through", "starting the cluster", "standing for election", "handing the leadership", "gone on without", "all must stop", "lost while rejoining", "resuming"} {
 		if strings.Contains(said, path) {
 			t.v.counts[path]++
 		}

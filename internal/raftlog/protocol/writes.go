@@ -30,8 +30,15 @@ type disk struct {
 	writing      *Write
 	loading      bool
 	stateChanged bool
-	typical      time.Duration // a moving average of the time that an append takes
+	// retryAt is zero unless the last write found no room.
+	retryAt time.Time
+	typical time.Duration // a moving average of the time that an append takes
 }
+
+// noRoomTimeouts is how long a full disk is left alone. Each try writes the whole log.
+const noRoomTimeouts = 5
+
+func (d *disk) full() bool { return !d.retryAt.IsZero() }
 
 // writes is what a member has in memory, and has yet to put on disk.
 type writes struct {
@@ -97,9 +104,13 @@ func withAck(acks []*raftpb.Message, ack *raftpb.Message) []*raftpb.Message {
 // useDisk begins the next write or load, if the disk is free.
 func (e *Engine) useDisk() {
 	m, d := e.member, &e.disk
+	if e.stopping != nil {
+		m = e.stopping.member
+	}
+	hasWork := d.stateChanged || (m != nil && m.unwritten())
 	switch {
 	case d.writing != nil || d.loading:
-	case d.stateChanged || m != nil && m.unwritten():
+	case hasWork && !e.now.Before(d.retryAt):
 		d.writing = &Write{began: e.now, Optional: !e.state.Membership.HasVoter(e.cfg.Name) && (m == nil || !m.writes.storing)}
 		if d.stateChanged {
 			d.writing.State, d.stateChanged = new(e.state), false
@@ -123,11 +134,11 @@ func (m *member) fill(w *Write) {
 	m.writes.replace, m.writes.from, m.writes.acks = false, 0, nil
 }
 
-// Written says that the last [Write] is durable. A voter that cannot write must stop instead.
+// Written says that the last [Write] is durable.
 func (e *Engine) Written(now time.Time) {
 	e.setTime(now)
 	w := e.disk.writing
-	e.disk.writing = nil
+	e.disk.writing, e.disk.retryAt = nil, time.Time{}
 	if w.State != nil && e.wait != nil {
 		e.wait.promiseWritten(w.State.Promise)
 		e.news = true
@@ -145,8 +156,29 @@ func (e *Engine) Written(now time.Time) {
 	}
 }
 
+// NoRoom says that the last [Write] has failed, as the disk is full. The member runs on from memory, and so keeps its
+// vote, but acknowledges nothing. The log's file may end in half a record, so a later write replaces all of it.
+func (e *Engine) NoRoom(now time.Time) {
+	e.setTime(now)
+	d, w := &e.disk, e.disk.writing
+	if !d.full() {
+		e.cfg.Logger.Error("agreed log: " + diskIsFull)
+	}
+	d.writing, d.retryAt = nil, now.Add(noRoomTimeouts*e.cfg.Timeout)
+	d.stateChanged = d.stateChanged || w.State != nil
+	if m := w.member; m != nil {
+		m.writes.replace = true
+		for _, ack := range w.acks {
+			m.writes.acks = withAck(m.writes.acks, ack)
+		}
+	}
+}
+
 // writeTime is how long the disk takes over an append. One that never ends counts too.
 func (e *Engine) writeTime() time.Duration {
+	if e.disk.full() {
+		return time.Hour
+	}
 	if w := e.disk.writing; w != nil {
 		return max(e.disk.typical, e.now.Sub(w.began)/8)
 	}

@@ -176,7 +176,7 @@ func (f *Folder) Load() (*protocol.Log, error) {
 	return log, nil
 }
 
-// Write returns once w is durable. After an error the folder must not be written again.
+// Write returns once w is durable. After an error the log must be replaced before it takes more entries.
 func (f *Folder) Write(w *protocol.Write) error {
 	if w.State != nil {
 		if err := f.writeState(*w.State); err != nil {
