@@ -61,14 +61,17 @@ func TestNotice_ASequencerIsToldOfARebuildAfterEveryDiskWentBack(t *testing.T) {
 	sequencer := v.withKey("")
 	go func() { _ = sequencer.FollowRebuilds(t.Context(), n.B.ID, func(r api.Rebuild) { told <- r }) }()
 	v.cascadeOnB()
-	v.cascadeOnB()
-	for (<-told).Notice < 2 {
-	}
+	source, consumer := n.pair()
+	v.shows("cross-unsafe", consumer)
+	replace(source)
+	// B obeys only once it is told. A rebuild that is no longer owed would never be.
+	waitFor(t, "the second rebuild", func() bool { return len(told) > 0 && (<-told).Notice == 2 })
+	v.shows("cross-unsafe", replace(consumer))
 
 	v.kill()
 	putBack()
 	v.start()
-	source, consumer := n.pair()
+	source, consumer = n.pair()
 	v.shows("cross-unsafe", consumer)
 	replace(source)
 	v.shows("invalid", consumer)
