@@ -5,7 +5,7 @@ Even a killed leader's streams closed only after 30 to 45 ms. A healthy cascade 
 
 **The rule** is in `internal/raftlog/protocol/rollcall.go`. While a voter has an urgent record under way, the leader sends heartbeats every 2.4 ms. It counts as lost after a silence of
 
-    timeout / 14  +  2 x (the longest of the last 16 round trips  +  the longest recent stall)
+    timeout / 14  +  2 x the longest of the last 16 round trips and the recent stalls
 
 A stall is how late a timer ran: the leader's, which it reports and which halves in 0.9 s, or the caller's own during this roll call. An election still needs a quorum that has lost the leader.
 A record goes to a new leader as soon as that is known, as it did before.
@@ -30,3 +30,4 @@ A record goes to a new leader as soon as that is known, as it did before.
 
 **A wrong guess.** The caller's own stalls were at first remembered like the leader's. A voter that had been paused would then have waited 50 ms for a leader that was killed 2 s later.
 Its own stall matters only while the answer may be lying unread.
+Round trips and stalls were also added at first. But a stall lengthens the round trips too, and on a host that stole 100 core-seconds in a run, the new leader came after 27 to 55 ms.
