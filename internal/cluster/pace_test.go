@@ -20,6 +20,8 @@ type nearVoters struct {
 	t        *testing.T
 	handler  peer.Handler
 	requests atomic.Int64
+	// silent names a voter that does not reply.
+	silent atomic.Value
 }
 
 func newNearVoters(t *testing.T) *nearVoters {
@@ -38,7 +40,9 @@ func newNearVoters(t *testing.T) *nearVoters {
 func (v *nearVoters) Handle(_ peer.Channel, h peer.Handler) { v.handler = h }
 
 func (v *nearVoters) Send(to string, _ peer.Channel, data []byte) {
-	v.requests.Add(1)
+	if v.requests.Add(1); v.silent.Load() == to {
+		return
+	}
 	request, _ := decodeBarrierMessage(data)
 	reply := BarrierMessage{Reply: true, ID: request.ID, Index: request.Index}
 	time.AfterFunc(nearTrip, func() { v.handler.Receive(to, reply.encode()) })
@@ -73,8 +77,23 @@ func TestPaceGathersASteadyStreamOfChecks(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			v := newNearVoters(t)
 			v.stream(interval)
-			if rounds := v.requests.Load() / 2; rounds > 650 {
-				t.Errorf("with a check every %v, a second took %d rounds", interval, rounds)
+			if requests := v.requests.Load(); requests > 800 {
+				t.Errorf("with a check every %v, a second took %d requests", interval, requests)
+			}
+		})
+	}
+}
+
+func TestPaceSoonPassesOverAVoterThatFallsSilent(t *testing.T) {
+	for _, silent := range []string{"b", "c"} {
+		synctest.Test(t, func(t *testing.T) {
+			v := newNearVoters(t)
+			v.stream(170 * time.Microsecond)
+			v.silent.Store(silent)
+			v.DemandPaced()
+			time.Sleep(roundPace * 3 / 4)
+			if took := v.ask(v.DemandPaced); took > 2*roundPace {
+				t.Errorf("the last check waited %v", took)
 			}
 		})
 	}
