@@ -29,6 +29,15 @@ guard() {
 echo '| Guard disabled | The test that notices |'
 echo '|---|---|'
 
+# Coming back to the agreed log, and the roll call.
+protocol=raftlog/protocol
+guard 'Voters: a ticket is honored twice' $protocol/resume.go 'given.For == given.stoppedIn' 'true' internal/$protocol CleanRestart
+guard 'Voters: one ticket is enough' $protocol/resume.go '2*honored <= len(stop.Tickets)' 'honored == 0' internal/$protocol CleanRestart
+guard 'Voters: a resumed mark starts low' $protocol/view.go 'max(v.RosterAt, v.ResumedAt)' 'v.RosterAt' internal/$protocol CleanRestart
+guard 'Voters: a full disk confirms answers' $protocol/view.go '!v.Serving || v.DiskFull' '!v.Serving' internal/$protocol FullDisk
+guard 'Voters: a roll call ignores distance' $protocol/rollcall.go 'max(trip, stall)' 'max(0*trip, stall)' internal/$protocol RollCall
+guard 'Voters: a roll call ignores stalls' $protocol/rollcall.go 'max(trip, stall)' 'max(trip, 0*stall)' internal/$protocol RollCall
+
 # Confirming the agreed log.
 guard 'A check is answered from an unconfirmed state' check/round.go 'settled: c.sources.Load() == nil}' 'settled: true}; if c.sources.Load() != nil { r.snapshot = c.Replica.Load() }' test/stories AWokenValidator
 guard 'A confirmation may be older than the question' cluster/tally.go 't.began.Before(q.Arrived)' 't.began.Before(q.Arrived.Add(-500 * time.Millisecond))' internal/cluster .

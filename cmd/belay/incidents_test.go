@@ -47,6 +47,25 @@ func TestWithNoQuorumTheCommandsSayRetry(t *testing.T) {
 	outcome{exitAttention, "The validator v2 is not heard from."}.eventuallyOf(t, c.at("v0", "status")...)
 }
 
+func TestAfterACrashBesideADeadVoterStatusNamesTheWayOut(t *testing.T) {
+	n := newNetwork(t)
+	c := newCluster(t, load(t, n.shortFile(t)).Network, 3)
+	c.start("v0", "v1", "v2")
+	for _, name := range []string{"v0", "v1", "v2"} {
+		outcome{0, "All is well."}.eventuallyOf(t, c.at(name, "status")...)
+	}
+	c.kill("v2")
+	outcome{0, ""}.eventuallyOf(t, c.at("v0", "halt", "--reason", "precious")...)
+	c.kill("v1")
+	c.start("v1")
+	outcome{exitRetry, "`belay members skip v2`"}.eventuallyOf(t, c.at("v0", "status")...)
+	outcome{exitFailed, "v0 is running"}.of(t, c.at("v0", "members", "skip", "v0")...)
+	outcome{0, "has a quorum"}.eventuallyOf(t, c.at("v0", "members", "skip", "v2")...)
+	c.awaitHalts("v1", "precious")
+	c.start("v2")
+	c.awaitHalts("v2", "precious")
+}
+
 // answering runs belay with a line on its standard input.
 func (o outcome) answering(t *testing.T, line string, args ...string) {
 	t.Helper()

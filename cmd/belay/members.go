@@ -28,7 +28,7 @@ It exits 5 if that one is not ready, or if another is not heard from.`,
 		}
 		return r.showThen(outcome, node, func() { r.members(node) })
 	})
-	cmd.AddCommand(addVoterCommand(), removeMemberCommand(), replaceVoterCommand(), revokeMemberCommand())
+	cmd.AddCommand(addVoterCommand(), removeMemberCommand(), replaceVoterCommand(), revokeMemberCommand(), skipVotersCommand())
 	return cmd
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -95,5 +96,27 @@ For a voter, run "belay members remove" first.`,
 			return err
 		}
 		return r.show(map[string]string{"revoked": args[0]}, func() { r.line("%s is refused from now on.", args[0]) })
+	}))
+}
+
+func skipVotersCommand() *cobra.Command {
+	return patient(commanding(&cobra.Command{
+		Use:   "skip NAME...",
+		Short: "Stop waiting for a dead voter, after another has crashed",
+		Long: `Stop waiting for a dead voter, after another has crashed.
+
+A voter that has crashed cannot tell its disk from an old copy, so with no quorum it waits
+for every other. This gives your word that no running voter's disk was emptied or put back.
+If one was, halts and notices may be lost. Most voters must be running.
+NAME stays a voter, and rejoins when it is started.`,
+		Example: "  belay members skip validator-2 --config belay.yaml",
+		Args:    cobra.MinimumNArgs(1),
+	}, func(ctx context.Context, admin *client.Admin, r *remote, args []string) error {
+		if err := admin.Call(ctx, nil, "admin_skipVoters", args); err != nil {
+			return err
+		}
+		return r.show(map[string][]string{"skipped": args}, func() {
+			r.line("The cluster has a quorum. Start or replace %s soon.", strings.Join(args, " and "))
+		})
 	}))
 }

@@ -19,6 +19,8 @@ const (
 	operationTimeout = 2 * time.Minute
 	// stoppedAfter is the silence after which a former voter is taken to have stopped.
 	stoppedAfter = 3 * time.Second
+	// skipTimeout is the time within which voters rejoin.
+	skipTimeout = 15 * time.Second
 )
 
 // addVoter makes a voter of a running reader, perhaps in place of another.
@@ -98,6 +100,23 @@ func (o *Operator) revokeMember(ctx context.Context, name string) error {
 		return failedChange(err)
 	}
 	o.Logger.Info("revoked a member", "name", name)
+	return nil
+}
+
+// skipVoters ends the wait for some dead voters, after a crash of another.
+func (o *Operator) skipVoters(ctx context.Context, names []string) error {
+	ctx, cancel := context.WithTimeout(ctx, skipTimeout)
+	defer cancel()
+	if rpc.CallerLeft(ctx) {
+		return quorum.ErrOutcomeUnknown
+	}
+	switch err := o.Log.SkipVoters(ctx, names); {
+	case errors.Is(err, raftlog.ErrRefused):
+		return rpc.Refused("%v", err)
+	case err != nil:
+		return &api.Error{Code: api.CodeRetry, Message: "there is still no quorum: " + o.Log.Problem()}
+	}
+	o.Logger.Warn("going on without some voters, on the operator's word", "voters", names)
 	return nil
 }
 

@@ -12,6 +12,7 @@ func (o *Operator) ServeOperations(server *rpc.Server) {
 	server.HandleAdmin("admin_addVoter", command(o.addVoter))
 	server.HandleAdmin("admin_removeMember", command(o.removeMember))
 	server.HandleAdmin("admin_revokeMember", command(o.revokeMember))
+	server.HandleAdmin("admin_skipVoters", command(o.skipVoters))
 	server.HandleAdmin("admin_addChain", command(o.addChain))
 	server.HandleAdmin("admin_finalizedTime", rpc.WithoutParams(o.finalizedTime))
 	server.HandleAdmin("admin_lostChains", rpc.WithoutParams(o.listLostChains))

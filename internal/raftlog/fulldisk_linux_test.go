@@ -28,7 +28,7 @@ func TestFullDiskEndsNoVoterAndLosesNothing(t *testing.T) {
 	})
 	limitFiles(unix.RLIM_INFINITY)
 	kill(all[1])
-	l.append(full, "with its help")
+	l.append(full, "helped")
 	l.audit(full, all[2])
 	// Only the disk that was full has every record now.
 	kill(full, all[2])

@@ -323,6 +323,12 @@ methods:
     paramStructure: by-position
     params: [{ name: name, required: true, schema: { type: string } }]
     result: { $ref: "#/components/contentDescriptors/nothing" }
+  - name: admin_skipVoters
+    summary: Stops waiting for some dead voters, on the operator's word that the others' disks are as they were left. It needs no quorum.
+    tags: [{ name: admin }]
+    paramStructure: by-position
+    params: [{ name: names, required: true, schema: { type: array, items: { type: string } } }]
+    result: { $ref: "#/components/contentDescriptors/nothing" }
   - name: admin_finalizedTime
     summary: The earliest timestamp among the chains' finalized heads.
     tags: [{ name: admin }]

@@ -77,7 +77,7 @@ func TestDisk_AReaderWithAFullDiskAnswersFromMemory(t *testing.T) {
 	reader.says(forged(a1.Message(0)), "invalid no-such-log")
 }
 
-func TestDisk_AVoterWithAFullDiskStopsAndTheOthersGoOn(t *testing.T) {
+func TestDisk_AVoterWithAFullDiskStaysUpAndTheOthersGoOn(t *testing.T) {
 	n, voters := threeVoters(t)
 	full := voters[0]
 	full.fillDisk()
@@ -85,10 +85,10 @@ func TestDisk_AVoterWithAFullDiskStopsAndTheOthersGoOn(t *testing.T) {
 	voters[1].shows("cross-unsafe", b1)
 	n.A.Move(a1.Parent)
 	voters[1].told("rollback A1: A0 B0")
-	if full.exitCode() == 0 {
-		t.Error("it stopped as if nothing were wrong")
-	}
+	full.logs("this voter's disk is full")
+	full.told("rollback A1: A0 B0")
 
+	full.kill()
 	full.start().told("rollback A1: A0 B0")
 	full.says(a1.Message(0), "invalid rolled-back")
 }

@@ -14,19 +14,21 @@ func (e *Engine) advice() string {
 	if e.now.Sub(e.ledAt) <= quorumPatience {
 		return ""
 	}
-	absent := strings.Join(slices.DeleteFunc(names(e.state.Membership.Voters), func(name string) bool {
-		return name == e.cfg.Name || e.heard(name) != nil
-	}), " and ")
-	hasServed := e.state.Membership.History.Name != 0 && !e.state.Restored
+	ours := e.state.Membership
+	isPresent := func(name string) bool { return name == e.cfg.Name || e.heard(name) != nil }
+	absent := slices.DeleteFunc(names(ours.Voters), isPresent)
+	start := ". Start or reconnect " + strings.Join(absent, " and ")
+	hasServed := ours.History.Name != 0 && !e.state.Restored
 	switch {
-	case absent == "":
+	case len(absent) == 0:
 		return ""
-	case !hasServed:
-		return ". Start " + absent
+	case !hasServed || !ours.HasVoter(e.cfg.Name):
+		return start
+	case ours.majority(isPresent):
+		return start + ". Or run `belay members skip " + strings.Join(absent, " ") + "`, " +
+			"which may lose halts and notices if another voter's disk has been emptied or put back"
 	}
-	return ". Start or reconnect " + absent + ", on an empty data folder if its disk is lost. " +
-		"If that cannot be done, stop a voter that is left, list under its `voters` only those that will run, " +
-		"and run `belay recover --config FILE` there. That loses what only " + absent + " held, and comes up halted"
+	return start + ". If they are lost for good, stop this voter and run `belay recover`, which loses what only they held"
 }
 
 func (e *Engine) warnOfNoQuorum() {

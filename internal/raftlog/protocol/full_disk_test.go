@@ -55,7 +55,7 @@ func TestVotersWithNoQuorumSayWhatEndsTheWait(t *testing.T) {
 	for _, one := range v[1:] {
 		problem := one.engine.View().Problem
 		logged := strings.Count(strings.Join(w.trace, "\n"), one.name+": there is no quorum")
-		if !strings.Contains(problem, "Start or reconnect v0") || !strings.Contains(problem, "belay recover") || logged != 1 {
+		if !strings.Contains(problem, "Start or reconnect v0") || !strings.Contains(problem, "`belay members skip v0`") || logged != 1 {
 			w.fail("%s says %q, and has logged that %d times", one.name, problem, logged)
 		}
 	}
