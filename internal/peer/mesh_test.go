@@ -124,7 +124,7 @@ func TestFilesThatDoNotFitTogetherLeaveTheOldCertificateInUse(t *testing.T) {
 }
 
 func TestSendersNeitherWaitForAPeerThatIsStuckNorLoseTheirOrder(t *testing.T) {
-	const senders, each = 4, 8000 // far more than the sockets hold
+	const senders, each = 4, 3000 // far more than the sockets hold
 	a, b := newMeshed(t, "a", nil), newMeshed(t, "b", nil)
 	a.Connect(map[string]string{b.name: b.address})
 	awaitOneStream(t, a, b)

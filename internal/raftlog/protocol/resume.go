@@ -17,8 +17,8 @@ import (
 //
 // Any two majorities of the tickets meet, so no copy of the disk can run the member a second time. See journal/clean-restart.md.
 
-// ticketTimeouts is how long a voter that is stopping waits for the tickets of those that it hears.
-const ticketTimeouts = 5
+// ticketTimeouts is how long a voter that is stopping waits for tickets, at most.
+const ticketTimeouts = 10
 
 // CleanStop is a raft member's state as it stopped, but for its log.
 type CleanStop struct {
@@ -72,21 +72,31 @@ func (e *Engine) Stop(now time.Time) bool {
 	return true
 }
 
+// gatherTickets waits for each voter that it hears. With too few tickets, it also waits for those that may only have stalled.
 func (e *Engine) gatherTickets() {
-	stop, awaited := e.stopping, false
+	stop, voters := e.stopping, e.state.Membership.Voters
 	if stop.noted {
 		return
 	}
-	for _, v := range e.state.Membership.Voters {
-		switch s := e.linked(v.Name); {
+	var heardOwes, silentOwes bool
+	for _, v := range voters {
+		if v.Name == e.cfg.Name {
+			continue
+		}
+		switch s := e.peer(v.Name).status; {
 		case s == nil || s.Generation != stop.record.Generation:
 		case s.Gives.For == e.wait.id:
 			stop.record.Tickets[v.Name] = s.Gives.Number
+		case e.linked(v.Name) != nil:
+			heardOwes = true
 		default:
-			awaited = true
+			silentOwes = true
 		}
 	}
-	if stop.noted = !awaited || e.now.After(stop.until); stop.noted && len(stop.record.Tickets) > 0 {
+	tickets := len(stop.record.Tickets)
+	awaited := heardOwes || (silentOwes && tickets < len(voters)/2)
+	stop.noted = !awaited || e.now.After(stop.until)
+	if stop.noted && tickets > 0 {
 		e.state.Stop, e.disk.stateChanged = &stop.record, true
 	}
 }

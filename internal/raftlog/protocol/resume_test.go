@@ -16,7 +16,7 @@ func (v *validator) stopWithin(limit time.Duration) bool {
 }
 
 func (v *validator) stop() {
-	if !v.stopWithin(time.Second) {
+	if !v.stopWithin(2 * time.Second) {
 		v.fail("%s has not stopped", v.name)
 	}
 	kill(v)
