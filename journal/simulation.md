@@ -248,8 +248,14 @@ The agent is a model whose word is always true. The validator's side of it is th
 | demands | A block whose declaration a notice has overtaken falls within 1.3 s, of which 1 s is for its nodes. Only about one seed in thirty is calm enough to time that. |
 | demands | `belay_block` does not call a flapping chain's doomed block live once its clock has run out. |
 
-Two early failures were the judge's. In 8000371 a paused cluster first got a block after its announcement, under a child, and the judge wanted a notice for `rolled-back`.
+Three early failures were the judge's. In 8000371 a paused cluster first got a block after its announcement, under a child, and the judge wanted a notice for `rolled-back`.
 In 8001337 a chain went back to a doomed block that it had announced, and built nothing for 12 s. The judge timed a cascade for a block that its own chain had rolled back.
+In 8002629 a source flapped between a fallen block and its rival, and the judge took it for one that had built nothing.
+
+One was Belay's. In 8002586 a block's digester kept a core busy: its refutation was refused, and the signal of an earlier word from an agent woke it again at once. The test is `TestABlockFallsWithOneSourceThoughAnotherWasFinalizedMeanwhile`.
+
+About 2,000 seeds ran, of which 1,400 had the agent's path, and none gave a false notice. A planted defect, by which validators ignore the height that an agent has released, gave false notices in 10 of 40 seeds
+with `-only 'word: rollback of sent'`, and in none of 30 with every fault.
 
 ## Wrong guesses
 

@@ -137,6 +137,7 @@ func (w *world) awaitsIdleSource(b *block) (awaits bool) {
 			}
 			c := source.chain
 			idle := source.holds(c.head) && c.abandonedUntil == 0 && w.nextBlockAfter(c, source.leftAt) == never
+			idle = idle && !w.hasShownRivalSince(source, b.born)
 			if !idle || !source.undone() || source.invalid || source.undoneAt >= b.born || source.postedRival() != nil {
 				return false
 			}
@@ -144,6 +145,14 @@ func (w *world) awaitsIdleSource(b *block) (awaits bool) {
 		}
 	}
 	return awaits
+}
+
+// hasShownRivalSince reports whether a chain that is back on a block has had another in its place since some time.
+// It has then built a new block, even if it did so before it last left this one.
+func (w *world) hasShownRivalSince(b *block, at time.Duration) bool {
+	return slices.ContainsFunc(w.blocks, func(other *block) bool {
+		return other.chain == b.chain && other.Number == b.Number && other != b && other.leftAt >= at
+	})
 }
 
 // followsOwedRebuild reports whether a block has always stood, and all others at its height and above had been replaced
