@@ -10,40 +10,37 @@ import (
 // MaxLookups is how many lookups are made together.
 const MaxLookups = 64
 
-// Lookup is one claim to compare with the block of some hash, or nothing if Claim is nil.
-type Lookup struct {
-	Claim   *message.Claim
-	In      *common.Hash
-	Matches bool
-}
-
-// MatchInMemory sets Matches where [Index.Match] would give that from memory.
+// Lookups compares many claims with blocks that are in memory. The zero Lookups is ready for use.
 //
 // An entry is seldom in the processor's cache, and fetching it takes longer than all the rest. So the entries are
 // fetched in a loop that does nothing else, in which the processor waits for many at once.
-func (x *Index) MatchInMemory(lookups []Lookup) {
-	var (
-		held   [MaxLookups]uint8
-		places [MaxLookups]*entry
-		stored [MaxLookups]entry
-		inputs [MaxLookups]hashing.Keyed
-	)
-	n := 0
-	for k, l := range lookups {
-		if l.Claim == nil {
-			continue
-		}
-		if p := x.memory.find(&l.Claim.ChainID, l.Claim.BlockNumber, l.In); p != nil && p.covers(l.Claim.Position) {
-			held[n], places[n] = uint8(k), p.placeOf(l.Claim.LogIndex)
-			x.format.fillInput(&inputs[n], &p.record, &l.Claim.Checksum)
-			n++
-		}
+type Lookups struct {
+	count   int
+	matches [MaxLookups]*bool
+	places  [MaxLookups]*entry
+	stored  [MaxLookups]entry
+	inputs  [MaxLookups]hashing.Keyed
+}
+
+// Add has the next [Lookups.Match] set matches, to whether [Index.Match] gives Matches from memory.
+func (l *Lookups) Add(x *Index, hash *common.Hash, claim *message.Claim, matches *bool) {
+	*matches = false
+	if p := x.memory.find(&claim.ChainID, claim.BlockNumber, hash); p != nil && p.covers(claim.Position) {
+		l.matches[l.count], l.places[l.count] = matches, p.placeOf(claim.LogIndex)
+		x.format.fillInput(&l.inputs[l.count], &p.record, &claim.Checksum)
+		l.count++
 	}
-	for k, place := range places[:n] {
-		stored[k] = *place
+}
+
+// Match makes the lookups that have been added, and forgets them.
+func (l *Lookups) Match() {
+	for k, place := range l.places[:l.count] {
+		l.stored[k] = *place
 	}
-	hashing.SumKeyed(inputs[:n])
-	for k := range n {
-		lookups[held[k]].Matches = stored[k].equal((*entry)(inputs[k][:]))
+	hashing.SumKeyed(l.inputs[:l.count])
+	for k := range l.count {
+		*l.matches[k] = l.stored[k].equal((*entry)(l.inputs[k][:]))
+		l.matches[k], l.places[k] = nil, nil
 	}
+	l.count = 0
 }
