@@ -103,5 +103,7 @@ func (b *Batch) Free() {
 	}
 }
 
+func (b *Batch) work() int { return max(len(b.Questions), len(b.Claims)) }
+
 // Bytes returns the memory that the batch takes, once it has its answers.
 func (b *Batch) Bytes() int { return bytesFor(cap(b.Questions), cap(b.Claims)) }

@@ -13,6 +13,7 @@ import (
 	"github.com/meridian-network/belay/api/checkstream"
 	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/rpc/admit"
+	"github.com/meridian-network/belay/message"
 )
 
 const (
@@ -32,6 +33,8 @@ type checkStream struct {
 	*session
 	account *admit.Account
 	queue   check.Queue
+	// sequencer is set if the client has a chain's key. Its checks wait, however many a block has.
+	sequencer bool
 	// nextID is the ID that the next frame must begin with. Only the reader uses it.
 	nextID uint64
 
@@ -52,6 +55,10 @@ type arrival struct {
 func (c *session) serveChecks() {
 	account, key := c.server.accountOf(c.caller)
 	s, client := &checkStream{session: c, account: account}, c.server.clientOf(account, key)
+	if key != nil {
+		issued, _ := c.server.backend.Key(key.token)
+		s.sequencer = issued.ChainID != message.ChainID{}
+	}
 	s.queue.Open(c.server.backend, client)
 	readerStopped := make(chan struct{})
 	defer close(readerStopped)
@@ -128,7 +135,8 @@ func (s *checkStream) take(x *exchange, frame *checkstream.Reader) error {
 	}
 	s.nextID = header.ID(header.Count)
 	x.turn = admit.Hold(s.ctx)
-	if x.refused || !x.cover(decodedBytesPerByte*len(x.body)+header.Count*responseBytes) {
+	swamped := !s.sequencer && s.queue.Refuses()
+	if swamped || x.refused || !x.cover(decodedBytesPerByte*len(x.body)+header.Count*responseBytes) {
 		s.refuse(header)
 		return nil
 	}
@@ -250,6 +258,7 @@ func (s *checkStream) writeResults(keepsBuffers bool) {
 			out.Frame = nil
 			memory.Resize(0)
 		}
+		turn.End() // Work that has begun goes first, so busy writers would leave the readers no turn in which to refuse.
 	}
 }
 
