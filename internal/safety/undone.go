@@ -39,5 +39,19 @@ func (v Chain) FellAfter(b api.Block, notice uint64) bool {
 	if v.c.has(b) {
 		fallen = v.c.at(b.Number)
 	}
-	return fallen != nil && fallen.Lived && v.UndoneBy(b) > notice
+	return fallen != nil && fallen.Lived && v.UndoneBy(b) > notice && !v.c.invalidBy(b, notice)
+}
+
+// invalidBy reports whether a block of the branch was invalid as of a notice. An ancestor may have fallen since, which
+// gives it a later fate.
+func (c *chain) invalidBy(b api.Block, notice uint64) bool {
+	if !c.has(b) {
+		return false
+	}
+	for n := b.Number; n > c.live(); n-- {
+		if own := c.at(n).Fate; own != nil && own.Notice != 0 && own.Notice <= notice {
+			return true
+		}
+	}
+	return false
 }
