@@ -42,7 +42,7 @@ func (w *world) demandQuickNotice(first, last *block, number uint64) {
 	sched.At(unsentNoticeWithin, func() {
 		// A chain must have "one call under way". A sound child of the last block spares them all.
 		overtaken := c.lastAnnouncement != number || c.announcesUntil+time.Second > sent
-		if overtaken || len(last.children) > 0 || first.batchServed || !w.healthySince(sent) {
+		if overtaken || len(last.children) > 0 || first.batchServed || first.wasSafe || !w.healthySince(sent) {
 			return
 		}
 		w.count("path: the notice of unsent blocks is timed")

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
@@ -172,5 +173,50 @@ func TestDerived_AForcedAbandonKeepsSafeBlocksThatAreYetToBeCredited(t *testing.
 	_, err := v.admin.AbandonChain(t.Context(), api.AbandonRequest{ChainID: n.A.ID, Reason: "a story", Force: true})
 	must(t, err)
 	v.shows("cross-safe", a1)
+	v.shows("cross-unsafe", b1)
+}
+
+// No batch can show that the backup's A1 has been replaced.
+func TestDerived_AnAbandonAfterARestoreLinksNothingToTheBackupsBranch(t *testing.T) {
+	n, v, _ := derived(t, 1)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	restore := v.backUp()
+	again := n.A.Move(a1.Parent.Child(hello))
+	v.shows("cross-unsafe", again)
+	b1 := n.B.Add(consume(again.Message(0)))
+	n.S.Finalize(n.derive(again, b1))
+	v.shows("finalized", b1)
+
+	restore()
+	v.endpoints[n.A].Hold(chaintest.Everything)
+	v.start().confirm()
+	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
+	v.keeps(quorum.ErrCatchingUp.Error(), a1)
+
+	v.endpoints[n.A].Heal()
+	v.shows("rolled-back", a1)
+	n.S.Finalize(n.S.Add())
+	v.neverShowsLess(again, b1)
+}
+
+func TestAConsumerOfANewBlockStandsThoughAnAncestorOfTheInvalidOneFallsLater(t *testing.T) {
+	n, v := alone(t)
+	a1, a2 := n.A.Add(), n.A.Add(hello)
+	v.shows("cross-unsafe", a2)
+	void := func(b *block) {
+		_, err := v.admin.VoidBlock(t.Context(), api.VoidRequest{ChainID: n.A.ID, Hash: b.Hash, Reason: "a story"})
+		must(t, err)
+		v.shows("invalid", b)
+	}
+	void(a2)
+
+	v.endpoints[n.A].Hold(chaintest.Everything)
+	again := n.A.Move(a1.Parent.Child().Child(hello))
+	b1 := n.B.Add(consume(again.Message(0)))
+	v.shows("needs source A2", b1)
+	void(a1)
+	v.keeps("needs source A2", b1)
+	v.endpoints[n.A].Heal()
 	v.shows("cross-unsafe", b1)
 }
