@@ -46,7 +46,9 @@ func TestARollupNodeGivesItsSyncStatus(t *testing.T) {
 	rollup.Distort(func(s *chaintest.SyncStatus) { s.CurrentL1, s.Safe, s.LocalSafe = s1, a1, a2 })
 	wantSafeHead(t, n, SafeHead{Posted: a2.Block, Verified: a1.Block, Origin: s1.Block, SettlementHead: s2.Block})
 
-	rollup.Tamper("syncStatus", func(reply string) string { return strings.Replace(reply, "local_safe_l2", "other", 1) })
+	rollup.Tamper("syncStatus", func(reply string) string {
+		return strings.Replace(reply, "local_safe_l2", "other", 1)
+	})
 	wantSafeHead(t, n, SafeHead{Posted: a1.Block, Verified: a1.Block, Origin: s1.Block, SettlementHead: s2.Block})
 
 	rollup.Tamper("syncStatus", func(reply string) string { return strings.ReplaceAll(reply, "safe_l2", "other") })

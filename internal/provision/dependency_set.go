@@ -41,7 +41,8 @@ func ApplyDependencySet(path string, network *config.Network) error {
 		delete(set.Dependencies, chain.ID)
 	}
 	for id := range set.Dependencies {
-		mismatches = append(mismatches, fmt.Errorf("%s names chain %v, but none of the nodes given serves it", path, id))
+		mismatches = append(mismatches,
+			fmt.Errorf("%s names chain %v, but none of the nodes given serves it", path, id))
 	}
 	network.ExpiryWindow = time.Duration(set.ExpiryWindowSeconds) * time.Second
 	return errors.Join(mismatches...)

@@ -23,7 +23,8 @@ func TestDerivedChainsAgreeWithTheirModel(t *testing.T) {
 	checkHistories(t, *histories/2, mustOccur, func(t *rapid.T, counts map[string]int) {
 		h := newDerivedHistory(t, counts)
 		actions := []func(){
-			h.grow, h.grow, h.grow, h.ring, h.replace, h.replace, h.goBack, h.digestAll, h.digestAll, h.credit, h.credit,
+			h.grow, h.grow, h.grow, h.ring, h.replace, h.replace, h.goBack,
+			h.digestAll, h.digestAll, h.credit, h.credit,
 			h.keep, h.keep, h.reorganize, h.finalize, h.void, h.release, h.restart,
 		}
 		for range 10 + pick(t, 60) {
@@ -48,8 +49,9 @@ const derivedChains = 3
 
 func newDerivedHistory(t *rapid.T, counts map[string]int) *derivedHistory {
 	h := &derivedHistory{
-		harness: &harness{world: world{byName: map[string]*block{}}, t: t, state: new(safety.State)}, t: t, counts: counts,
-		credits: map[*block][]*block{}, stillSafe: map[*block]bool{}, voided: map[*block]bool{}, fell: map[*block]bool{},
+		harness: &harness{world: world{byName: map[string]*block{}}, t: t, state: new(safety.State)},
+		t:       t, counts: counts, credits: map[*block][]*block{},
+		stillSafe: map[*block]bool{}, voided: map[*block]bool{}, fell: map[*block]bool{},
 	}
 	h.settlement = h.build(settlementChain, nil, 0)
 	h.finalized = h.settlement

@@ -167,7 +167,8 @@ func (l *look) settlementHolds(c *credit) bool {
 		return true
 	}
 	l.AskSettlement = append(l.AskSettlement, c.ReadDue())
-	if c.Read(l.settlement, l.now) && (l.namesOnlyAgreed(c) || l.settlement.HeadStands(l.settlementLive(&c.Suspicion))) {
+	if c.Read(l.settlement, l.now) &&
+		(l.namesOnlyAgreed(c) || l.settlement.HeadStands(l.settlementLive(&c.Suspicion))) {
 		c.read.note(c.About, l.now)
 	}
 	return !c.read.Since.IsZero()
@@ -280,13 +281,14 @@ func (p *Posting) calledSafe(b api.Block, since time.Time) bool {
 	return called
 }
 
-// rivalIsPosted reports whether a derived chain's nodes call a rival safe that they had not before. A stale node cannot.
+// rivalIsPosted reports whether a derived chain's nodes call a rival safe that they had not before.
+// A stale node cannot.
 func (l *look) rivalIsPosted(rival api.Block) bool {
 	c := l.agreed.chain
 	return l.agreed.settlement == nil && c.Derived() && !c.WasSafe(rival) && l.calledSafe(rival, Lately(l.now).Since)
 }
 
-// unposts reports whether a drop is by a rival on a derived chain, and so takes its blocks whether or not they are posted.
+// unposts reports whether a drop is by a rival on a derived chain, and so takes even posted blocks.
 func (l *look) unposts(d *drop) bool { return !d.dip && l.agreed.chain.Derived() }
 
 // mayFall reports whether a drop's blocks are unposted, or need not be. The nodes must then still lack them when they

@@ -156,7 +156,8 @@ func TestDerived_WhatRestsOnASilentChainGetsRetryUntilThatIsAbandoned(t *testing
 	v.shows("cross-safe", b1)
 
 	v.endpoints[n.A].Hold(chaintest.Everything)
-	eventually(t, "the answer", "retry unconfirmed", func() string { return v.ask(checkOf(b1.Message(0), api.CrossSafe)) })
+	check := checkOf(b1.Message(0), api.CrossSafe)
+	eventually(t, "the answer", "retry unconfirmed", func() string { return v.ask(check) })
 	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
 	v.says(b1.Message(0), "valid cross-safe")
 	n.S.Finalize(s1)
