@@ -180,6 +180,23 @@ func TestTheTableChangesNoAnswer(t *testing.T) {
 	}
 }
 
+func TestTheTableAddsNothingToABlocksAllowance(t *testing.T) {
+	s, tables := newScene(t, 1), new(verdict.Tables)
+	b := s.publish(0)
+	s.apply(digestOf(0, b))
+	s.index(0, b, 1)
+	s.allShowHeads()
+	q := Question{Claims: []message.Claim{claimOf(0, b, 0)}, Executing: api.Executing{Timestamp: hexutil.Uint64(b.Time)}}
+	for age := time.Duration(0); age < 2*verdict.BlockAllowance; age += 7 * time.Millisecond {
+		s.now = epoch.Add(age)
+		e := s.evidence(new(Supports))
+		answer := e.check(&q, e.lookUp(tables, []Question{q}, nil))
+		if (answer.Verdict == api.Valid) != (age <= verdict.BlockAllowance) {
+			t.Fatalf("%v after the node was asked, it says %+v", age, answer)
+		}
+	}
+}
+
 func TestKeptObservationsAreThoseOfThePlainRule(t *testing.T) {
 	kept, ending := 0, 0
 	for seed := range uint64(8) {
