@@ -233,6 +233,7 @@ several waits, each within its own bound, follow each other. Nothing yet budgets
 | The judge's: a batch counted as seen, though every validator that had read it had restarted. | 3700051 |
 | With settlement not reached, a reorganization was recorded without the block that posted a batch again. It is now allowed, as is 3732396. | 3852327 |
 | A log reappeared behind nodes that had frozen on blocks announced as dropped. It is now allowed. | 3730598 |
+| The judge's: a chain left a block that Belay never had, and frozen nodes of settlement hid its batch. The judge let such a block count as unposted for notices, but not for checks. | 9, at dbbe3141 |
 | The only voter's clock stood still while settlement's node moved and froze. It took that move for new, and abandoned a dead chain after 2.4 s of the 5 s that should count. Not mended. | 4221370 |
 
 ## A chain's word, and an agent's
