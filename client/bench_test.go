@@ -1,13 +1,18 @@
 package client_test
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/check"
+	"github.com/meridian-network/belay/internal/rpc/rpctest"
 )
 
 // The benchmarks' validators run in the same process, and hash each claim as a real one does.
@@ -72,4 +77,46 @@ func offer(b *testing.B, belay *client.Client, halfway func()) []time.Duration {
 	waiting.Wait()
 	slices.Sort(took)
 	return took
+}
+
+// agreeable calls everything valid at no cost, after a pause like a quorum's.
+type agreeable struct{ rpctest.Backend }
+
+func (*agreeable) Check(_ context.Context, b *check.Batch) {
+	time.Sleep(time.Until(b.Round.Arrived.Add(time.Millisecond)))
+	for i := range b.Answers {
+		b.Answers[i] = valid
+	}
+}
+
+// BenchmarkCarrier gives the CPU time that the client and the front door spend on a check, at steady rates.
+func BenchmarkCarrier(b *testing.B) {
+	door := rpctest.Open(rpctest.NewServer(new(agreeable)))
+	defer door.Stop()
+	cpu := func() float64 {
+		var usage syscall.Rusage
+		must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return float64(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	for _, perTick := range []int{13, 400} {
+		for name, options := range carriers {
+			b.Run(fmt.Sprintf("%d000/%s", perTick, name), func(b *testing.B) {
+				belay := (&cluster{urls: []string{door.URL}}).connect(b, options)
+				var waiting sync.WaitGroup
+				tick := slices.Repeat([]client.Submission{{Check: waitingFor(85), Done: func(answer api.Answer, err error) {
+					if waiting.Done(); answer != valid {
+						b.Error(answer, err)
+					}
+				}}}, perTick)
+				start, before := time.Now(), cpu()
+				for i := range b.N {
+					time.Sleep(time.Until(start.Add(time.Duration(i) * time.Millisecond)))
+					waiting.Add(perTick)
+					belay.SubmitAll(tick)
+				}
+				waiting.Wait()
+				b.ReportMetric((cpu()-before)/float64(b.N*perTick), "cpu-ns/check")
+			})
+		}
+	}
 }

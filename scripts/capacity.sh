@@ -22,5 +22,5 @@ key=$("$belay" keys issue capacity --config "$dir/nodes/validator-0/belay.yaml")
 load() { taskset -c "0-$(($(nproc) - 5))" "$meridian" capacity --dir "$dir" --key "$key" "$@"; }
 load --out "$dir/single.json"
 load --batch 100 --out "$dir/batch.json"
-load --stream --batch 256 --from 1000000 --out "$dir/stream.json"
+load --stream --batch 256 --out "$dir/stream.json"
 wait "$run"

@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
-
-	"github.com/meridian-network/belay/client"
 )
 
 // firstPause comes before the first retry. Each next is twice as long.
@@ -25,8 +23,7 @@ type caller struct {
 	authorization string
 	deck          *deck
 	random        *rand.Rand
-	// client is set if checks go on the check stream.
-	client *client.Client
+	onStream
 
 	conn          net.Conn
 	in            *bufio.Reader
@@ -65,31 +62,25 @@ func (c *caller) ask(due time.Time) error {
 		askOnce = c.askOnStream
 	}
 	for open, pause := c.cards, firstPause; ; pause *= 2 {
-		left, err := askOnce(open)
-		if errors.Is(err, errNoReply) {
-			return nil // They stay unanswered, which is slow but not wrong.
-		}
-		took := time.Since(due)
-		c.samples = append(c.samples, sample{took, len(open) - len(left)})
-		if open = left; len(open) == 0 || took+pause > Bound {
+		left, err := askOnce(open, due)
+		if open = left; len(open) == 0 || time.Since(due)+pause > Bound {
 			return err
 		}
 		time.Sleep(pause)
 	}
 }
 
-var errNoReply = errors.New("no reply")
-
-func (c *caller) askInJSON(asked []*card) ([]*card, error) {
+func (c *caller) askInJSON(asked []*card, due time.Time) ([]*card, error) {
 	c.compose(asked)
 	if c.exchange() != nil {
 		c.hangUp()
-		return nil, errNoReply
+		return nil, nil //nolint:nilerr // They stay unanswered, which is slow but not wrong.
 	}
 	left, err := retried(c.response.Body(), asked)
 	if err != nil {
 		return nil, fmt.Errorf("%w\nasked: %s", err, c.body)
 	}
+	c.samples = append(c.samples, sample{time.Since(due), len(asked) - len(left)})
 	return left, nil
 }
 

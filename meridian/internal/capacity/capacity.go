@@ -49,7 +49,7 @@ type Options struct {
 	// Batch is the checks in a request. One is a plain interop_checkAccessList call, as an
 	// OP Stack node makes. More are belay_check calls, half of them with access lists.
 	Batch int
-	// Stream sends the batches through the Go client, on the check stream. A batch is timed until its last answer.
+	// Stream sends the batches through the Go client, on the check stream.
 	Stream bool
 	// Connections each carry one request at a time. On the check stream, that many batches share a few connections.
 	Connections int

@@ -111,15 +111,17 @@ func TestARealValidatorAgrees(t *testing.T) {
 	}
 	time.Sleep(time.Until(plan.Start))
 	d := newDeck(plan, feed.Follow(t.Context(), plan, chains))
-	const onStream = 256
-	for _, batch := range []int{1, 100, onStream} {
+	const streamed = 256
+	for _, batch := range []int{1, 100, streamed} {
 		c := newCaller(endpoints.Validators[0].RPC, batch, d, rand.New(rand.NewPCG(1, 2)))
 		defer c.hangUp()
-		if batch == onStream {
-			if c.client, err = client.New([]string{endpoints.Validators[0].RPC}, client.Options{}); err != nil {
+		if batch == streamed {
+			through, err := client.New([]string{endpoints.Validators[0].RPC}, client.Options{})
+			if err != nil {
 				t.Fatal(err)
 			}
-			defer c.client.Close()
+			defer through.Close()
+			c.use(through)
 		}
 		for right, deadline := 0, time.Now().Add(time.Minute); right < 1000; {
 			d.refresh(time.Now())
