@@ -211,6 +211,12 @@ func (fs *flights) release(err error) (failed []report) {
 	return failed
 }
 
+func (fs *flights) idle() bool {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return len(fs.open) == 0
+}
+
 func (fs *flights) anyHeld() bool {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()

@@ -33,7 +33,7 @@ func (s socket) run(ctx context.Context, v *validator) error {
 	defer cancel()
 	watchdog := time.AfterFunc(s.maxSilence, cancel)
 	defer watchdog.Stop()
-	conn, _, err := v.dial(ctx, v.streams, api.StreamProtocol)
+	conn, err := v.dial(ctx, v.streams, api.StreamProtocol)
 	if err != nil {
 		return err
 	}
@@ -71,21 +71,20 @@ func (s socket) run(ctx context.Context, v *validator) error {
 	}
 }
 
-// dial opens a WebSocket. answered is set if there was an HTTP response, even one that refuses it.
-func (v *validator) dial(ctx context.Context, through *http.Client, protocol string) (_ *websocket.Conn, answered bool, _ error) {
+func (v *validator) dial(ctx context.Context, through *http.Client, protocol string) (*websocket.Conn, error) {
 	options := websocket.DialOptions{HTTPClient: through, Subprotocols: []string{protocol}}
 	if v.token != nil {
 		token, err := v.token()
 		if err != nil {
-			return nil, false, err
+			return nil, err
 		}
 		options.HTTPHeader = http.Header{"Authorization": {"Bearer " + token}}
 	}
-	conn, response, err := websocket.Dial(ctx, v.url, &options) //nolint:bodyclose // The library closes it.
+	conn, _, err := websocket.Dial(ctx, v.url, &options) //nolint:bodyclose // The library closes it.
 	if err == nil {
 		conn.SetReadLimit(maxResponseBytes)
 	}
-	return conn, response != nil, err
+	return conn, err
 }
 
 func write(ctx context.Context, conn *websocket.Conn, method string, params ...any) error {

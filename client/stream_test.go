@@ -16,9 +16,10 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/api/checkstream"
 	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/test/eventually"
 )
 
-// behindProxy puts a reverse proxy with TLS before a cluster's one validator. It may change each request.
+// behindProxy puts a reverse proxy with TLS before a cluster's first validator. It may change each request.
 func (c *cluster) behindProxy(t *testing.T, options *client.Options, change func(*http.Request)) (upgraded chan net.Conn) {
 	target, err := url.Parse(c.urls[0])
 	must(t, err)
@@ -128,4 +129,45 @@ func TestACheckThatIsTooLargeFailsAlone(t *testing.T) {
 	if code(err) != api.CodeBadRequest || !slices.Equal(answers, []api.Answer{valid, {Verdict: api.Retry}, valid}) {
 		t.Errorf("got %+v, %v", answers, err)
 	}
+}
+
+func TestAClientOfALoadBalancerDoesNotStayWithAnUnsureValidator(t *testing.T) {
+	cluster, options := startCluster(t, 2), client.Options{}
+	ailing := cluster.validators[0]
+	healthy, err := url.Parse(cluster.urls[1])
+	must(t, err)
+	cluster.urls = cluster.urls[:1]
+	cluster.behindProxy(t, &options, func(r *http.Request) {
+		if ailing.cutOff.Load() {
+			r.URL = healthy
+		}
+	})
+	belay := cluster.connect(t, options)
+	requireValid(t, belay, 0)
+	ailing.cutOff.Store(true)
+	eventually.Holds(t, "a valid answer", func() bool {
+		answer, _ := belay.Check(t.Context(), checkOf(0))
+		return answer == valid
+	})
+}
+
+func TestAStreamThatWasDeclinedIsTriedAgain(t *testing.T) {
+	cluster, options := startCluster(t, 1), client.Options{}
+	var mended atomic.Bool
+	var posts atomic.Int64
+	cluster.behindProxy(t, &options, func(r *http.Request) {
+		if r.Method == http.MethodPost {
+			posts.Add(1)
+		} else if !mended.Load() {
+			panic(http.ErrAbortHandler)
+		}
+	})
+	belay := cluster.connect(t, options)
+	requireValid(t, belay, 0)
+	mended.Store(true)
+	eventually.Holds(t, "a check needs no post", func() bool {
+		before := posts.Load()
+		requireValid(t, belay, 0)
+		return posts.Load() == before
+	})
 }

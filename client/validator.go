@@ -62,6 +62,7 @@ func newValidator(index int, address string, options Options) (*validator, error
 		v.token = func() (string, error) { return options.Key, nil }
 	}
 	v.holder.sent, v.holder.arrived = map[int]*call{}, make(chan struct{}, 1)
+	v.streamer.life, v.streamer.end = context.WithCancelCause(context.Background())
 	v.lastTook.Store(int64(firstReplyGuess))
 	return v, nil
 }

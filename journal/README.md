@@ -39,6 +39,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [Witnesses](witnesses.md): what a verdict must have heard, and why settlement is part of it.
 - [The front door, and its client](front-door.md): reading checks quickly, bounding them, and hedging.
 - [The TypeScript client](typescript-client.md): why not viem's own transports, and where it is simpler than the Go client.
+- [The check stream](check-stream.md), and [the clients' retry budget](retry-budget.md).
 - [Checks that wait](waiting.md): holding one check without holding up its batch.
 - [Floods](floods.md): why the public waits its turn, and is not refused at once.
 - [Slots, not prices](slots.md): clients are charged the time that they take, and why not a process at idle priority.

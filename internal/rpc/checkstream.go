@@ -86,7 +86,10 @@ func (s *checkStream) readFrame() error {
 		return err
 	}
 	x := s.server.newExchange(s.caller)
-	defer x.release()
+	defer func() {
+		s.caller.brief = x.isSmall() // The next frame is probably like this one, so it draws on the pool that this returns to.
+		x.release()
+	}()
 	if x.account != s.account {
 		return errAccountChanged // The client connects again, and gets a queue on the right account.
 	}
