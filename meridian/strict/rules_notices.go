@@ -119,7 +119,7 @@ func (j *judge) causeFits(n *notice) bool {
 	case api.CauseVoided, api.CauseAbandoned:
 		return b != nil && (j.excuse(n, b) != "" || j.era(n.received) > 0)
 	case api.CauseCycle:
-		return b != nil && b.bad != nil && b.bad.kind == "cycle"
+		return b != nil && b.circular
 	case api.CauseInvalidMessage:
 		// A message is also wrong if it names a log that has gone.
 		return b != nil && (b.bad != nil || b.dead != nil && b.dead.kind != "notice")
