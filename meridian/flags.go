@@ -36,11 +36,12 @@ func (f *networkFlags) declare(cmd *cobra.Command) {
 	flags.IntVar(&f.ValidatorCores, "validator-cores", 0, "hold each validator to this many cores, its own if the machine has enough")
 	flags.StringVar(&f.tuning, "tuning", "", "the validators' tuning, in YAML, such as '{election_timeout: 500ms}'")
 	flags.StringVar(&f.DataDir, "data-dir", "", "keep the validators' data folders here, rather than with their logs")
-	// --agents spares an unannounced rollback its wait for settlement. It is off by default, as an agent is optional, and every
-	// promise must hold without one. Give it to measure or test what agents add. See journal/simulated-agents.md.
-	flags.BoolVar(&f.agents, "agents", false, "run a 'belay agent' beside each chain's node, and have its batcher get blocks through it")
-	// --json measures what a client in another language gets. It is off by default, as the Go client's check stream takes less CPU.
-	// Give it for that comparison, and for a validator from before the stream. See journal/check-stream.md.
+	// --agents spares an unannounced rollback its wait for settlement. It is off by default, as an agent is optional,
+	// and every promise must hold without one. Give it to measure or test what agents add. See journal/judging-words.md.
+	flags.BoolVar(&f.agents, "agents", false,
+		"run a 'belay agent' beside each chain's node, and have its batcher get blocks through it")
+	// --json measures what a client in another language gets. It is off by default, as the Go client's check stream
+	// takes less CPU. Give it for that comparison, and for an older validator. See journal/check-stream.md.
 	flags.BoolVar(&f.json, "json", false, "send checks as JSON-RPC calls, and not on the check stream")
 	// --isolate lets you cut and slow links in a network that is already up. No gain was measured. It is off by default, as it needs
 	// unprivileged user namespaces, and a workload that cuts or slows links gets them anyway. Give it to `meridian up` if you will

@@ -28,7 +28,9 @@ const (
 )
 
 func isFault(e *history.Event) bool {
-	return slices.Contains([]string{doKill, doPause, doPartition, doSlowLink, doFreeze, doLag, doLie, doReset, doFlood, doFlap}, e.Do)
+	return slices.Contains([]string{
+		doKill, doPause, doPartition, doSlowLink, doFreeze, doLag, doLie, doReset, doFlood, doFlap,
+	}, e.Do)
 }
 
 // gatherFaults lists what can change who reaches whom. A freeze or a lag does so only through its spells.

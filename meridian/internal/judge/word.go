@@ -61,7 +61,8 @@ func (f *facts) gatherDeclarations(records []*history.Declare) {
 		}
 		b.declared.acked = orNever(r.Acked)
 		for _, link := range r.Links {
-			if source := f.chains[link.Chain].byHash[link.Hash]; source != nil { // A run that goes on may be ahead of its facts.
+			// If the run is still going, its source may be newer than the blocks that were read.
+			if source := f.chains[link.Chain].byHash[link.Hash]; source != nil {
 				b.declared.sources = append(b.declared.sources, source)
 			}
 		}
@@ -129,8 +130,9 @@ func (b *block) boundFrom(source *block) (maybe, surely moment) {
 	if d == nil || d.nextNotice == 0 {
 		return never, never
 	}
+	isDeclared := func(link *block) bool { return link.chain == source.chain && source.under(link) }
 	unseen := func(n *notice) bool { return uint64(n.Number) >= d.nextNotice }
-	if slices.ContainsFunc(d.sources, source.under) && slices.ContainsFunc(source.named, unseen) {
+	if slices.ContainsFunc(d.sources, isDeclared) && slices.ContainsFunc(source.named, unseen) {
 		return d.sent, d.acked
 	}
 	return never, never
@@ -172,7 +174,8 @@ func (t *trial) whyNotReply(a *announcement) string {
 		}
 	case api.OutcomeRolledBack:
 		n := t.notices[uint64(a.Reply.Notice)]
-		if n != nil && !slices.ContainsFunc(n.replaced, func(b *block) bool { return b.chain == a.last.chain && b.under(a.last) }) {
+		takesThem := func(b *block) bool { return b.chain == a.last.chain && b.under(a.last) }
+		if n != nil && !slices.ContainsFunc(n.replaced, takesThem) {
 			return "that notice replaced none of them"
 		}
 		if a.Reply.Notice != 0 && uint64(a.Reply.Notice) > t.shown.latest.before(never).value {
@@ -201,8 +204,8 @@ func (t *trial) judgeUnsent(found *findings, a *announcement) {
 		return
 	}
 	if !found.holds(ruleUnsent, kept) {
-		found.explain(ruleUnsent, w.to, fmt.Sprintf("there was no notice for %v until %s", a.first, t.clock(min(issued, t.lastMoment()))),
-			"it was announced as unsent at %s, to a healthy quorum", t.clock(a.Sent))
+		answer := fmt.Sprintf("there was no notice for %v until %s", a.first, t.clock(min(issued, t.lastMoment())))
+		found.explain(ruleUnsent, w.to, answer, "it was announced as unsent at %s, to a healthy quorum", t.clock(a.Sent))
 	}
 }
 

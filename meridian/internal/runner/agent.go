@@ -23,7 +23,8 @@ func (r *run) launchAgents(ctx context.Context) error {
 		file, c, key := filepath.Join(n.dir, "agent.yaml"), r.configureAgent(n), r.agentKey(n)
 		n.program.Path, n.program.Args = r.Belay, []string{"agent", "--config", file}
 		text, err := c.Marshal()
-		err = errors.Join(err, os.WriteFile(file, text, 0o644), os.WriteFile(c.KeyFile, hex.AppendEncode(nil, key[:]), 0o600))
+		err = errors.Join(err, os.WriteFile(file, text, 0o644),
+			os.WriteFile(c.KeyFile, hex.AppendEncode(nil, key[:]), 0o600))
 		if err != nil {
 			return err
 		}

@@ -67,7 +67,8 @@ func (c *checker) eventRules(e *Event) []eventRule {
 		{"how", func(f string) {
 			oneOf(c, f, e.How, LieFork, LieLower, LieReceipts, LieFinality)
 			hasFinality := e.Node.Primary() == SettlementNode || c.w.Derives(e.Node)
-			c.require(e.How != LieFinality || hasFinality, f, "only a node of settlement, or of a derived chain, can lie about finality")
+			c.require(e.How != LieFinality || hasFinality, f,
+				"only a node of settlement, or of a derived chain, can lie about finality")
 		}},
 		{"with", func(f string) {
 			oneOf(c, f, e.With, FloodChecks, FloodReads, FloodSubscriptions, FloodConnections, FloodJunk)
