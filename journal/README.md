@@ -94,6 +94,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [Simulated nodes](simulated-nodes.md): replicas that cost little, nodes that mislead, and a transaction for each log.
 - [Fake chains](fake-chains.md): which tests share one, and why the others do not.
 - [A quicker simulator](quick-simulator.md): its limit, what each change gave, and de916af3's figures under it.
+- [Judging a chain's word, agents and derived chains](judging-words.md): how Meridian reads those promises, and what its first runs found.
 - [The entry points' load](entry-load.md): waking on time, and retrying without a storm.
 - [Real faults, without root](real-faults.md): partitions, slow links, kills and bad disks.
 - [The judge](judge.md): a second model of the truth, and whether it catches anything.
