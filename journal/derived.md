@@ -34,6 +34,9 @@ A rival needs no such word, as it un-posts a block anyway.
 The first version revived a block whenever the remembered safe head was above it. Under Meridian's chaos, one rollback gave five notices, as the chain had long replaced that block.
 Now `Afresh` is a record. It needs the nodes to show the block still, and something to have changed that could change the verdict. So a forged block gets one notice.
 
+Meridian then saw a block live for a second whose log had never reappeared, as only a live block is digested. So each validator now compares its messages first.
+That rehearsal can only hold its own gate back. Making it the judgment would have been a second way to reach cross-unsafe.
+
 ## What the simulation found
 
 Seeds from 1000000000000 draw derived chains.

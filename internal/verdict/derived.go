@@ -110,7 +110,12 @@ func (l *look) safeAmong(shown Branch, base api.Block) uint64 {
 	if !l.agreed.chain.Derived() {
 		return 0
 	}
-	if height, _ := l.nodes.safeThrough(shown.span(), l.postedBy(Lately(l.now).Since, nil)); height > base.Number {
+	height, _ := l.nodes.safeThrough(shown.span(), l.postedBy(Lately(l.now).Since, nil))
+	failing := l.nodes.WouldFail(l.state)
+	if under := failing.Number <= base.Number && l.agreed.Has(failing); under || shown.Has(failing) {
+		height = min(height, failing.Number-1) // The core would make it live.
+	}
+	if height > base.Number {
 		return height
 	}
 	return 0
@@ -217,7 +222,7 @@ func (l *look) stillSafe() safety.Record {
 // The nodes are asked late, and must move, as the chain may just have replaced the block.
 func (l *look) afresh() safety.Record {
 	s := &l.derivation.afresh
-	if !l.state.WantsAfresh(l.index) {
+	if !l.state.WantsAfresh(l.index) || l.nodes.WouldFail(l.state) == l.agreed.At(l.agreed.Live+1) {
 		*s = Suspicion{}
 		return nil
 	}

@@ -14,6 +14,8 @@ type SafeHeads struct {
 	// Agree is more than half of the Readings.
 	Agree    int
 	Readings []SafeReading
+	// Failure, unless nil, is of a block that they may call safe.
+	Failure *Failure
 }
 
 // SafeReading is one node's last reply. One with only a Node is that of a node that has never answered.

@@ -70,10 +70,11 @@ func TestDerived_ASafeConsumerFailsWithAnAlarmUntilItsSourceReturns(t *testing.T
 	v.told("rollback A1: A0 B0")
 
 	n.derive(b1)
-	v.told("rollback A1: A0 B0", "rollback A1: B0")
 	v.has(n.B, api.ProblemSafeInvalid)
+	n.derive(n.B.Add())
 	v.keeps("invalid", b1)
-	v.told("rollback A1: A0 B0", "rollback A1: B0")
+	v.says(b1.Message(0), "invalid invalid-block")
+	v.told("rollback A1: A0 B0")
 
 	// A's batcher had sent A1 too. Its nodes go back to it, and nothing is built on it.
 	n.A.Move(a1)

@@ -30,6 +30,9 @@ func (w *Watcher) adoptSafe(set *ethrpc.NodeSet, old, next *watched) {
 		return
 	}
 	next.Safe = &verdict.SafeHeads{Agree: set.Config.MustAgreeOnSafe()}
+	if old.Safe != nil {
+		next.Safe.Failure = old.Safe.Failure
+	}
 	for _, node := range set.Safe {
 		p := &safePoller{watcher: w, node: node, prompt: request{Prompt: latest.NewPrompt()}}
 		reading := verdict.SafeReading{Node: node.ID()}
@@ -71,13 +74,23 @@ func (p *safePoller) poll(ctx context.Context) error {
 		if k := slices.Index(next.safePollers, p); k >= 0 {
 			readings := slices.Clone(next.Safe.Readings)
 			changed, readings[k] = readings[k].SafeHead != head, readings[k].Next(head, asked)
-			next.Safe = &verdict.SafeHeads{Agree: next.Safe.Agree, Readings: readings}
+			next.Safe = &verdict.SafeHeads{Agree: next.Safe.Agree, Readings: readings, Failure: next.Safe.Failure}
 		}
 	})
 	if changed {
 		w.tell.Send()
 	}
 	return nil
+}
+
+// NoteFailure keeps a derived chain's invalid block from being judged afresh, for as long as the failure holds.
+func (w *Watcher) NoteFailure(f *verdict.Failure) {
+	w.change(func(next *watched) {
+		if next.Safe != nil {
+			heads := *next.Safe
+			heads.Failure, next.Safe = f, &heads
+		}
+	})
 }
 
 // withinHorizon puts an ancestor in the place of a safe head that is further ahead than branches are read.
