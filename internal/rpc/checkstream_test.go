@@ -191,3 +191,24 @@ func TestAFloodOfFramesWaitsForThePublicsTurn(t *testing.T) {
 	}
 	s.serves()
 }
+
+func TestStreamsThroughAProxyHaveSharesOfTheirOwn(t *testing.T) {
+	options, waiting := behind("127.0.0.1/32", true), checkOfBlock(101, 100)
+	options.Limits, waiting.WaitMS = rpc.Limits{MemoryBytes: siegeMemoryBytes, PublicCores: 1000}, 30_000
+	door := open(t, rpc.New(new(rpctest.Backend), options))
+	heldFor := func(address string) (count uint64) {
+		as := websocket.DialOptions{HTTPClient: prefaced(2, address), Subprotocols: []string{checkstream.Protocol}}
+		conn, _, err := websocket.Dial(t.Context(), door.URL, &as)
+		must(t, err)
+		t.Cleanup(func() { _ = conn.CloseNow() })
+		for ; ; count++ {
+			reply, kind := checkstream.Open(askStream(t, conn, checksFrame(count, waiting)))
+			if kind != checkstream.Results || !reply.Result().Held {
+				return count
+			}
+		}
+	}
+	if greedy, other := heldFor("192.0.2.1"), heldFor("192.0.2.2"); greedy == 0 || other == 0 {
+		t.Errorf("%d checks are held for one client, and then %d for another", greedy, other)
+	}
+}

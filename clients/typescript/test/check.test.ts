@@ -77,25 +77,32 @@ test('checks that are repeated find the one validator of five that hears its cha
   assert.ok(verdicts.includes('valid'))
 })
 
-test('an outage does not multiply checks, loses none, and leaves other calls every validator', bounded, async (t) => {
+test('an outage does not multiply checks, and loses none', bounded, async (t) => {
   let down = true
-  const ailing: Script = ({ method }) =>
-    method === 'belay_check' ? { result: down ? retry('no-quorum') : valid } : { error: { code: -321401, message: 'no quorum' } }
-  const last: Script = (request) => (request.method === 'belay_gate' ? { result: 'open' } : ailing(request))
-  const { urls, validators } = await cluster(t, ailing, ailing, last)
+  const { urls, validators } = await cluster(t, () => ({ result: down ? retry('no-quorum') : valid }))
   const shared = new Cluster(urls, { timeoutMs: forever })
   const began = performance.now()
-  const checks = 100
+  const checks = 50
   const ask = (waitMs: number) => Promise.all(Array.from({ length: checks }, () => check(shared, { ...question, waitMs })))
-  while (shared.retries.payForLater());
-  await ask(1500)
-  // A slow machine adds hedges, which have an allowance of their own.
-  const most = 3 * (checks + 32 + (200 * (performance.now() - began)) / 1000)
-  const attempts = validators.reduce((sum, v) => sum + v.asked.length, 0)
+  while (shared.retries.allows()) shared.retries.charge()
+  await ask(2000)
+  const most = 2 * checks + 1 + (200 * (performance.now() - began)) / 1000
+  const attempts = validators[0].asked.length
   assert.ok(attempts <= most, `${attempts} attempts, and ${most} are allowed`)
 
   const waiting = ask(forever)
-  while ((await shared.call('belay_gate').catch(() => 'closed')) !== 'open');
+  await ask(0)
   down = false
   assert.ok((await waiting).every(({ verdict }) => verdict === 'valid'))
+})
+
+test('with no retry budget, a check stops at one failed validator, and the gate asks them all', bounded, async (t) => {
+  const { urls, validators } = await cluster(t, refuses(-321401), refuses(-321401), refuses(-321401))
+  const shared = new Cluster(urls, { timeoutMs: forever })
+  t.mock.method(shared.retries, 'allows', () => false)
+  t.mock.timers.enable({ apis: ['setTimeout'] }) // so that a slow machine adds no hedges
+  const asked = (method: string) => validators.flatMap((v) => v.asked).filter((request) => request.method === method).length
+  for (let k = 0; k < 2; k++) await assert.rejects(shared.call('belay_gate'))
+  await check(shared, question)
+  assert.deepEqual([asked('belay_gate'), asked('belay_check')], [6, 1])
 })
