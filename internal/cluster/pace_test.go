@@ -22,6 +22,8 @@ type nearVoters struct {
 	requests atomic.Int64
 	// silent names a voter that does not reply.
 	silent atomic.Value
+	// mark is what others have told those voters.
+	mark atomic.Uint64
 }
 
 func newNearVoters(t *testing.T) *nearVoters {
@@ -44,7 +46,7 @@ func (v *nearVoters) Send(to string, _ peer.Channel, data []byte) {
 		return
 	}
 	request, _ := decodeBarrierMessage(data)
-	reply := BarrierMessage{Reply: true, ID: request.ID, Index: request.Index}
+	reply := BarrierMessage{Reply: true, ID: request.ID, Index: max(request.Index, v.mark.Load())}
 	time.AfterFunc(nearTrip, func() { v.handler.Receive(to, reply.encode()) })
 }
 
@@ -160,4 +162,25 @@ func TestSubscribersThatWakeInTurnShareOneRound(t *testing.T) {
 			t.Errorf("got %v, after %d requests", err, v.requests.Load())
 		}
 	})
+}
+
+func TestRecordsThatAreAppliedDuringARoundCostNoOther(t *testing.T) {
+	for mark := uint64(1); mark <= 3; mark++ {
+		synctest.Test(t, func(t *testing.T) {
+			v := newNearVoters(t)
+			v.mark.Store(mark)
+			took := v.ask(func() {
+				v.Demand()
+				for range 2 {
+					next := *v.replica.Load()
+					next.Index++
+					v.replica.Store(&next)
+					v.step(func(time.Time) {})
+				}
+			})
+			if took > nearTrip {
+				t.Errorf("with marks of %d, a question waited %v", mark, took)
+			}
+		})
+	}
 }

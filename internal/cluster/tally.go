@@ -19,7 +19,7 @@ type Tally struct {
 func (t Tally) reaches(index uint64) bool { return t.secured != nil && t.secured.Index >= index }
 
 // countReplies tallies one reply from each of some of a snapshot's voters, if they are a majority.
-func countReplies(replies []exchange, snapshot *Snapshot) (t Tally, ok bool) {
+func countReplies(replies []exchange, snapshot *Snapshot, earlier []*Snapshot) (t Tally, ok bool) {
 	majority := len(snapshot.Voters)/2 + 1
 	replies = slices.DeleteFunc(replies, func(r exchange) bool { return r.mark == markUnknown })
 	if len(replies) < majority {
@@ -28,8 +28,14 @@ func countReplies(replies []exchange, snapshot *Snapshot) (t Tally, ok bool) {
 	t.votersSince = snapshot.VotersSince
 
 	slices.SortStableFunc(replies, func(a, b exchange) int { return b.began.Compare(a.began) })
+	oldest := replies[majority-1]
+	t.began = oldest.began
 	for _, r := range replies[:majority] {
-		t.began, t.mark = r.began, max(t.mark, r.mark)
+		// The asker's own mark counts as of that request too. Otherwise each record that it had applied since would cost another round.
+		if r.isOwn && oldest.askerMark != markUnknown && oldest.asker == r.voter {
+			r.mark = oldest.askerMark
+		}
+		t.mark = max(t.mark, r.mark)
 	}
 
 	secure := func(s *Snapshot) {
@@ -46,6 +52,11 @@ func countReplies(replies []exchange, snapshot *Snapshot) (t Tally, ok bool) {
 	secure(snapshot)
 	for _, r := range replies {
 		secure(r.sent)
+	}
+	for _, s := range earlier {
+		if s != nil {
+			secure(s)
+		}
 	}
 	return t, true
 }
