@@ -10,3 +10,52 @@ An announcement with `unsent` takes these steps, from the rewind until its chain
 | Its [seal](seal.md) is agreed | 1 | 1 |
 | The read barrier | 1 | |
 | The push | 0.5 | |
+
+So the floor is 4 or 4.5 round trips, two syncs, and applying one record. On loopback, with a sync of 0.4 ms, that is about 1.5 ms at 12 chains and 2.5 at 120.
+
+## Measured
+
+[A patch](experiments/cascade-steps.patch) notes the time of each step in running processes, and has the commands. `dense/real-peak.yaml` in it is 38 s of `real-peak.yaml` with eight rollbacks, each 60 ms after the chains publish,
+and with the leader paused for one and killed for another. It ran with agents on 20 cores, and 39 s of `cascades-leader.yaml` ran beside it on 12, on a virtual AMD EPYC with no AVX-512.
+
+| Median ms after the rewind, healthy, in one quiet run | `cascades-leader` | Peak | The step's floor |
+|---|---|---|---|
+| The call arrives | 0.7 | 1.3 | 0.1 |
+| The record is agreed | 2.4 | 2.8 | 0.7 |
+| It is applied | 2.6 | 3.0 | 0.1 |
+| Its seal is agreed | 4.1 | 5.0 | 0.6 |
+| The notice is counted on disk, and published | 4.3 | 5.3 | 0 |
+| The barrier is passed | 4.7 | 5.6 | 0.2 |
+| The first chain is told; the last | 5.2; 5.6 | 5.8; 6.7 | 0.1 |
+
+The voters shared one disk. A sync that took 0.4 ms alone took them 0.6, and 2.0 at p90.
+
+"After" has [the roll call](roll-call.md), one round of the barrier for all subscribers, and [the pace and direct writes](paced-barrier.md). The runs were taken in turn.
+The host stole 1, 6 and 59 core-seconds from those before, and 1, 95 and 115 from those after.
+
+| Worst cascade of each run, ms | Before | After |
+|---|---|---|
+| `cascades-leader`, healthy | 8.0, 6.0, 11.2 | 9.5, 9.4, 7.1 |
+| The same, leader lost | 97, 99, 109 | 17, 79, 55 |
+| Peak, healthy | 15.5, 14.9, 20.1 | 8.0, 23.8, 41.2 |
+| The same, leader lost | 67, 48, 63 | 34, 108, 60 |
+
+Each subscriber used to ask the quorum as it woke, so all but the first waited for a second round. At peak, the median time from the notice's publication to the last chain went from 7.3, 2.8 and 10.4 ms to 1.4, 3.1 and 2.7.
+
+**The tail is the wait for a core.** It falls on any step, during the burst of new blocks or when the host steals time. A stolen core also lengthens the roll call, as it is meant to.
+
+With 35 ms on every link, the clients' too, the median cascade was 354 ms in a rough trial, or 5 round trips. Two of those halves are the client's own.
+
+## Tried or considered, and left
+
+| Idea | Result |
+|---|---|
+| Fill the log's file with zeros first, and sync only data | Beside the runs above, the median was 0.38 to 0.45 ms, against 0.39 to 0.46 for an append. A file system with a journal may gain more. A copy of a running folder could then look damaged. |
+| The leader appends the seal as it commits | It already does so 0.2 ms later. A seal names the state, so the record must be applied first. |
+| Seal once a majority has the record in memory | Not built. It would save one sync, but the core would have to apply records that are not yet committed. |
+| Raise the marks with the seal's acknowledgement | Not built. It saves a round trip, but a mark would name an entry that is not committed, and [checks would wait for elections](read-path.md). |
+| Quicker applying | A cascade takes 0.11 ms at 12 chains and 1.1 at 120, and a block's two records 0.05 and 0.4 (`BenchmarkCore`, rough). |
+| The log's copy in an archive | It starts when the seal is applied, and runs beside the barrier. These workloads have no archive. |
+
+In a rough profile of three validators with 120 chains, applying took 0.04 of a core in all, Raft and its heartbeats 0.07, the other heartbeats 0.015, and checkpoints 0.005.
+At peak, applying and fingerprints took under 0.01. A checkpoint of 120 chains with 15 minutes unfinalized takes 0.4 s, beside the log and not in its way.
