@@ -33,7 +33,7 @@ A fence is a height in the agreed log, above which nothing has been sent. It was
 
 | | A fence | Asking the agent |
 |---|---|---|
-| From the rollback to the last chain told; the rival comes after 100 ms | 198 ms, at worst 222 | see the figures below |
+| From the rollback to the last chain told; the rival comes after 100 ms | 198 ms, at worst 222 | 159 ms, at worst 163, on a quiet machine |
 | The worst, if consumers are sealed just then and declare nothing | 2,607 ms, against 1,264 with no fence | 356 ms before the early warning, in a rough run |
 | Posting waits for Belay | yes | no |
 | In the agreed log | a record for each batch, and an epoch for restores | nothing |
@@ -43,6 +43,19 @@ The fence saves one round trip, and costs all the rest. Its first version also g
 That is why the sequencer's own node must show the rival, and is taken not to trail.
 
 ## Figures
+
+Each is the worst of three valid runs with no violation, by `scripts/measure.sh`, at 49d55b46 (`peak.yaml` at its parent). The machine was a quiet AMD EPYC of family 25, with no AVX-512.
+`peak.yaml` had 16 cores and only its first 40 s, which have two rollbacks and no lost leader. The simulator was late in two of its runs with agents. The others had 10 or 11 cores.
+
+| Workload | The chains | Cascade, ms | From the first rival | Blocks undone |
+|---|---|---|---|---|
+| `cascades-edges.yaml` | announce | 41; the median is 6 | | 7 |
+| `cascades-rival-edges.yaml` | have agents | 163 | 63 | 5 |
+| | do neither | 1,162 | 1,062 | 5 |
+| `peak.yaml` | have agents | 184 | 73 | 71 |
+| | do neither | 1,249 | 1,063 | 71 |
+
+These sequencers heed the warning. One that does not can still seal a doomed block after the rival, which must then be agreed and read before it falls.
 
 Each change by itself, from the first rival, in one rough run of `cascades-rival-edges.yaml` on five shared cores:
 

@@ -158,7 +158,11 @@ func (e *Exchange) KeepTimingSilence(ctx context.Context) {
 func (e *Exchange) hearings() (all []Heard) {
 	now, silences := time.Now(), e.silences.Load()
 	for k, w := range e.watchers() {
-		move := w.Nodes().LastMove(now)
+		// The earliest move that any voter names counts. One that was cut off knows only a time from before that.
+		var move verdict.Move
+		if !w.Nodes().Unsure(now) {
+			move = w.Nodes().LastMove(now)
+		}
 		h := Heard{Read: k == 0 && e.sources.Load().HasReadSettlement(), Silent: silences.listenedTo(k, now) && e.silent(w, now), Nearby: w.ReachedByPeer(now), Head: move.Head, Moved: verdict.Age(move.After, now)}
 		if h.Silent && k < len(silences.lasted) {
 			h.Silence = silences.lasted[k]
