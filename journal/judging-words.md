@@ -45,6 +45,7 @@ These ran three to five at a time on five cores of a busy machine, as each featu
 | Belay | 500007, 500005, 500011 | A safe block that had fallen came back as live from a remembered safe head, though its nodes had left it and its log had not reappeared. One rollback got five notices. |
 | Belay | 500005, 500009 | Just after a quorum returned, a forced abandon rolled back blocks that had been safe for 10 and 33 s. The judge passed the second, as Belay had had under 2 s to learn of them. |
 | The judge | 500005, 500009 | It finalized a derived block that its chain later left, and panicked. |
+| The judge | | It called a consumer late by a fall of its log that came after the notice, in a block that had re-emitted it. |
 | The strict check | 500004 | A block that consumed its own chain's log was dead for ever after a flap. |
 | The strict check | 500014 | It did not let a consumer fall that came between a log's reappearance and the notice. |
 | The strict check | 500004, 500046, `words.yaml` | It refused three true causes: a source that Belay never agreed on, a cycle through a forged block, and a block felled by a false word. |

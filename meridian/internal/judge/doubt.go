@@ -160,8 +160,8 @@ func (t *trial) awaitsIdleSource(b *block, by moment) bool {
 		return false
 	}
 	return !slices.ContainsFunc(b.needs, func(n need) bool {
-		lost := n.lost()
-		if lost == nil || lost.fallBy(by) == nil {
+		lost := n.lostBy(by)
+		if lost == nil {
 			return n.all == 0
 		}
 		f := lost.fallBy(by)

@@ -65,6 +65,17 @@ var doubtPairs = []pair{
 		}
 		s.at(17).cascade(api.CauseRollback, late)
 	}},
+	{"a consumer from before the notice is not late, though its log falls again afterwards", []rule{ruleProof}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		consumer := s.next(chainB).consume(1, a.log(0))
+		if !bad {
+			s.publish(consumer)
+		}
+		s.rollBack(a)
+		s.at(9).cascade(api.CauseRollback, a)
+		s.cascade(api.CauseInvalidMessage, s.publish(consumer))
+		s.rollBack(s.at(12).twin(a))
+	}},
 	{"replicas keep a block valid though the sequencer's node is unheard", []rule{ruleUnvouched}, func(s *story, bad bool) {
 		s.threeNodes(10)
 		a := s.grow(chainA)

@@ -112,9 +112,12 @@ func (n need) source() *block {
 }
 
 // lost returns the last to fall of the blocks that held any of the logs, or nil. It may have returned since.
-func (n need) lost() (last *block) {
+func (n need) lost() *block { return n.lostBy(never) }
+
+// lostBy is [need.lost] as of some moment.
+func (n need) lostBy(at moment) (last *block) {
 	for b := range n.blocks(n.some) {
-		if len(b.falls) > 0 && (last == nil || b.fallBy(never).at > last.fallBy(never).at) {
+		if f := b.fallBy(at); f != nil && (last == nil || f.at > last.fallBy(at).at) {
 			last = b
 		}
 	}
