@@ -138,7 +138,8 @@ func (w *world) awaitsIdleSource(b *block) (awaits bool) {
 			c := source.chain
 			idle := source.holds(c.head) && c.abandonedUntil == 0 && w.nextBlockAfter(c, source.leftAt) == never
 			idle = idle && !w.hasShownRivalSince(source, b.born)
-			if !idle || !source.undone() || source.invalid || source.undoneAt >= b.born || source.postedRival() != nil {
+			rolledBack := source.undone() && !source.invalid && !source.afresh
+			if !idle || !rolledBack || source.undoneAt >= b.born || source.postedRival() != nil {
 				return false
 			}
 			awaits = true

@@ -77,6 +77,12 @@ func TestSimulation(t *testing.T) {
 		})
 	})
 
+	t.Run("so do those with derived chains", func(t *testing.T) {
+		report := string(run(t, "-seed", fmt.Sprint(firstDerivedSeed), "-seeds", "20", "-cores", cores))
+		t.Log("\n" + report)
+		wantOften(t, report, []string{"path: a rival un-posts a block", "path: a safe block is judged afresh"})
+	})
+
 	t.Run("a seed gives the same trace twice", func(t *testing.T) {
 		for seed := range 8 {
 			first, second := run(t, "-v", "-seed", fmt.Sprint(seed)), run(t, "-v", "-seed", fmt.Sprint(seed))
