@@ -45,4 +45,5 @@ Seeds from 1000000000000 draw derived chains.
 - A forced abandon rolled back blocks that were safe and not yet credited. It now credits them first.
 - A chain that was restored and then abandoned never ceased to be unsettled.
 - Such a chain also ceased to be stale, though no batch had borne out the backup's branch. A finalized consumer was linked to a block of that branch, and fell with it.
+- After a restore, one node that was resetting lowered the finalized head, if it answered before a third. How far a lost log may have finalized is a bound from above, and we had counted it from below.
 - Of any chain: when an ancestor of an invalid block fell, that block seemed to have fallen just then. A consumer of the same log in its replacement fell with it.

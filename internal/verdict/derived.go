@@ -249,10 +249,11 @@ func (l *look) safeGoal() safety.Record {
 		derivedEnough := !r.namesSettlement() || r.Origin.Number >= l.state.SettlementFloor()
 		return derivedEnough && l.agreed.Has(r.Verified) && r.Verified.Number >= c.StillSafe() && !r.Lowered
 	}
-	height, any := l.nodes.safeThrough(l.agreed.span(), l.verifiedBy(l.ask(&l.Ask, s, MaxLag).Since, caughtUp))
-	if !any {
+	heights := l.nodes.safeHeights(l.agreed.span(), l.verifiedBy(l.ask(&l.Ask, s, MaxLag).Since, caughtUp))
+	if len(heights) < l.nodes.Safe.Agree {
 		return nil
 	}
+	height := heights[l.nodes.Safe.Agree-1] // It is a bound from above, so Agree nodes must say no more.
 	return &safety.SafeGoal{Chain: uint32(l.index), NoticeBase: l.state.NoticeBase(), Block: l.agreed.At(height)}
 }
 

@@ -105,17 +105,22 @@ func (n *Nodes) under(head api.Block, s span) (height uint64, any bool) {
 // safeThrough returns the highest block of a span that is under the heads of Agree nodes.
 // head picks a node's, or the zero block if the node does not count.
 func (n *Nodes) safeThrough(s span, head func(SafeReading) api.Block) (height uint64, any bool) {
-	var heights []uint64
+	heights := n.safeHeights(s, head)
+	if len(heights) < n.Safe.Agree {
+		return 0, false
+	}
+	return heights[len(heights)-n.Safe.Agree], true
+}
+
+// safeHeights returns how far up a span each such head reaches, lowest first.
+func (n *Nodes) safeHeights(s span, head func(SafeReading) api.Block) (heights []uint64) {
 	for _, r := range n.Safe.Readings {
 		if height, any := n.under(head(r), s); any {
 			heights = append(heights, height)
 		}
 	}
-	if len(heights) < n.Safe.Agree {
-		return 0, false
-	}
 	slices.Sort(heights)
-	return heights[len(heights)-n.Safe.Agree], true
+	return heights
 }
 
 // DenySafe reports whether Agree nodes, asked since a time, do not call an agreed block safe.

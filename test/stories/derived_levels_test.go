@@ -241,3 +241,23 @@ func TestDerivedChainsShowNoLowerFinalizedHeadAfterARestore(t *testing.T) {
 	rollups[0].Distort(nil)
 	v.neverShowsLess(a2, b1)
 }
+
+func TestDerived_OneNodeThatIsResettingLowersNoHeadAfterARestore(t *testing.T) {
+	n, v, rollups := derived(t, 3)
+	restore := v.backUp()
+	a1 := n.A.Add()
+	n.S.Finalize(n.derive(a1))
+	v.shows("finalized", a1)
+
+	restore()
+	rollups[0].Distort(func(s *chaintest.SyncStatus) { s.LocalSafe, s.Safe = a1.Parent, a1.Parent })
+	rollups[1].Hold(chaintest.Everything)
+	v.start().confirm()
+	v.neverShowsLess(n.B.Head())
+	v.keeps("cross-unsafe", n.B.Add())
+	if heads := v.status().Chains[0].Heads; heads.Finalized != nil {
+		t.Fatalf("A's finalized head is %v, and was A1", heads.Finalized)
+	}
+	rollups[1].Heal()
+	v.neverShowsLess(a1)
+}
