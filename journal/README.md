@@ -41,6 +41,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [The TypeScript client](typescript-client.md): why not viem's own transports, and where it is simpler than the Go client.
 - [The check stream](check-stream.md), and [the clients' retry budget](retry-budget.md).
 - [Checks that wait](waiting.md): holding one check without holding up its batch.
+- [Deciding a check](deciding-checks.md): one decision, a table of blocks, waiting by block, and overload.
 - [Floods](floods.md): why the public waits its turn, and is not refused at once.
 - [Slots, not prices](slots.md): clients are charged the time that they take, and why not a process at idle priority.
 - [A second round of attacks](second-attacks.md): what a stranger to the defences got past them, and what still does.

@@ -14,7 +14,7 @@ import (
 // leastMessageBytes is the length of a message whose four numbers are zero.
 const leastMessageBytes = 4 + common.AddressLength + common.HashLength
 
-// Span names the checks of one frame.
+// Span names the checks of one frame, or in an [Overloaded] frame of several in a row.
 type Span struct {
 	FirstID uint64
 	// Count is from 1 to [MaxChecks].

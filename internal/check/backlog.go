@@ -55,6 +55,14 @@ func (b *backlog) refuses(now time.Time) bool {
 	return full
 }
 
+// Overloaded reports whether the queue has lately been offered more than it can decide.
+func (q *Queue) Overloaded() bool {
+	now := time.Now()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return now.Before(q.backlog.overloadedUntil)
+}
+
 // Refuses reports whether the queue is too far behind for more checks. A transport on which a client can send
 // without waiting asks this before it decodes them, and answers them as overloaded. Any goroutine may call it.
 func (q *Queue) Refuses() bool {

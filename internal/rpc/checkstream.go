@@ -19,6 +19,8 @@ import (
 const (
 	// maxRejected is how many malformed checks' results may wait to leave with other results.
 	maxRejected = 64
+	// readerTurns is how many turns an overloaded stream's writer lets pass after each frame.
+	readerTurns = 2
 	// freeResultBytes of a stream's buffers count as part of its connection.
 	freeResultBytes = 16 << 10
 	// decodedBytesPerByte bounds what a byte of a frame takes while it is decoded.
@@ -42,6 +44,8 @@ type checkStream struct {
 	pending sync.Mutex
 	// rejected has results for malformed checks, which never enter the queue.
 	rejected []checkstream.Result
+	// toRefuse has the frames that the queue was too far behind for.
+	toRefuse []checkstream.Span
 	// arrivals has the frames in the queue that have had no result, oldest first.
 	arrivals []arrival
 }
@@ -138,9 +142,11 @@ func (s *checkStream) take(x *exchange, frame *checkstream.Reader) error {
 	}
 	s.nextID = header.ID(header.Count)
 	x.turn = admit.Hold(s.ctx)
-	swamped := !s.sequencer && s.queue.Refuses()
-	if swamped || x.refused || !x.cover(decodedBytesPerByte*len(x.body)+header.Count*responseBytes) {
-		s.refuse(header)
+	if s.shed(header.Span) {
+		return nil
+	}
+	if x.refused || !x.cover(decodedBytesPerByte*len(x.body)+header.Count*responseBytes) {
+		s.refuse(s.ctx, header.Span)
 		return nil
 	}
 	if err := x.decodeFrame(frame, header); err != nil {
@@ -149,7 +155,7 @@ func (s *checkStream) take(x *exchange, frame *checkstream.Reader) error {
 	var batch *check.Batch
 	if len(x.checks.Questions) > 0 {
 		if batch = x.copyChecks(header.FirstID); batch == nil {
-			s.refuse(header)
+			s.refuse(s.ctx, header.Span)
 			return nil
 		}
 	}
@@ -172,10 +178,40 @@ func (s *checkStream) take(x *exchange, frame *checkstream.Reader) error {
 	return nil
 }
 
-// refuse answers all of a frame's checks as overloaded.
-func (s *checkStream) refuse(header checkstream.Header) {
-	s.server.metrics.checks.WithLabelValues(string(api.Retry), string(api.ReasonOverloaded)).Add(float64(header.Count))
-	s.write(s.ctx, checkstream.AppendOverloaded(nil, header.Span))
+// refuse answers all of some frames' checks as overloaded.
+func (s *checkStream) refuse(ctx context.Context, frames checkstream.Span) {
+	s.server.metrics.checks.WithLabelValues(string(api.Retry), string(api.ReasonOverloaded)).Add(float64(frames.Count))
+	s.write(ctx, checkstream.AppendOverloaded(nil, frames))
+}
+
+// shed reports whether the queue is too far behind for a frame. The writer, which then has results
+// to come, refuses the frame after them. A write for each frame would cost more than reading it did.
+func (s *checkStream) shed(frame checkstream.Span) bool {
+	s.pending.Lock()
+	defer s.pending.Unlock()
+	if s.sequencer || !s.queue.Refuses() {
+		return false
+	}
+	if len(s.toRefuse) > 0 {
+		last := &s.toRefuse[len(s.toRefuse)-1]
+		if last.ID(last.Count) == frame.FirstID && last.Count+frame.Count <= checkstream.MaxChecks {
+			last.Count += frame.Count
+			return true
+		}
+	}
+	s.toRefuse = append(s.toRefuse, frame)
+	return true
+}
+
+// refuseShed refuses the frames that have been shed.
+func (s *checkStream) refuseShed(ctx context.Context) {
+	s.pending.Lock()
+	spans := s.toRefuse
+	s.toRefuse = nil
+	s.pending.Unlock()
+	for _, frames := range spans {
+		s.refuse(ctx, frames)
+	}
 }
 
 // moveRejected is called with the pending lock held.
@@ -261,7 +297,13 @@ func (s *checkStream) writeResults(keepsBuffers bool) {
 			out.Frame = nil
 			memory.Resize(0)
 		}
-		turn.End() // Work that has begun goes first, so busy writers would leave the readers no turn in which to refuse.
+		s.refuseShed(ctx)
+		// Work that has begun goes first, and a writer works for about two turns at a time. So it would leave
+		// the reader too little time to refuse in, and the backlog would only move into the socket.
+		turn.End()
+		for passed := 0; passed < readerTurns && s.queue.Overloaded() && turn.Take(ctx, s.account); passed++ {
+			turn.End()
+		}
 	}
 }
 

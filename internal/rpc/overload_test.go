@@ -65,7 +65,7 @@ func (to *torrent) read(ctx context.Context) {
 	for _, data, err := to.conn.Read(ctx); err == nil; _, data, err = to.conn.Read(ctx) {
 		frame, kind := checkstream.Open(data)
 		if kind == checkstream.Overloaded {
-			to.refused.Add(frameChecks)
+			to.refused.Add(int64(frame.Span().Count))
 			continue
 		}
 		for frame.More() {
