@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,12 +13,16 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
+// ErrBehind says that a sequencer lacks a block that is posted. It must get that block before it announces or builds.
+var ErrBehind = errors.New("belay: the sequencer lacks a block that is posted")
+
 // AnnounceLost announces the blocks that Belay has of a chain, and that its sequencer has lost in a crash. It returns
 // them, or nil if there are none. Call it as the sequencer starts: after its node has recovered all that it will,
 // and before it builds. onBranch reports whether a block is on the sequencer's branch.
 //
 // It never says that the blocks are unsent. It keeps trying until ctx ends, or for 30 s if that has no deadline.
-// If it fails, build anyway: the first new block shows the rollback.
+// After [ErrBehind], let the node catch up, and call it again. After another error, build anyway: the first new block
+// shows the rollback.
 func (c *Client) AnnounceLost(
 	ctx context.Context, chain message.ChainID, onBranch func(api.Block) (bool, error),
 ) (*Rewind, error) {
@@ -41,9 +47,12 @@ func (c *Client) AnnounceLost(
 func (c *Client) findLost(
 	ctx context.Context, chain message.ChainID, onBranch func(api.Block) (bool, error),
 ) (*Rewind, error) {
-	final, err := c.finalizedNumber(ctx, chain)
+	posted, err := c.postedHead(ctx, chain)
 	if err != nil {
 		return nil, err
+	}
+	if has, err := onBranch(posted); err != nil || !has {
+		return nil, cmp.Or(err, ErrBehind)
 	}
 	// The status has no unsafe head while that is in doubt, as it is now. But belay_block still gives each block.
 	live := map[uint64]*api.Block{}
@@ -55,7 +64,7 @@ func (c *Client) findLost(
 		}
 		return report.Standing == api.Live, err
 	}
-	shared, err := highestWhere(final, func(number uint64) (bool, error) {
+	shared, err := highestWhere(posted.Number, func(number uint64) (bool, error) {
 		if is, err := isLive(number); !is {
 			return false, err
 		}
@@ -71,22 +80,23 @@ func (c *Client) findLost(
 	return &Rewind{First: *live[shared+1], Last: *live[top]}, nil
 }
 
-// finalizedNumber waits for the status to have a chain's finalized head. It has none just after a restore.
-func (c *Client) finalizedNumber(ctx context.Context, chain message.ChainID) (uint64, error) {
+// postedHead waits for the status to have a chain's cross-safe or finalized head. It has none just after a restore.
+func (c *Client) postedHead(ctx context.Context, chain message.ChainID) (api.Block, error) {
 	for {
 		var status api.Status
 		if err := c.insist(ctx, &status, "belay_status"); err != nil {
-			return 0, err
+			return api.Block{}, err
 		}
 		k := slices.IndexFunc(status.Chains, func(s api.ChainStatus) bool { return s.ChainID == chain })
 		if k < 0 {
-			return 0, &api.Error{Code: api.CodeUnknownChain, Message: fmt.Sprintf("chain %v is not followed", chain)}
+			return api.Block{}, &api.Error{Code: api.CodeUnknownChain, Message: fmt.Sprintf("chain %v is not followed", chain)}
 		}
-		if final := status.Chains[k].Heads.Finalized; final != nil {
-			return final.Number, nil
+		heads := status.Chains[k].Heads
+		if posted := cmp.Or(heads.CrossSafe, heads.Finalized); posted != nil {
+			return *posted, nil
 		}
 		if !sleep(ctx, reconnectInterval) {
-			return 0, fmt.Errorf("belay: chain %v has no finalized head yet: %w", chain, ctx.Err())
+			return api.Block{}, fmt.Errorf("belay: chain %v has no finalized head yet: %w", chain, ctx.Err())
 		}
 	}
 }

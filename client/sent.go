@@ -13,10 +13,11 @@ import (
 // [SentBlocks.AfterDrop]. However the two interleave, a block that the batcher has read is never called unsent.
 type SentBlocks struct{ highest atomic.Uint64 }
 
-// NewSentBlocks takes the number of the chain's head as the sequencer starts. Any block up to that may have been sent.
-func NewSentBlocks(head uint64) *SentBlocks {
+// NewSentBlocks takes the highest block number that the chain has ever had. Any block up to that may have been sent.
+// The head will not do after a crash or a rewind, as the chain may build the same blocks again.
+func NewSentBlocks(highest uint64) *SentBlocks {
 	s := new(SentBlocks)
-	s.highest.Store(head)
+	s.highest.Store(highest)
 	return s
 }
 

@@ -43,3 +43,27 @@ func TestAnnouncement_ASequencerAnnouncesTheBlocksThatItLostInACrash(t *testing.
 	}
 	v.told("rollback A2: A1")
 }
+
+// The sequencer's node is still catching up, and will get A3 from its replicas too.
+func TestAnnouncement_ASequencerThatLacksAPostedBlockAnnouncesNothing(t *testing.T) {
+	n, v := alone(t)
+	blocks := grow(n.A, 2)
+	_, consumer := n.pair()
+	n.S.Add(post(blocks...))
+	v.shows("cross-safe", blocks...)
+	v.shows("cross-unsafe", consumer)
+	sequencer := v.sequencerOf(n.A)
+	refuses := func() {
+		t.Helper()
+		upToFirst := func(b api.Block) (bool, error) { return b.Number <= blocks[0].Number, nil }
+		lost, err := sequencer.AnnounceLost(t.Context(), n.A.ID, upToFirst)
+		if lost != nil || !errors.Is(err, client.ErrBehind) {
+			t.Fatalf("got %+v, %v", lost, err)
+		}
+	}
+	refuses()
+	n.S.Finalize(n.S.Head())
+	v.shows("finalized", blocks...)
+	refuses()
+	v.told()
+}

@@ -22,9 +22,9 @@ export type Rewind = {
 export class SentBlocks {
   #highest: bigint
 
-  /** Takes the number of the chain's head as the sequencer starts. Any block up to that may have been sent. */
-  constructor(head: bigint) {
-    this.#highest = BigInt(head)
+  /** Takes the highest block number that the chain has ever had, which after a crash or a rewind is above its head. Any block up to that may have been sent. */
+  constructor(highest: bigint) {
+    this.#highest = BigInt(highest)
   }
 
   /** Notes that the batcher is about to read the chain's blocks up to a number. */

@@ -30,20 +30,22 @@ async function findLost(cluster: Cluster, { chainID, onBranch, signal }: Require
     if (report.status === 'live') live.set(number, decode<Block>(report.block))
     return report.status === 'live'
   }
-  const final = await finalizedNumber(cluster, chainID, signal)
-  const shared = await highestWhere(final, async (number) => (await isLive(number)) && onBranch(live.get(number)!))
+  const posted = await postedHead(cluster, chainID, signal)
+  if (!(await onBranch(posted))) throw new Error('belay: the sequencer lacks a block that is posted')
+  const shared = await highestWhere(posted.number, async (number) => (await isLive(number)) && onBranch(live.get(number)!))
   if (!live.has(shared + 1n)) return undefined
   const top = await highestWhere(shared + 1n, isLive)
   return { first: live.get(shared + 1n)!, last: live.get(top)! }
 }
 
-/** Waits for the status to have a chain's finalized head. It has none just after a restore. */
-async function finalizedNumber(cluster: Cluster, chainID: bigint, signal: AbortSignal): Promise<bigint> {
+/** Waits for the status to have a chain's cross-safe or finalized head. It has none just after a restore. */
+async function postedHead(cluster: Cluster, chainID: bigint, signal: AbortSignal): Promise<Block> {
   for (;;) {
     const status = await insist(cluster, 'belay_status', [], signal)
     const chain = status.chains?.find((c: { chainID: string }) => BigInt(c.chainID) === BigInt(chainID))
     if (!chain) throw new Error(`belay: chain ${chainID} is not followed`)
-    if (chain.heads.finalized) return BigInt(chain.heads.finalized.number)
+    const posted = chain.heads['cross-safe'] ?? chain.heads.finalized
+    if (posted) return decode<Block>(posted)
     await sleep(pauseMs, undefined, { signal })
   }
 }

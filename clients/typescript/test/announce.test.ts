@@ -95,10 +95,10 @@ test('blocks are unsent only above all that the batcher may have read', () => {
 })
 
 test('a sequencer announces just the blocks that it has lost', async (t) => {
-  const [final, top] = [10, 21]
+  const [final, posted, top] = [8, 10, 21]
   const announced = numbering({ last: 0 })
   const { urls, validators } = await cluster(t, (request) => {
-    if (request.method === 'belay_status') return { result: { chains: [{ chainID: '0x1', heads: { finalized: wireBlock(final) } }] } }
+    if (request.method === 'belay_status') return { result: { chains: [{ chainID: '0x1', heads: { 'cross-safe': wireBlock(posted), finalized: wireBlock(final) } }] } }
     if (request.method !== 'belay_block') return announced(request)
     const number = Number(request.params[1])
     return { result: { block: wireBlock(number), status: number <= top ? 'live' : 'unknown' } }
@@ -108,9 +108,10 @@ test('a sequencer announces just the blocks that it has lost', async (t) => {
   assert.equal(await from(top), undefined)
   await assert.rejects(belay.announceLost({ chainID: 1n, onBranch: () => Promise.reject(new Error('no node')) }), /no node/)
   await assert.rejects(belay.announceLost({ chainID: 2n, onBranch: () => false }), /not followed/)
+  for (let head = final - 1; head < posted; head++) await assert.rejects(from(head), /lacks a block that is posted/)
   assert.deepEqual(numbers(validators[0].asked), [])
-  for (let head = final; head < top; head++) {
+  for (let head = posted; head < top; head++) {
     assert.deepEqual(await from(head), { first: block(head + 1), last: block(top) })
-    assert.deepEqual(validators[0].asked.at(-1)!.params.slice(1), [wireBlock(head + 1), wireBlock(top), { number: toHex(head - final + 1) }])
+    assert.deepEqual(validators[0].asked.at(-1)!.params.slice(1), [wireBlock(head + 1), wireBlock(top), { number: toHex(head - posted + 1) }])
   }
 })
