@@ -5,11 +5,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"reflect"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
-	"github.com/meridian-network/belay/internal/base/budget"
+	"github.com/meridian-network/belay/internal/compact"
 )
 
 func compactStreamOf(t testing.TB, c *Chain, header Header) []byte {
@@ -46,10 +49,12 @@ func TestCompactReceiptsOfAnUnknownBlockAreNotFound(t *testing.T) {
 
 func TestAVastCompactFrameIsRefusedBeforeItIsRead(t *testing.T) {
 	c := follow(t, "http", newNode(t))
-	head := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, 1<<31), 1<<31)
-	_, err := c.ReadCompact(Header{}, bytes.NewReader(head))
-	if !errors.Is(err, budget.ErrTooLarge) || c.limits.HeldBytes() != 0 {
-		t.Errorf("it holds %d bytes, and ended with %v", c.limits.HeldBytes(), err)
+	for _, sizes := range [][2]uint32{{1 << 31, 1 << 31}, {64, 30 << 20}, {30 << 20, 64}} {
+		head := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, sizes[0]), sizes[1])
+		_, err := c.ReadCompact(Header{}, bytes.NewReader(head))
+		if !errors.Is(err, compact.ErrMalformed) || c.limits.HeldBytes() != 0 {
+			t.Errorf("with sizes %v it holds %d bytes, and ended with %v", sizes, c.limits.HeldBytes(), err)
+		}
 	}
 }
 
@@ -98,5 +103,32 @@ func BenchmarkCompactReceipts(b *testing.B) {
 			}
 			b.ReportMetric(float64(cpuTime()-before)/float64(b.N*logs), "cpu-ns/log")
 		})
+	}
+}
+
+// BenchmarkBesideLongFrames reads a block while another chain's agent makes up drafts of the longest frames.
+func BenchmarkBesideLongFrames(b *testing.B) {
+	n := newNode(b, "json")
+	receipts, _ := traffic(20_000, 1)
+	header, c := n.add(receipts...), follow(b, "http", n)
+	stream := compactStreamOf(b, c, header)
+	long := testReceipt{logs: []*types.Log{{Data: make([]byte, compact.MaxReceiptBytes-1024)}}}
+	madeUp := compactStreamOf(b, c, n.add(long, long, long, long))
+
+	var liars sync.WaitGroup
+	var over atomic.Bool
+	defer liars.Wait()
+	defer over.Store(true)
+	for range maxDrafts {
+		liars.Go(func() {
+			for !over.Load() {
+				_, _ = c.ReadCompact(Header{}, bytes.NewReader(madeUp))
+			}
+		})
+	}
+	for b.Loop() {
+		if _, err := c.ReadCompact(header, bytes.NewReader(stream)); err != nil {
+			b.Fatal(err)
+		}
 	}
 }

@@ -18,11 +18,7 @@ import (
 	"github.com/meridian-network/belay/internal/compact"
 )
 
-const (
-	// maxPushedBytes bounds one receipt. A block with a longer one is read from the node.
-	maxPushedBytes = 4 << 20
-	readAheadBytes = 128 << 10
-)
+const readAheadBytes = 128 << 10
 
 var (
 	errUnnamed     = errors.New("give the block's parent, number and timestamp")
@@ -99,7 +95,7 @@ func readPush(body *bufio.Reader, frames *compact.Writer, name func(common.Hash)
 			return errUnsealed
 		case err != nil:
 			return err
-		case size > maxPushedBytes:
+		case size > compact.MaxReceiptBytes:
 			return errLongReceipt
 		case size == common.HashLength && sealed:
 			return errSealedTwice
