@@ -64,6 +64,7 @@ func TestTheAgentThatInitWritesServesItsBatcherWithNoValidatorUp(t *testing.T) {
 	wantUnsent := func(want bool) {
 		t.Helper()
 		eventually.Holds(t, fmt.Sprint("unsent is ", want), func() bool {
+			link.Check(t.Context(), 0, 0, func(time.Time) (uint64, bool) { return 0, true })
 			word, err := link.Unsent(t.Context())
 			unsent := word(1, later)
 			return err == nil && unsent == want

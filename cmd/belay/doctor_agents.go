@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"strings"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/agentlink"
@@ -24,7 +25,8 @@ func agentProbes(chains []config.Chain) (all []probe) {
 func probeAgent(ctx context.Context, chain config.Chain) (string, error) {
 	link := agentlink.NewClient(chain.ID, *chain.Agent)
 	defer link.Close()
-	link.Check(ctx, chain.Anchor.Number, chain.Anchor.Timestamp)
+	anyHeight := func(time.Time) (uint64, bool) { return 0, true } // No block falls by this link.
+	link.Check(ctx, chain.Anchor.Number, chain.Anchor.Timestamp, anyHeight)
 	switch agent := link.Describe(chain.Sequencer != ""); {
 	case len(agent.Problems) > 0:
 		return "", provision.Warnf("%s", strings.Join(agent.Problems, "; "))

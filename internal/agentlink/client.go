@@ -42,6 +42,8 @@ type Client struct {
 	life      context.Context
 	close     context.CancelFunc
 	checked   atomic.Pointer[checkup]
+	// met, unless nil, is the last of the agent's processes that was checked while its chain was heard.
+	met atomic.Pointer[meeting]
 	// disproved, unless nil, is a word that a posted block has contradicted.
 	disproved atomic.Pointer[Released]
 }
@@ -95,7 +97,9 @@ func (c *Client) Unsent(ctx context.Context) (unsent func(number, timestamp uint
 	status, err := c.Status(ctx)
 	answered := time.Now()
 	return func(number, timestamp uint64) bool {
-		return status.Released.Excludes(number, timestamp, answered) && !c.bypassed(status.Released)
+		height, met := c.heightWhenMet(status.Released)
+		isNew := met && number > height
+		return isNew && status.Released.Excludes(number, timestamp, answered) && !c.bypassed(status.Released)
 	}, err
 }
 

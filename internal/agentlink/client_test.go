@@ -14,11 +14,14 @@ import (
 
 var one, two = chaintest.Empty("one", 1).ID, chaintest.Empty("two", 2).ID
 
+func atGenesis(time.Time) (uint64, bool) { return 0, true }
+
 func TestOnlyAChainsOwnAgentIsBelieved(t *testing.T) {
 	own, impostor := *agenttest.New(t, one).Config, *agenttest.New(t, one).Config
 	unsent := func(chain message.ChainID, agent config.ChainAgent) (bool, error) {
 		client := agentlink.NewClient(chain, agent)
 		defer client.Close()
+		client.Check(t.Context(), 0, 0, atGenesis)
 		unsent, err := client.Unsent(t.Context())
 		return unsent(5, 1000), err
 	}
@@ -68,7 +71,7 @@ func TestAnAgentThatTheBatcherBypassesLosesItsWord(t *testing.T) {
 		var said bool
 		eventually.Holds(t, "the agent answers", func() bool {
 			var err error
-			client.Check(t.Context(), posted, 1000)
+			client.Check(t.Context(), posted, 1000, atGenesis)
 			word, failure := client.Unsent(t.Context())
 			said, err = word(9, 1000), failure
 			return err == nil && client.Describe(true).Reached
@@ -85,4 +88,37 @@ func TestAnAgentThatTheBatcherBypassesLosesItsWord(t *testing.T) {
 	wantWord(false, 4)
 	agent.Release(5) // The batcher is back, and may leave again.
 	wantWord(false, 4)
+}
+
+func TestAProcessIsBelievedOnlyAboveTheHeightAtWhichItWasMet(t *testing.T) {
+	agent := agenttest.New(t, one)
+	client := agentlink.NewClient(one, *agent.Config)
+	defer client.Close()
+	checksAt := func(height uint64, known bool) {
+		eventually.Holds(t, "the agent answers", func() bool {
+			client.Check(t.Context(), 0, 0, func(time.Time) (uint64, bool) { return height, known })
+			return client.Describe(true).Reached
+		})
+	}
+	wantUnsent := func(want bool, number uint64) {
+		t.Helper()
+		eventually.Holds(t, "the agent answers", func() bool {
+			unsent, err := client.Unsent(t.Context())
+			if err == nil && unsent(number, 1000) != want {
+				t.Errorf("the word on block %d is unsent: %v", number, !want)
+			}
+			return err == nil
+		})
+	}
+	checksAt(0, false)
+	wantUnsent(false, 1)
+	checksAt(5, true)
+	checksAt(7, true)
+	wantUnsent(false, 5)
+	wantUnsent(true, 6)
+	agent.Restart()
+	wantUnsent(false, 7)
+	checksAt(8, true)
+	wantUnsent(false, 8)
+	wantUnsent(true, 9)
 }

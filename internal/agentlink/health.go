@@ -24,22 +24,50 @@ type checkup struct {
 	at     time.Time
 }
 
-// NeedsCheck reports whether the last Check failed, or is old.
+// meeting is one of an agent's processes, and a height that its chain had not passed when that process started.
+type meeting struct{ process, height uint64 }
+
+// HeightBy returns a height that a chain had not passed by some time, if that is known yet.
+type HeightBy func(time.Time) (height uint64, known bool)
+
+// NeedsCheck reports whether the last Check failed, is old, or could not learn the chain's height.
 func (c *Client) NeedsCheck() bool {
 	last := c.checked.Load()
-	return last == nil || last.err != nil || time.Since(last.at) >= checkPace
+	if last == nil || last.err != nil || time.Since(last.at) >= checkPace {
+		return true
+	}
+	_, met := c.heightWhenMet(last.status.Released)
+	return last.status.Released != nil && !met
 }
 
 // Check asks the agent how it is, for [Client.Describe]. Regular calls also keep a connection ready for [Client.Unsent].
 //
 // It is given a block that is known to be posted. If the agent says that it never released that one, the batcher has
 // another source, and the agent's word is not taken again until it has restarted.
-func (c *Client) Check(ctx context.Context, postedNumber, postedTimestamp uint64) {
+//
+// An agent cannot tell that its file and its node have both gone back. So a process's word counts only for blocks above
+// those that the chain had when it started, which an earlier one may have released.
+func (c *Client) Check(ctx context.Context, postedNumber, postedTimestamp uint64, heightBy HeightBy) {
 	status, err := c.Status(ctx)
-	if status.Released.Excludes(postedNumber, postedTimestamp, time.Now()) {
-		c.disproved.Store(status.Released)
+	word := status.Released
+	if word.Excludes(postedNumber, postedTimestamp, time.Now()) {
+		c.disproved.Store(word)
+	}
+	if _, met := c.heightWhenMet(word); word != nil && !met {
+		started := time.Now().Add(-time.Duration(word.UptimeSeconds) * time.Second)
+		if height, known := heightBy(started); known {
+			c.met.Store(&meeting{word.Process, height})
+		}
 	}
 	c.checked.Store(&checkup{status, err, time.Now()})
+}
+
+func (c *Client) heightWhenMet(word *Released) (height uint64, met bool) {
+	last := c.met.Load()
+	if word == nil || last == nil || last.process != word.Process {
+		return 0, false
+	}
+	return last.height, true
 }
 
 // ServesReceipts is false if the last Check failed, or found that part of the agent off.
@@ -51,7 +79,7 @@ func (c *Client) ServesReceipts() bool {
 // bypassed reports whether a word comes from a process that has been found wrong.
 func (c *Client) bypassed(word *Released) bool {
 	disproved := c.disproved.Load()
-	return word != nil && disproved != nil && word.Timestamp == disproved.Timestamp
+	return word != nil && disproved != nil && word.Process == disproved.Process
 }
 
 // Describe returns what the last Check found, or nil before the first.
@@ -71,7 +99,7 @@ func (c *Client) Describe(sequencerMarked bool) *api.AgentStatus {
 	case !sequencerMarked:
 		d.Problems = append(d.Problems, "its word on unsent blocks is not used, as no node is marked as the chain's sequencer")
 	default:
-		d.SaysUnsent = true
+		_, d.SaysUnsent = c.heightWhenMet(word)
 	}
 	for _, trouble := range last.status.Troubles[:min(len(last.status.Troubles), maxTroubles)] {
 		d.Problems = append(d.Problems, fmt.Sprintf("it says %.400q", trouble)) // It goes to an operator's terminal.

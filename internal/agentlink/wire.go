@@ -42,8 +42,11 @@ type Status struct {
 //
 // The agent saves a height, but its file may be lost or old. Whatever an earlier process released was built before this
 // one started. So a block counts as released unless it is both higher than all that the agent knows of, and later than its start.
+// A validator adds a bound that needs no clock: see [Client.Check].
 type Released struct {
-	Height uint64 `json:"height"`
+	// Process is drawn at random at each start.
+	Process uint64 `json:"process"`
+	Height  uint64 `json:"height"`
 	// Timestamp is the agent's start by its own clock, or that of the first head that it saw if that is later.
 	Timestamp uint64 `json:"timestamp"`
 	// UptimeSeconds lets the validator date the start by its own clock too, in case the agent's is slow.

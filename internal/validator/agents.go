@@ -7,6 +7,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/verdict"
 )
 
 var (
@@ -27,8 +28,9 @@ func (v *Validator) keepCheckingAgents(ctx context.Context, f *following) {
 				c := v.replica.Load().Chain(i)
 				posted := c.At(c.Posted())
 				isOurs := func(number, timestamp uint64) bool { return f.digester.WillBeFirst(i, number, timestamp) }
+				heightBy := func(at time.Time) (uint64, bool) { return v.heightBy(ctx, i, chain.Watcher.Nodes(), at) }
 				checks.Go(func() {
-					agent.Check(ctx, posted.Number, posted.Time)
+					agent.Check(ctx, posted.Number, posted.Time, heightBy)
 					if agent.ServesDrafts() {
 						readers.Go(func() { chain.RPC.ReadAhead(ctx, agent, isOurs) })
 					}
@@ -37,6 +39,23 @@ func (v *Validator) keepCheckingAgents(ctx context.Context, f *following) {
 		}
 		checks.Wait()
 	}
+}
+
+// heightBy returns a height that a chain had not passed by some time. Its nodes have all that it has kept, and the
+// agreed state has what they have lost since.
+func (v *Validator) heightBy(ctx context.Context, chain int, nodes *verdict.Nodes, at time.Time) (uint64, bool) {
+	if nodes.Silent(verdict.Window{Since: at.Add(verdict.MaxLag), Now: time.Now()}) {
+		return 0, false
+	}
+	snapshot, err := v.quorum.Read(ctx)
+	if err != nil || chain >= len(snapshot.Network().Chains) {
+		return 0, false
+	}
+	height := snapshot.Chain(chain).Top()
+	for _, reading := range nodes.Readings {
+		height = max(height, reading.Tip.Number)
+	}
+	return height, true
 }
 
 func (g gauges) agent(chain string, agent *api.AgentStatus) {

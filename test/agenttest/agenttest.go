@@ -24,6 +24,7 @@ type Agent struct {
 	Paths *http.ServeMux
 
 	released atomic.Uint64
+	process  atomic.Uint64
 	silent   atomic.Bool
 }
 
@@ -47,6 +48,9 @@ func New(t testing.TB, chain message.ChainID) *Agent {
 // Release makes the agent say that the batcher has had the blocks up to a height.
 func (a *Agent) Release(height uint64) { a.released.Store(height) }
 
+// Restart makes the agent speak as a new process.
+func (a *Agent) Restart() { a.process.Add(1) }
+
 // Silence makes the agent take questions, and never answer them.
 func (a *Agent) Silence() { a.silent.Store(true) }
 
@@ -55,6 +59,6 @@ func (a *Agent) serveStatus(w http.ResponseWriter, r *http.Request) {
 		<-r.Context().Done()
 		return
 	}
-	released := &agentlink.Released{Height: a.released.Load(), UptimeSeconds: time.Now().Unix()}
+	released := &agentlink.Released{Process: a.process.Load(), Height: a.released.Load(), UptimeSeconds: time.Now().Unix()}
 	_ = json.NewEncoder(w).Encode(agentlink.Status{Released: released})
 }

@@ -40,7 +40,7 @@ func giveToBatcher(batch []*block) {
 
 func (a *agent) status() agentlink.Status {
 	return agentlink.Status{Released: &agentlink.Released{
-		Height: a.released, Timestamp: uint64(sched.Epoch.Add(a.startedAt).Unix()),
+		Process: uint64(a.startedAt), Height: a.released, Timestamp: uint64(sched.Epoch.Add(a.startedAt).Unix()),
 		UptimeSeconds: int64((now() - a.startedAt) / time.Second),
 	}}
 }

@@ -16,9 +16,20 @@ func besideAnAgent(t *testing.T) (n *network, v *node, agent *agenttest.Agent, n
 	v, agent = n.configure("validator-0"), agenttest.New(t, n.A.ID)
 	nodes = n.threeNodes(n.A, v)
 	v.follows(n.A).Agent = agent.Config
-	n.startWithPair(v)
+	v.start().takesAgentsWord(true)
+	_, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
 	saysSlowDown(v.endpoints[n.S])
 	return n, v, agent, nodes
+}
+
+// takesAgentsWord waits until the status says whether the word of A's agent counts.
+func (v *node) takesAgentsWord(want bool) {
+	v.t.Helper()
+	waitFor(v.t, fmt.Sprint("the agent's word to count: ", want), func() bool {
+		agent := v.status().Chains[0].Agent
+		return agent != nil && agent.SaysUnsent == want
+	})
 }
 
 // warns waits until a chain's gate warns of some blocks, such as "[A1 B1]".

@@ -79,6 +79,9 @@ func TestSyncStatusChangesOnlyInItsUnsafeHead(t *testing.T) {
 		r.resetting.Store(resetting)
 		want := opNode{r}.SyncStatus()
 		want.UnsafeL2 = referenceTo(blocks[2])
+		if !resetting {
+			want.CrossL2 = want.UnsafeL2
+		}
 		if got := batcher.poll(); got != want {
 			t.Errorf("got %+v, want %+v", got, want)
 		}

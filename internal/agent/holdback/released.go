@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
@@ -33,11 +34,12 @@ type savedHeight struct {
 // released knows the highest block that the batcher may have been given, by this process or an earlier one.
 //
 // The file covers the earlier ones, unless it is lost or old. The node's first head covers them too, unless the node has
-// gone back. So does the time of the start, unless the clocks are wrong. The word is false only if all three fail at once.
+// gone back. So does the time of the start, unless the clocks are wrong. Each validator adds a bound of its own.
 type released struct {
 	logger  *slog.Logger
 	now     func() time.Time
 	started time.Time
+	process uint64
 	// height never falls, even when the chain does: the batcher unloads nothing.
 	height atomic.Uint64
 	// timestamp is as in [agentlink.Released]. It is zero until the node's first head is in height.
@@ -64,7 +66,7 @@ func openReleased(dir string, logger *slog.Logger, now func() time.Time) (*relea
 	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s is in use by a running agent: %w", dir, err), folder.Close())
 	}
-	r := &released{logger: logger, now: now, started: now(), folder: folder}
+	r := &released{logger: logger, now: now, started: now(), process: rand.Uint64(), folder: folder}
 	switch r.saved, err = readHeight(filepath.Join(dir, releasedFile)); {
 	case errors.Is(err, format.ErrLater):
 		return nil, errors.Join(err, folder.Close())
@@ -113,7 +115,9 @@ func (r *released) bound() *agentlink.Released {
 		return nil
 	}
 	uptime := r.now().Sub(r.started)
-	return &agentlink.Released{Height: r.height.Load(), Timestamp: timestamp, UptimeSeconds: int64(uptime / time.Second)}
+	return &agentlink.Released{
+		Process: r.process, Height: r.height.Load(), Timestamp: timestamp, UptimeSeconds: int64(uptime / time.Second),
+	}
 }
 
 // raise must return nil before the batcher is shown a block of that height, or its hash.

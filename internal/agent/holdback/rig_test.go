@@ -154,6 +154,7 @@ func referenceTo(b *chaintest.Block) l2Reference {
 type opSyncStatus struct {
 	CurrentL1 blockID     `json:"current_l1"`
 	UnsafeL2  l2Reference `json:"unsafe_l2"`
+	CrossL2   l2Reference `json:"cross_unsafe_l2"`
 	SafeL2    l2Reference `json:"safe_l2"`
 }
 
@@ -163,6 +164,7 @@ func (n opNode) SyncStatus() opSyncStatus {
 	status := opSyncStatus{CurrentL1: blockID{uint64(n.rig.seconds.Load()), common.Hash{1}}}
 	if !n.rig.resetting.Load() {
 		status.UnsafeL2, status.SafeL2 = referenceTo(n.rig.chain.Head()), referenceTo(n.rig.safe.Load())
+		status.CrossL2 = status.UnsafeL2
 	}
 	return status
 }

@@ -32,7 +32,8 @@ func (m rollupMethods) Version(ctx context.Context) (json.RawMessage, error) {
 	return m.proxy.rollup.call(ctx, "optimism_version")
 }
 
-// SyncStatus changes only unsafe_l2, up to which op-batcher loads. By the other fields it decides what to post again.
+// SyncStatus changes only the unsafe heads. op-batcher loads up to unsafe_l2, and by the safe ones it decides what to
+// post again.
 func (m rollupMethods) SyncStatus(ctx context.Context) (syncStatus, error) {
 	p := m.proxy
 	status, err := p.readSyncStatus(ctx)
@@ -61,6 +62,9 @@ func (m rollupMethods) SyncStatus(ctx context.Context) (syncStatus, error) {
 		return nil, errNoReference
 	}
 	status["unsafe_l2"] = newest.whole
+	if status.reference("cross_unsafe_l2").Number > newest.Number {
+		status["cross_unsafe_l2"] = newest.whole
+	}
 	return status, p.released.raise(newest.Number)
 }
 
