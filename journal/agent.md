@@ -37,6 +37,7 @@ So the word needs three bounds at once, and each covers a failure of the other t
 | dated after the process's start, by the agent's clock and by the validator's | both clocks are slow, or the chain dates its blocks further ahead than they are held |
 
 `TestARestartedAgentNeverCallsASentBlockUnsent` leaves each one standing in turn. The price: no word for blocks from before a restart, and none for a chain until its timestamps reach the agent's start.
+All three can fail at once, so each validator adds [a bound that needs no clock](breaking-quick-paths.md).
 
 `sole_source` is the operator's word, and a spare URL in op-batcher's list makes it false in silence. So validators test it: a posted block that the agent calls unsent ends their belief in that process.
 
