@@ -58,8 +58,8 @@ These are rough: one run each, on four cores of a busy machine. The single decis
 | Part | Before | After |
 |---|---|---|
 | The table, in `BenchmarkDecide`: ns a message at 12 chains; at 120 | 1,160; 1,180 | 395; 486 |
-| Hashing a batch together, and a loop that only loads entries. The benchmark's claims also became contiguous, as a frame's are, which is about 60 ns of this. | 395; 486 | 273; 248 |
-| Deciding, in a profile of `real-peak`: cores in all | 0.42 | 0.17 |
+| Hashing a batch together, and a loop that only loads entries. The benchmark's claims also became contiguous, as a frame's are, which gave some of this. | 395; 486 | 273; 248 |
+| Deciding, in a profile of `real-peak`: cores in all. Only the second run had agents. | 0.42 | 0.17 |
 
 These followed from profiles, and their gain was not measured. The figure is the most that each can save.
 
