@@ -146,9 +146,24 @@ func (r *run) shareCores() error {
 		simulated = append(simulated, r.store)
 	}
 	for _, n := range simulated {
-		n.program.CPUs = cpus[:spare]
+		n.program.CPUs = r.coresOf(n, cpus[:spare])
 	}
 	return nil
+}
+
+// coresOf returns a process's part of the cores that the validators have left. Under a load that fills those, the entry
+// points get a third to themselves. Otherwise, once they fall behind, their many threads starve the chains.
+// See journal/quick-simulator.md.
+func (r *run) coresOf(n *node, spare []int) []int {
+	const heavyLoad = 200_000 // messages a second
+	if r.Workload.Traffic.MessagesPerSecond < heavyLoad || r.Hosts != nil || len(spare) < 3 {
+		return spare
+	}
+	third := (len(spare) + 2) / 3
+	if n.name.Role() == workload.RoleEntry {
+		return spare[:third]
+	}
+	return spare[third:]
 }
 
 // local returns those of the named nodes that this machine runs.
