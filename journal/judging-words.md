@@ -38,7 +38,8 @@ The strict check does not know derived chains. Meridian has no derived node that
 
 ## What the first runs found
 
-These ran three to five at a time on five cores of a busy machine, as each feature arrived.
+56 seeds from 500000 up ran 65 times, three to five at a time on five cores of a busy machine. Each ran on the features that there were by then, so few ran on the last commit.
+Two still failed in the last round, and are the last two rows here.
 
 | In | Seed | What |
 |---|---|---|
@@ -49,3 +50,5 @@ These ran three to five at a time on five cores of a busy machine, as each featu
 | The strict check | 500004 | A block that consumed its own chain's log was dead for ever after a flap. |
 | The strict check | 500014 | It did not let a consumer fall that came between a log's reappearance and the notice. |
 | The strict check | 500004, 500046, `words.yaml` | It refused three true causes: a source that Belay never agreed on, a cycle through a forged block, and a block felled by a false word. |
+| Belay | 500039 | A derived chain ignored its notice. Its fallen blocks were shown as local-unsafe again, and two more notices felled them. |
+| The strict check, by one reading | 500064 | Rolled-back blocks returned by their batch, and one status showed them before a notice felled them for another cause. It counts a return only if the block is truly sound. |

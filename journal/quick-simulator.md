@@ -116,3 +116,30 @@ The bluffing validator fell behind after that rollback too, so the 86% is not th
 - The client's binary stream, for up to 3 cores.
 - Building a block's plain logs before its checks are answered. That is two thirds of the work, which now must fit in half a block time.
 - Handing blocks to replicas in the same process without JSON, for 0.3 core, and giving the judge no tags for logs that nobody names, for about as much.
+
+## With the check stream, and plain logs built ahead
+
+A profile of 30 chains at 100,000 messages a second, without AVX-512 and with nobody reading receipts, took 0.93 core. Half of it was Keccak, and handing blocks to replicas only 6%. So little can be saved
+without making receipts lighter than real ones. Instead the work is spread: a block's plain logs are built from three quarters of a block time ahead, and only what it consumes must wait for its checks.
+
+These are single runs of 3cc80e51, with agents, on 32 virtual cores of an AMD EPYC of family 25, with no AVX-512. The host took at most 30 core-seconds from each. `scripts/measure.sh WORKLOAD --agents --duration 30s` ran them,
+but for 40 s of `stock-peak.yaml`. None had a violation. Times are in ms.
+
+| | Valid | Cores: chains; entry points | Late at the p99: checks; nodes; blocks | `check_ms` p50; p99 | Cores: validators; agents; pushing |
+|---|---|---|---|---|---|
+| `real-peak.yaml` | yes | 1.16; 0.98 | not late | 2.5; 7.5 | 2.72; 0.37; 0.11 |
+| `stock-peak.yaml` | yes | 1.37; 1.00 | not late | 2.5; 7.7 | 3.03; 0.44; 0 |
+| `target.yaml` | no: 67% of messages offered | 4.5; 6.9 | 1,006; 65; 17,139 | 496; 44,107 | 12.8; 1.7; 0.4 |
+| The same, nothing built or pushed ahead | no: 96% of checks offered | 3.9; 7.9 | 1,605; 40; 7,966 | 1,939; 44,107 | 14.3; 1.3; 0.3 |
+| The same as the first, entry points on 4 cores of their own | no: 98% of checks offered | 6.0; 3.9 | 1,410; 17; 1,302 | 48; 46,357 | 13.8; 2.4; 0.7 |
+
+**`real-peak.yaml` now fits in 2.5 cores. The target is still not offered whole.** Belay and the simulator fall behind together, and these runs do not show which does so first.
+Nor do they show what building ahead gains, as both runs collapsed.
+
+An entry point that is behind takes every core, and there are twelve. That is the likely reason why blocks were 17 s late, and 1.3 s once the entry points were kept apart. They filled their 4 cores, so from 200,000 messages a second
+they now get a third of the simulator's, which is 5 here. That was not measured.
+
+## The two violations, again
+
+Under this simulator, de916af3 broke `verdict/invalid-only-if-false` in three of four short runs of `cascades-leader.yaml`, on a busy machine. In the two that were kept, it said `no-such-log` just after a notice,
+at the heights that chains were rebuilding. The present validator broke that rule in none of 65 chaos runs. That is probably the cause of the two above, but their folder is gone.
