@@ -158,6 +158,10 @@ func TestDerived_WhatRestsOnASilentChainGetsRetryUntilThatIsAbandoned(t *testing
 
 	v.endpoints[n.A].Hold(chaintest.Everything)
 	check := checkOf(b1.Message(0), api.CrossSafe)
+	time.Sleep(time.Second) // A healthy node may trail by that much.
+	if got := v.ask(check); got == "valid cross-safe" {
+		t.Error("B1 is cross-safe, though A has been unheard for a second")
+	}
 	eventually(t, "the answer", "retry unconfirmed", func() string { return v.ask(check) })
 	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
 	v.says(b1.Message(0), "valid cross-safe")
