@@ -152,7 +152,10 @@ func (w *world) awaitsIdleSource(b *block) (awaits bool) {
 // It has then built a new block, even if it did so before it last left this one.
 func (w *world) hasShownRivalSince(b *block, at time.Duration) bool {
 	return slices.ContainsFunc(w.blocks, func(other *block) bool {
-		return other.chain == b.chain && other.Number == b.Number && other != b && other.leftAt >= at
+		isRival := other.chain == b.chain && other.Number == b.Number && other != b
+		// Going back to a block that a notice had rolled back is only a doubt.
+		wasDropped := other.undone() && other.undoneAt < at
+		return isRival && other.leftAt >= at && !wasDropped
 	})
 }
 

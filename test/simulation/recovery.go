@@ -52,7 +52,7 @@ func (w *world) lookForRecovery(lacking map[*machine]*lack) (recovered bool) {
 		if lacking[m] == nil || m.retired {
 			continue
 		}
-		if recovered = false; now() > w.storm.endsAt+recoveryWithin+w.creditIsFinalWithin() {
+		if recovered = false; now() > w.storm.endsAt+recoveryWithin+w.creditIsFinalWithin(lacking[m]) {
 			w.violate("recovery", lacking[m].rule, "%s %s", m.name, lacking[m].detail)
 		}
 		m.client(func(m *machine) {
