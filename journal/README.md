@@ -104,5 +104,6 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [Capacity, return and history](capacity.md): finding a validator's limit, and what set it.
 - [Hunting with chaos](hunting-with-chaos.md): three times the faults, power loss, and a slow disk.
 - [Judging doubts](judging-doubts.md): how the four judges time a wait, and forbid a notice that has no proof.
+- [Reviewing the judges](reviewing-the-judges.md): which allowances the contract bears out, and the wrong answer that one hid.
 - [Simulating whole clusters](simulation.md): the real validator under a seeded scheduler, and what still has a stand-in.
 - [Moving code](moves.md): taking `validator` apart, with the same simulated traces before and after; and the side files.

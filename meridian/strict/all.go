@@ -30,7 +30,7 @@ const (
 	workloads = "meridian/strict/workloads"
 )
 
-const promiseCount = 69
+const promiseCount = 76
 
 // What each kind of run takes, in tenths of a core.
 const sceneCost, operatorCost, chaosCost, workloadCost, floodCost, peakCost = 6, 7, 20, 27, 50, 80
@@ -101,6 +101,9 @@ func (c *campaign) jobs(size int, cores int64) (jobs []job) {
 		jobs = append(jobs, c.workload("validators", seed, workloadCost), c.workload("settlement", seed, workloadCost), c.workload("five", seed, workloadCost))
 		jobs = append(jobs, c.workload("isolation", seed, floodCost), c.workload("words", seed, workloadCost))
 		jobs = append(jobs, c.workload("words", seed+uint64(size), workloadCost, "--agents", "--announce-rewinds=false"))
+		jobs = append(jobs, c.workload("words", seed+2*uint64(size), workloadCost, "--agents", "--json"))
+		jobs = append(jobs, c.workload("validators", seed+uint64(size), workloadCost, "--json"))
+		jobs = append(jobs, c.workload("derived", seed, workloadCost, "--agents"))
 	})
 	seeds(1, func(seed uint64) { jobs = append(jobs, c.machines(seed)...) })
 	seeds(4, func(seed uint64) { jobs = append(jobs, c.scene(fmt.Sprint("operations-", seed), operatorCost)) })
@@ -114,7 +117,11 @@ func (c *campaign) jobs(size int, cores int64) (jobs []job) {
 			fmt.Println("Left out upgrade: it needs an earlier release's program in " + formerVariable + ".")
 			continue
 		}
-		jobs = append(jobs, c.scene(s.name, operatorCost))
+		cost := int64(operatorCost)
+		if s.name == "stream" {
+			cost = floodCost
+		}
+		jobs = append(jobs, c.scene(s.name, cost))
 	}
 	for _, s := range scenes {
 		jobs = append(jobs, c.scene(s.name, sceneCost))
@@ -184,12 +191,25 @@ func (c *campaign) workload(name string, seed uint64, cost int64, flags ...strin
 func (c *campaign) meridian(dir string, log io.Writer, args ...string) (findings, error) {
 	_ = c.command(log, "meridian", append(args, "--out", dir)...).Run() // Its report says what went wrong, if it got that far.
 	f, err := judgeFolder(dir, log)
-	if errors.Is(err, errDerived) {
+	derived := errors.Is(err, errDerived)
+	if derived {
 		f = findings{}
 	} else if err != nil {
 		return nil, err
 	}
-	return f, f.addReport(filepath.Join(dir, "report.json"))
+	err = f.addReport(filepath.Join(dir, "report.json"))
+	held := f.failure() == nil
+	for rule, applies := range map[string]bool{
+		ruleOnStream:    !slices.Contains(args, "--json"),
+		ruleInJSON:      slices.Contains(args, "--json"),
+		ruleWithAgents:  slices.Contains(args, "--agents") || slices.Contains(args, "--agents=true"),
+		ruleWithDerived: derived,
+	} {
+		if applies && (err == nil || !held) {
+			f.broke(rule, held)
+		}
+	}
+	return f, err
 }
 
 // judgesRules gives the promises that each rule of meridian's judge tests, as the list has them.
@@ -205,13 +225,19 @@ var judgesRules = map[string]string{
 	"no-rebuild-for-an-abandon": "P51", "halt-in-a-flood": "P53", "notice-in-a-flood": "P53", "sequencers-checks-in-a-flood": "P53",
 	"no-retry-for-another-chain": "P54", "chains-keep-sealing": "P54", "no-retry-for-a-slow-validator": "P53",
 	"no-notice-for-a-doubt": "P8 P48 P49", "replicas-alone-keep-nothing-valid": "P22 P45",
-	"unsent-within-300-ms": "P4 P50", "announcement-reply-true": "P50",
+	"unsent-within-300-ms": "P4 P50 P72", "announcement-reply-true": "P50",
 }
 
 const (
 	ruleSpeed  = "P10 check p99 is at most 50 ms at the brief's load"
 	ruleMemory = "P55 under load and floods, memory stays within its bound"
 	ruleReadme = "P69 the README's console lines give what it shows"
+
+	// These count whole runs.
+	ruleOnStream    = "P70 a whole run keeps every promise, with its checks on the stream"
+	ruleInJSON      = "P70 a whole run keeps every promise, with its checks in JSON"
+	ruleWithAgents  = "P73 a whole run keeps every promise, with agents"
+	ruleWithDerived = "P74 a whole run keeps every promise, with derived chains"
 )
 
 func (f findings) addReport(path string) error {

@@ -21,6 +21,7 @@ type announcer struct {
 	*operator
 	keyOf  map[*chain]string
 	number uint64 // of A's last announcement
+	unsent bool   // what A says of its blocks
 }
 
 // keyFor issues a sequencer's key.
@@ -52,6 +53,9 @@ func (a *announcer) send(c *chain, result any, method string, params ...any) {
 
 func (a *announcer) announceAs(number uint64, first, last *built) (reply api.AnnounceReply) {
 	options := map[string]any{"number": hexutil.Uint64(number)}
+	if a.unsent {
+		options["unsent"] = true
+	}
 	a.send(a.A, &reply, "belay_announceRewind", first.Block, last.Block, options)
 	return reply
 }
@@ -80,7 +84,7 @@ func (a *announcer) drop(head *built, meanwhile func()) (notice uint64) {
 	group.Go(func() { time.Sleep(300 * ms); meanwhile() })
 	call := &history.Announce{Sent: history.Now(), Chain: a.A.index, First: head.parent.Block, Last: head.Block}
 	reply := a.announce(head.parent, head)
-	call.Acked = history.Now()
+	call.Acked, call.Unsent, call.Reply = history.Now(), a.unsent, reply
 	a.history.Write(call)
 	group.Wait()
 	a.expect(ruleAnnounced, "the outcome for dropped blocks", reply.Outcome, api.OutcomeRolledBack)
@@ -112,17 +116,21 @@ func (a *announcer) consumeLate(source *built, notice uint64) {
 	a.expect(ruleAnnounced, "a late consumer with nextNotice, while its source is idle", report.Standing, "invalid")
 }
 
-func tryAnnouncements(o *operator) {
-	o.warmUp()
-	a := &announcer{operator: o, keyOf: map[*chain]string{o.A: o.keyFor(o.A), o.B: o.keyFor(o.B)}}
-	leader := func() int { return max(0, slices.Index(o.names, o.node(0).Leader)) }
+func (a *announcer) dropAsVotersFail() {
+	leader := func() int { return max(0, slices.Index(a.names, a.node(0).Leader)) }
 	for _, fault := range []func(){
-		func() { o.newDisks(leader()) },
-		func() { o.paused(o.names[leader()], wait(3*sec)) },
-		func() { o.kill(o.seats...)() },
+		func() { a.newDisks(leader()) },
+		func() { a.paused(a.names[leader()], wait(3*sec)) },
+		func() { a.kill(a.seats...)() },
 	} {
 		a.whileIdle(func(head *built) { a.drop(head, fault) })
 	}
+}
+
+func tryAnnouncements(o *operator) {
+	o.warmUp()
+	a := &announcer{operator: o, keyOf: map[*chain]string{o.A: o.keyFor(o.A), o.B: o.keyFor(o.B)}}
+	a.dropAsVotersFail()
 	a.whileIdle(func(head *built) {
 		notice := a.drop(head, func() {})
 		time.Sleep(500 * ms) // until B has obeyed

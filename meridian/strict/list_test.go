@@ -15,6 +15,7 @@ func TestTheListOfPromisesIsFrozen(t *testing.T) {
 	path := filepath.Join("../..", listFile)
 	must(readPromises(path))
 	preface, list, _ := strings.Cut(string(must(os.ReadFile(path))), "\n## The brief and the user\n")
+	list, _, _ = strings.Cut(list, "\n## Added since\n")
 	_, changes, _ := strings.Cut(preface, "\n## What the contract has changed since\n")
 	if sum := fmt.Sprintf("%x", sha256.Sum256([]byte(changes))); sum != "3081773322b906e6b749fc7dae59c9dbe7aedd7af8176dbf37857d83de38af07" {
 		t.Errorf("the table of changes in %s has changed. It follows the contract, and nothing else", listFile)

@@ -275,7 +275,7 @@ func (o *operator) askForOldLogs() {
 		}
 		for _, v := range o.running() {
 			for _, b := range []*built{final.below(int(final.Number) - 1), final} {
-				valid := func() bool { return o.ask(v, sec, question{b.logs[:1], api.Finalized})[0] }
+				valid := func() bool { return o.ask(v, sec, question{messages: b.logs[:1], level: api.Finalized})[0] }
 				got := valid()
 				for ; !got && time.Now().Before(deadline); got = valid() {
 					time.Sleep(100 * ms)

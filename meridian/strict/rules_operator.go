@@ -40,13 +40,18 @@ const (
 	ruleTakeover      = "P14 P41 given-up voters fall silent before the new cluster is confirmed or halts"
 	ruleCopied        = "P14 P41 a restore has every notice of the store's copy"
 	ruleUpgraded      = "P43 an earlier release's folders open whole, with the same notices"
+	ruleStream        = "P70 each check on the stream gets exactly one answer"
+	ruleOverload      = "P53 P71 a flood on the stream refuses no sequencer's check, and delays no halt by 2 s"
+	ruleUnsent        = "P4 P50 P72 unsent blocks fall within 300 ms, unless their batch has been read"
+	ruleCleanRestart  = "P39 P75 service is back within 5 s of a clean restart beside a dead voter"
+	ruleSkip          = "P76 after a crash or a lost disk, a voter waits for the dead one, or for the operator's word"
 	ruleAdmin         = "P36 P39 with a quorum, an operator's call is acknowledged and a validator gets ready"
 )
 
 var expectations = []string{
 	ruleContradiction, ruleCommands, ruleMembers, ruleRefuses, ruleIndex, ruleRation, ruleTLS, ruleOldLogs, ruleAdds,
 	ruleOversize, ruleClients, ruleExposure, ruleRing, ruleKept, ruleAnnounced, ruleTakeover, ruleCopied, ruleUpgraded,
-	ruleAdmin,
+	ruleStream, ruleOverload, ruleUnsent, ruleCleanRestart, ruleSkip, ruleAdmin,
 }
 
 func (j *judge) judgeOperations(f findings) {

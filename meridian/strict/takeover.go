@@ -62,7 +62,7 @@ func (o *operator) lastVouches(v int, until moment) (last moment) {
 	o.do(func() { final = o.finalHead(o.A).below(int(o.finalHead(o.A).Number) - 1) })
 	for ; history.Now() < until; time.Sleep(20 * ms) {
 		sent := history.Now()
-		if o.ask(v, 300*ms, question{final.logs[:1], api.LocalUnsafe})[0] {
+		if o.ask(v, 300*ms, question{messages: final.logs[:1], level: api.LocalUnsafe})[0] {
 			last = sent
 		}
 		gates, sent, _ := request[api.Gate](o.world, v, 300*ms, "belay_gate", []any{hexutil.Uint64(o.B.id())})

@@ -203,7 +203,7 @@ func (u *upheaval) drawCause(r *rand.Rand) {
 func (u *upheaval) mayConsume() bool {
 	var final *built
 	u.do(func() { final = u.finalHead(u.D).below(1) })
-	return u.ask(u.anyValidator(), 500*ms, question{final.logs[:1], api.CrossUnsafe})[0]
+	return u.ask(u.anyValidator(), 500*ms, question{messages: final.logs[:1], level: api.CrossUnsafe})[0]
 }
 
 // void asks for a block to be voided, posted or not. It may be refused.
