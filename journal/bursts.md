@@ -1,7 +1,7 @@
 # Bursts of receipts, and 1,200 chains
 
 After a rollback five blocks deep, every chain publishes five blocks at once. With a transaction for each log that is about 1 GB of receipts at peak, and 10 GB at ten times that.
-This is what broke on [machines whose links carry 60 to 230 MB/s a stream](../docs/performance.md#the-machines), in the order in which it was found. Each figure is from one run, with a profile or the
+This is what broke on [machines whose links carry 60 to 230 MB/s a stream](performance-to-de916af3.md#the-machines), in the order in which it was found. Each figure is from one run, with a profile or the
 validators' counters, and most steps changed several things at once.
 
 ## A full link made more work

@@ -1,7 +1,7 @@
 # Capacity, return and history
 
 **Problem.** How many checks a validator takes while peak's ingest goes on, how soon one comes back, and what an index
-larger than memory costs. [Performance](../docs/performance.md#capacity) has the results and the machines. This is what
+larger than memory costs. [Performance](performance-to-de916af3.md#capacity) has the results and the machines. This is what
 was found on the way. The figures are single runs unless more are given.
 
 ## Measuring

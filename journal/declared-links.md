@@ -4,7 +4,7 @@
 85 MB for the busiest chain of `real-peak.yaml`. So a rollback 150 ms after a block waited for the largest consumer's receipts, and took a second notice.
 
 **The choice** was between waiting for the digest, and letting the sequencer say what it consumes as it seals. Both are in the code, since a sequencer
-that tells Belay nothing must still be told. These are the worst cascades of single runs between machines ([which](../docs/performance.md#the-machines)):
+that tells Belay nothing must still be told. These are the worst cascades of single runs between machines ([which](performance-to-de916af3.md#the-machines)):
 
 | | Waiting for the digest | With declared links (d63061a) |
 |---|---|---|

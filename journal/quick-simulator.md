@@ -58,7 +58,7 @@ In an outage of all validators at peak, the entry points take 15 to 18 cores, un
 ## The baseline: de916af3 under this simulator
 
 The simulator was f9a5aa4b with [a patch](experiments/simulator-for-de916af3.patch) for de916af3's announcements. The machine had 32 virtual cores of an AMD EPYC of family 25, with no AVX-512.
-*Stolen* is the time that its cores waited for the host's. Times are in ms. [Performance](../docs/performance.md#one-machine) has the commands.
+*Stolen* is the time that its cores waited for the host's. Times are in ms. [Performance](performance-to-de916af3.md#one-machine) has the commands.
 
 | | `real-peak.yaml` | The same, old simulator | `peak.yaml` | `target.yaml` |
 |---|---|---|---|---|

@@ -1,4 +1,4 @@
-// Command charts draws the charts of docs/performance.md from the measurements in docs/charts/data.
+// Command charts draws the charts of journal/performance-to-de916af3.md from the measurements in docs/charts/data.
 //
 // A file there is named MODE-*.json, and holds one run: a list with each validator's
 // output of `meridian capacity --out`, as `jq -sc .` joins them.
