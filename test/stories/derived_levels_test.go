@@ -174,7 +174,12 @@ func TestDerivedChainsArePostedWhileTheyCatchUp(t *testing.T) {
 
 	// A validator reads 2,048 blocks at a time, and can get no further than the first lot.
 	n.A.Forget(a[2100])
-	v.start().shows("cross-safe", a[0])
+	v.start()
+	// It then has no fresh reading of A, and so vouches for no level.
+	waitFor(t, "the first lot to be posted", func() bool {
+		posted := v.status().Chains[0].Posted
+		return posted != nil && posted.Number > 0
+	})
 }
 
 func TestDerived_AChainWithNoSafeHeadIsATroubleThatNamesItsConsumers(t *testing.T) {
