@@ -26,3 +26,7 @@ Meridian pushes two thirds of a block 1.5 s early. A sequencer that executes eve
 
 `restarts` and `stream` held. `unsent` missed its 300 ms, with 112 to 377 ms, while it shared three cores with `stream`'s flood on a machine at a load of 130. Without the flood it took 13 to 26 ms.
 The whole check now counts `stream` as five cores. That run also showed a mistake of the scene: it took its cursor from a status, which did not come in time while settlement was paused.
+
+`TestDerivedChainsArePostedWhileTheyCatchUp` waited for cross-safe on a chain that could no longer be read, so it passed only within those 8 s. It now waits for the posted head.
+
+The strict check accuses Belay wrongly in chaos seed 500064, of P19. Blocks fell on a false word, rightly returned under a new block, and fell with a source 0.8 s later. The rule sees a return only of sound blocks. It is not mended.
