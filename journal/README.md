@@ -32,6 +32,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [Old voters and full disks](old-voters-and-full-disks.md): seven cases, and what retry or refusal cures in each.
 - [Elections with no deadline](elections.md): voters say whom they back, so that no wait grows.
 - [A clean restart beside a dead voter](clean-restart.md), the operator's word after a crash, and full disks.
+- [Trying to break the barrier, restarts and the check stream](breaking-the-log.md): three losses after a skip, and what held.
 - [The roll call](roll-call.md): replacing a silent leader at once, when a notice waits.
 - [The cascade's path](cascade-path.md): each step from a rewind to the last chain, beside its floor.
 - [A paced read barrier](paced-barrier.md), and cheap streams between peers.

@@ -130,7 +130,7 @@ func (e *Engine) learnFrom(s *Status) {
 }
 
 // runsItsHistory reports whether a validator runs in the generation that began its history. A bootstrap needs every
-// voter's report. So a voter that still runs in an earlier history was started twice, or was given up by a restore.
+// voter's report. So a voter that still runs in an earlier history was skipped, started twice, or given up by a restore.
 func (s *Status) runsItsHistory() bool {
 	return s.Role != Waiting && s.Generation == s.Membership.History.Name
 }

@@ -68,15 +68,15 @@ func (l *Log) Roster() Roster {
 	return l.Checkpoint.Roster
 }
 
-// agreedMembership returns that of the last roster but one. A leader proposes a roster only once the one before is committed.
-func (l *Log) agreedMembership() Membership {
+// agreedRoster returns the last roster but one. A leader proposes a roster only once the one before is committed.
+func (l *Log) agreedRoster() Roster {
 	agreed, last := l.Checkpoint.Roster, l.Checkpoint.Roster
 	for _, e := range l.Entries {
 		if roster, ok := RosterIn(e); ok {
 			agreed, last = last, roster
 		}
 	}
-	return agreed.Membership
+	return agreed
 }
 
 // Extend adds entries as a [Write] gives them: they replace any that the log has from their first index on.

@@ -60,7 +60,8 @@ type resumption struct {
 func (e *Engine) Stop(now time.Time) bool {
 	e.setTime(now)
 	m := e.member
-	if m == nil || !m.serving || !m.self().Votes || len(m.roster.Membership.Voters) == 1 {
+	hasServed := m != nil && (m.serving || m.resumed != nil)
+	if !hasServed || !m.self().Votes || len(m.roster.Membership.Voters) == 1 {
 		return false
 	}
 	e.stopping = &stopping{member: m, until: now.Add(ticketTimeouts * e.cfg.Timeout), record: CleanStop{

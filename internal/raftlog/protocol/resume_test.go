@@ -56,6 +56,20 @@ func TestCleanRestartBesideDeadVotersIsServedAgain(t *testing.T) {
 	}
 }
 
+func TestCleanRestartMayBeRepeatedBeforeTheVoterServes(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 3, 0)
+	kill(v[0])
+	w.result(v[1].append("a halt"))
+	v[1].stop()
+	w.run(time.Second)
+	start(v[1])
+	w.await("it has resumed", func() bool { return w.counts["resuming"] == 1 })
+	v[1].stop()
+	start(v[1])
+	w.wantAppendWithin(time.Second, v[1])
+}
+
 func TestCleanRestartNeedsTheVeryDiskThatStopped(t *testing.T) {
 	t.Parallel()
 	for name, spoil := range map[string]func(v, witness *validator){

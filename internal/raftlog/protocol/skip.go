@@ -9,7 +9,10 @@ import (
 
 // A bootstrap waits for every voter, as the others' disks may be old. An operator who knows that they are not may have it
 // skip some. Those count as voters that have lost their logs. So most voters still take part, and one of them holds each
-// acknowledged record. If the skipped ones still run, they are too few to confirm any answer.
+// acknowledged record. If the skipped ones still run, they are too few to confirm any answer, and nobody joins them.
+
+const skippedAQuorum = "the skipped voters were a quorum while others were rejoining, so they may hold records " +
+	"that no other has; start one of them or, if they are lost for good, stop this voter and run `belay recover`"
 
 // Skip gives the operator's word for some voters, in place of any given before. With none, it takes that back.
 func (e *Engine) Skip(now time.Time, voters []string) error {
@@ -40,4 +43,39 @@ func (e *Engine) isSkipped(name string) bool {
 	}
 	hasWord := slices.Contains(e.skips, name) || slices.ContainsFunc(names(e.state.Membership.Voters), skips)
 	return hasWord && name != e.cfg.Name && e.heard(name) == nil
+}
+
+// skipsAQuorum reports whether the skipped voters could have agreed a record alone, by this voter's log.
+// Voters that are rejoining have no vote, and a cluster serves so long as most have one. So two of five can be a quorum.
+func (e *Engine) skipsAQuorum() bool {
+	log, voters := e.wait.log, names(e.state.Membership.Voters)
+	fewestVotes := len(voters)/2 + 1
+	skipped := slices.DeleteFunc(voters, func(name string) bool { return !e.isSkipped(name) })
+	if log == nil || 2*len(skipped) <= fewestVotes {
+		return false
+	}
+	isSkipped := func(m Member) bool { return slices.Contains(skipped, m.Name) }
+	return log.Roster().quorum(isSkipped) || log.agreedRoster().quorum(isSkipped)
+}
+
+// A skipped voter may have begun a bootstrap of its own, and lead a cluster of one. The later claim must win.
+
+// promisedToShun reports whether a voter runs in an unfinished bootstrap, earlier than one that this voter has agreed to.
+func (e *Engine) promisedToShun(s *Status) bool {
+	return !s.runsItsHistory() && e.state.Promise > s.Term
+}
+
+// isOutbid reports whether the member's bootstrap is unfinished, and a voter has agreed to a later one.
+func (e *Engine) isOutbid() bool {
+	m := e.member
+	return m.roster.Bootstrapping && slices.ContainsFunc(names(e.state.Membership.Voters), func(name string) bool {
+		switch s := e.heard(name); {
+		case s == nil || s.Generation == m.generation:
+			return false
+		case s.Report != nil:
+			return s.Report.Term > m.term
+		default:
+			return s.Term > m.term
+		}
+	})
 }

@@ -1,10 +1,13 @@
 package protocol_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/raftlog/protocol"
 )
 
 func (v *validator) skip(names ...string) (err error) {
@@ -57,4 +60,153 @@ func TestSkipNeedsMostVotersAndTheirLogs(t *testing.T) {
 	v[1].disk = disk{}
 	start(v[1])
 	w.wantWaiting(v[1])
+}
+
+// A voter that bootstraps leads a cluster of one, so it needs no quorum to go on leading once it has been skipped.
+func TestSkipLosesNothingThoughTheSkippedVoterHadBegunABootstrap(t *testing.T) {
+	t.Parallel()
+	for name, meet := range map[string]func(w *world, skipped *validator, rest []*validator){
+		"it meets both": func(*world, *validator, []*validator) {},
+		"it meets both after they restart": func(_ *world, _ *validator, rest []*validator) {
+			kill(rest...)
+			rest[0].run(time.Second)
+			start(rest...)
+		},
+		"it meets one that restarts": func(w *world, skipped *validator, rest []*validator) {
+			kill(rest[0])
+			clear(w.cut)
+			w.cutBetween(rest[1], skipped)
+			w.cutBetween(rest[1], rest[0])
+			start(rest[0])
+			w.run(5 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, all := serving(t, 3, 0)
+			skipped, rest := w.skipABootstrapper()
+			w.awaitServing(rest...)
+			_ = rest[0].skip()
+			w.result(rest[0].append("a halt"))
+			meet(w, skipped, rest)
+			clear(w.cut)
+			w.awaitServing(all...)
+			w.wantAll(all...)
+		})
+	}
+}
+
+func TestSkipLetsOnlyTheLaterOfTwoBootstrapsFinish(t *testing.T) {
+	t.Parallel()
+	w, all := serving(t, 3, 0)
+	skipped, rest := w.skipABootstrapper()
+	earlier := skipped.engine.Status().Generation
+	leads := func(v *validator) bool { return v.engine.Status().Role == protocol.Leading }
+	w.await("another has bootstrapped", func() bool { return slices.ContainsFunc(rest, leads) })
+	later := rest[slices.IndexFunc(rest, leads)]
+	clear(w.cut)
+	for _, v := range all {
+		w.cutBetween(later, v)
+	}
+	if w.run(5 * time.Second); skipped.engine.Status().Membership.History.Name == earlier {
+		w.fail("the earlier bootstrap has finished")
+	}
+	clear(w.cut)
+	w.awaitServing(all...)
+	w.wantAll(all...)
+}
+
+// skipABootstrapper restarts three voters, cuts off the one that bootstraps, and has the others skip it.
+func (w *world) skipABootstrapper() (skipped *validator, rest []*validator) {
+	kill(w.validators...)
+	start(w.validators...)
+	skipped, rest = w.leader()
+	w.cutBetween(skipped, rest[0])
+	w.cutBetween(skipped, rest[1])
+	w.run(5 * time.Second)
+	if err := rest[0].skip(skipped.name); err != nil {
+		w.fail("%v", err)
+	}
+	return skipped, rest
+}
+
+// Voters that are rejoining have no vote. So two of five can be a quorum, and alone hold a record.
+func TestSkipWaitsForVotersThatWereAQuorum(t *testing.T) {
+	t.Parallel()
+	w, all := serving(t, 5, 0)
+	leader, rest := w.leader()
+	slow, other := rest[2], rest[3]
+	for _, full := range rest[:2] {
+		kill(full)
+		full.diskFull = true
+		start(full)
+		w.run(time.Second)
+	}
+	slow.writeTime = time.Second
+	index := w.result(leader.append("a halt")).Index
+	leader.ask(func(*cluster.Snapshot) {})
+	w.await("the halt is shown", func() bool { return w.confirmed >= index })
+	kill(all...)
+	rest[0].diskFull, rest[1].diskFull, slow.writeTime = false, false, ms
+	start(rest[:3]...)
+	w.run(time.Second)
+	if err := slow.skip(leader.name, other.name); err != nil {
+		w.fail("%v", err)
+	}
+	w.run(5 * time.Second)
+	start(leader, other)
+	w.awaitServing(all...)
+	w.wantAll(all...)
+}
+
+// The operator skips whoever is silent, and no disk goes back. Faults come thickest during bootstraps.
+func TestSkipsInAStormLoseNothing(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds/4; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := storm{world: newWorld(t, seed, 3+int(seed%2)*2, 1)}
+			start(s.validators...)
+			s.awaitServing(s.validators...)
+			s.load(0)
+			faults := []func(*validator){
+				s.crash, s.crashAll, s.freeze, s.slowDisk, s.fillDisk, s.partition, s.weather,
+				s.isolateLeader, s.isolateLeader, s.skipSilent, s.skipSilent, s.skipSilent, s.skipSilent,
+			}
+			for ; s.now < 20*time.Second; s.run(s.upTo(400 * ms)) {
+				faults[s.random.IntN(len(faults))](s.any())
+			}
+			s.heal()
+			s.awaitServing(s.validators...)
+			s.wantAll(s.validators...)
+		})
+	}
+}
+
+// isolateLeader cuts off the leader, perhaps as soon as there is one. Its links come back one by one.
+func (s *storm) isolateLeader(*validator) {
+	if !s.runUntil(2*time.Second, s.hasLeader) {
+		return
+	}
+	leader, rest := s.leader()
+	s.run(s.upTo(20 * ms))
+	s.note("%s is cut off", leader.name)
+	for _, v := range rest {
+		s.cutBetween(leader, v)
+		s.after(s.upTo(5*time.Second), func() {
+			delete(s.cut, [2]string{leader.name, v.name})
+			delete(s.cut, [2]string{v.name, leader.name})
+		})
+	}
+}
+
+func (s *storm) skipSilent(v *validator) {
+	if v.engine == nil {
+		return
+	}
+	var silent []string
+	for _, voter := range s.voters {
+		if voter.Name != v.name && !slices.Contains(v.engine.Status().Hears, voter.Name) {
+			silent = append(silent, voter.Name)
+		}
+	}
+	s.note("%s is told to skip %v: %v", v.name, silent, v.skip(silent...))
 }
