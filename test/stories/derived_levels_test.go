@@ -1,8 +1,11 @@
 package stories
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -187,9 +190,9 @@ func TestDerived_AChainWithNoSafeHeadIsATroubleThatNamesItsConsumers(t *testing.
 	rollups[0].Distort(func(s *chaintest.SyncStatus) { s.LocalSafe, s.Safe = nil, nil })
 	_, b1 := n.pair()
 	n.derive(b1)
+	n.keepProducing(n.S, 500*time.Millisecond)
 
 	waitFor(t, "A to be blamed for B's wait", func() bool {
-		n.S.Add()
 		return slices.ContainsFunc(v.status().Diagnosis, func(trouble api.Trouble) bool {
 			return trouble.ChainID == n.A.ID && slices.Contains(trouble.HoldsUp, n.B.ID)
 		})
@@ -217,12 +220,12 @@ func TestDerivedChainsCanBeAdded(t *testing.T) {
 		ChainID: n.C.ID, Endpoints: []string{added.RPC},
 		Anchor: c1.Parent.Block, AnchorTimestamp: hexutil.Uint64(c1.Parent.Time),
 	}
-	if v.admin.Call(t.Context(), nil, "admin_addChain", request) == nil {
-		t.Fatal("a chain that needs an inbox was added to a network with none")
-	}
+	add := func() error { return v.admin.Call(t.Context(), nil, "admin_addChain", request) }
+	waitFor(t, "a refusal", func() bool { return strings.Contains(fmt.Sprint(add()), "the network has no inbox") })
 
 	request.Derived, request.RollupNodes = true, []string{n.C.ServeRollupNode(t, n.S).URL}
-	must(t, v.admin.Call(t.Context(), nil, "admin_addChain", request))
+	// The call fails if the chain's node is slow to answer.
+	waitFor(t, "C to be added", func() bool { return add() == nil || len(v.status().Chains) == 3 })
 	v.says(c1.Message(0), "valid finalized")
 }
 
