@@ -69,9 +69,9 @@ func (s *chainSettings) apply(ctx context.Context, chains []*config.Chain, logge
 	return nil
 }
 
-// markDerived marks the chains that are derived, and sets the activation times that were given.
-func (s *chainSettings) markDerived(ctx context.Context, chains []*config.Chain) error {
-	named := map[string]string{}
+// markDerived marks the chains that are derived, tests their safe heads, and sets the activation times that were given.
+func (s *chainSettings) markDerived(ctx context.Context, network *config.Network) error {
+	chains, named := network.All()[1:], map[string]string{}
 	for _, id := range s.derived {
 		named[id] = ""
 	}
@@ -87,12 +87,29 @@ func (s *chainSettings) markDerived(ctx context.Context, chains []*config.Chain)
 		_, flagged := derived[chain]
 		chain.Derived = chain.Derived || flagged || provision.OffersSyncStatus(ctx, *chain)
 		if text, given := activations[chain]; given {
-			if chain.Activation, err = parseNumber("Unix time, for --activation", text); err != nil {
+			if chain.Activation, err = parseNumber("Unix time in seconds, for --activation", text); err != nil {
 				return err
 			}
 		}
 	}
-	return nil
+	return testSafeHeads(ctx, network)
+}
+
+// testSafeHeads fails if a derived chain has a node that cannot say what is safe. The chain stays derived for good.
+func testSafeHeads(ctx context.Context, network *config.Network) error {
+	var probes []probe
+	for _, chain := range network.Chains {
+		if chain.Derived {
+			probes = append(probes, derivationProbes("chain "+chain.ID.String(), network, chain)...)
+		}
+	}
+	var failures []error
+	for _, found := range examine(ctx, probes) {
+		if found.Result == "failed" {
+			failures = append(failures, errors.New(found.Subject+": "+found.Detail))
+		}
+	}
+	return errors.Join(failures...)
 }
 
 // findAnchors must be followed by voidWhatWasLeft, which asks once about the blocks on both sides of the anchors.
@@ -138,6 +155,12 @@ func (o *output) chainSetups(chains []*config.Chain) {
 		if c.Derived {
 			o.line("Chain %s is derived: a block is posted once %d of %d nodes call it safe.",
 				api.Label(c.ID, c.Name), c.MustAgreeOnSafe(), len(c.SafeURLs()))
+		}
+		if c.Activation > 0 {
+			o.line("Chain %s is activated at %s. Its earlier logs are not messages.",
+				api.Label(c.ID, c.Name), time.Unix(int64(c.Activation), 0).UTC().Format(time.RFC3339))
+		} else if c.Derived {
+			o.line("Chain %s has no activation time, so all its logs are messages.", api.Label(c.ID, c.Name))
 		}
 	}
 	if slices.ContainsFunc(chains, func(c *config.Chain) bool { return c.BlockTime == 0 }) {

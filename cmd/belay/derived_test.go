@@ -45,7 +45,13 @@ func TestInitAndDoctorRecognizeADerivedChain(t *testing.T) {
 
 	outcome{0, "by optimism_syncStatus"}.of(t, "doctor", "-c", path)
 	outcome{0, "by the safe tag"}.of(t, "doctor", "-c", path)
+	other := n.a.ServeRollupNode(t, n.settlement.Chain).URL
+	outcome{0, "2 of 2 nodes call it safe"}.of(t, "nodes", "add", "901", other, "-c", path)
+	outcome{0, "1 of 1 nodes call it safe"}.of(t, "nodes", "remove", "901", rollup.URL, "-c", path)
 	cfg := load(t, path)
+	if a := cfg.Network.Chains[0]; !slices.Equal(a.RollupNodes, []string{other}) || len(a.Nodes) != 1 {
+		t.Errorf("chain 901 is %+v", a)
+	}
 	cfg.Network.Chains[0].RollupNodes = []string{n.a.ServeRollupNode(t, n.b.Chain).URL}
 	save(t, path, cfg)
 	outcome{exitAttention, "it derives from chain 902, but settlement is chain 900"}.of(t, "doctor", "-c", path)
@@ -53,10 +59,10 @@ func TestInitAndDoctorRecognizeADerivedChain(t *testing.T) {
 
 func TestInitReadsADependencySet(t *testing.T) {
 	n := newNetwork(t)
-	set := dependencySet(t, `{"dependencies": {"901": {"chainIndex": 901, "activationTime": 42}, "0x386": {}},
-		"overrideMessageExpiryWindow": 3600}`)
+	set := dependencySet(t, "\ufeff"+`{"dependencies": {"901": {"chainIndex": 901, "activationTime": 42},
+		"0x386": {"chainIndex": "902", "activationTime": "60"}}, "overrideMessageExpiryWindow": 3600}`)
 	args, path := n.initWithNoInbox(t, "--dependency-set", set)
-	outcome{0, "is ready"}.of(t, args...)
+	outcome{0, "Chain 902 is activated at 1970-01-01T00:01:00Z"}.of(t, args...)
 	got := load(t, path).Network
 	if got.NeedsInbox() || got.Chains[0].Activation != 42 || got.ExpiryWindow != time.Hour {
 		t.Errorf("got %+v", got)
@@ -68,6 +74,7 @@ func TestInitExplainsWhatADerivedChainLacks(t *testing.T) {
 	rollup := n.a.ServeRollupNode(t, n.settlement.Chain).URL
 	alone := newChain(t, 903).ServeRollupNode(t, n.settlement.Chain).URL
 	tooFew := "--derived 902 --chain " + rollup + "," + n.a.Serve(t).URL
+	astray := "--derived 902 --chain " + n.a.ServeRollupNode(t, n.b.Chain).URL
 	withSet := func(text string) string { return "--dependency-set " + dependencySet(t, text) }
 	for flags, want := range map[string]outcome{
 		"--derived 901":         {exitUsage, "give --inbox, or name with --derived"},
@@ -76,9 +83,11 @@ func TestInitExplainsWhatADerivedChainLacks(t *testing.T) {
 		"--sequencer " + rollup: {exitFailed, "give the sequencer's execution node"},
 		tooFew:                  {exitFailed, "2 nodes must agree, so give 2 to 9, not 1"},
 		withSet("chains"):       {exitFailed, "is not a dependency set"},
+		astray:                  {exitFailed, "it derives from chain 902"},
 
 		withSet(`{"dependencies":{"901":{}}}`):                   {exitFailed, "has no chain 902"},
 		withSet(`{"dependencies":{"901":{},"902":{},"903":{}}}`): {exitFailed, "names chain 903"},
+		"--derived 901,902 --activation 901=1800000000000":       {exitFailed, "give it in seconds"},
 	} {
 		args, _ := n.initWithNoInbox(t, strings.Fields(flags)...)
 		want.of(t, args...)

@@ -138,7 +138,7 @@ func (f *initFlags) discover(ctx context.Context, logger *slog.Logger) (network 
 			return network, fmt.Errorf("--dependency-set: %w", err)
 		}
 	}
-	if err := f.markDerived(ctx, network.All()[1:]); err != nil {
+	if err := f.markDerived(ctx, &network); err != nil {
 		return network, err
 	}
 	if network.NeedsInbox() && f.inbox == (common.Address{}) {

@@ -18,6 +18,8 @@ type nodeChange struct {
 	remove, add string
 	sequencer   bool
 	agree       int
+	// rollup is set if the node to add is a rollup node, such as op-node.
+	rollup bool
 }
 
 func editNodesCommands() []*cobra.Command {
@@ -60,7 +62,13 @@ restart. Run it for each validator. CHAIN is an ID, a name, or "settlement".`
 			if cmd.Flags().Changed("agree") {
 				edited.Agree = change.agree
 			}
-			return errors.Join(change.apply(edited), change.probe(cmd.Context(), out, network, *edited))
+			if edited.Derived && change.add != "" {
+				_, change.rollup, _ = provision.Identify(cmd.Context(), change.add) // The probe reports any failure.
+			}
+			if err := change.apply(edited); err != nil {
+				return err
+			}
+			return change.probe(cmd.Context(), out, network, *edited)
 		})
 		if err != nil {
 			return err
@@ -88,17 +96,25 @@ func (c nodeChange) apply(chain *config.Chain) error {
 		if err != nil {
 			return err
 		}
-		chain.Nodes = slices.DeleteFunc(chain.Nodes, func(url string) bool { return config.SameNode(url, old) })
+		isOld := func(url string) bool { return config.SameNode(url, old) }
+		chain.Nodes = slices.DeleteFunc(chain.Nodes, isOld)
+		chain.RollupNodes = slices.DeleteFunc(chain.RollupNodes, isOld)
 		if chain.Sequencer == old {
 			chain.Sequencer = c.add
 		}
 	}
-	listed := slices.ContainsFunc(chain.Nodes, func(url string) bool { return config.SameNode(url, c.add) })
+	list := &chain.Nodes
+	if c.rollup && (c.sequencer || chain.Sequencer == c.add) {
+		return fmt.Errorf("%s is a rollup node; give the sequencer's execution node", config.NodeName(c.add))
+	} else if c.rollup {
+		list = &chain.RollupNodes
+	}
+	listed := slices.ContainsFunc(*list, func(url string) bool { return config.SameNode(url, c.add) })
 	if listed && (!c.sequencer || config.SameNode(chain.Sequencer, c.add)) {
 		return fmt.Errorf("%s is already a node of chain %v", config.NodeName(c.add), chain.ID)
 	}
 	if c.add != "" && !listed {
-		chain.Nodes = append(chain.Nodes, c.add)
+		*list = append(*list, c.add)
 	}
 	if c.sequencer {
 		chain.Nodes, chain.Sequencer = chain.URLs(), c.add // The node that was marked stays, unmarked.
@@ -108,6 +124,7 @@ func (c nodeChange) apply(chain *config.Chain) error {
 
 func findNode(chain config.Chain, text string) (string, error) {
 	var names, found []string
+	chain.Nodes = slices.Concat(chain.Nodes, chain.RollupNodes)
 	for _, url := range chain.URLs() {
 		if names = append(names, config.NodeName(url)); config.SameNode(url, text) || config.NodeName(url) == text {
 			found = append(found, url)
@@ -124,7 +141,11 @@ func (c nodeChange) probe(ctx context.Context, out *output, network *config.Netw
 	if c.add == "" {
 		return nil
 	}
-	_, err := provision.ProbeNode(ctx, network, chain, c.add)
+	test := provision.ProbeNode
+	if c.rollup {
+		test = provision.ProbeSafeHead
+	}
+	_, err := test(ctx, network, chain, c.add)
 	if _, mild := errors.AsType[provision.Warning](err); mild {
 		out.progress("Warning: %v", err)
 	} else if err != nil {

@@ -173,6 +173,7 @@ func (p *problems) chain(field string, chain Chain, ids map[message.ChainID]bool
 	p.require(chain.Agree == 0 || chain.Agree >= chain.majority() && chain.Agree <= nodes, field+".agree",
 		"with %d different nodes it must be %d to %d, not %d", nodes, chain.majority(), nodes, chain.Agree)
 	p.rollupNodes(field+".rollup_nodes", chain)
+	p.activation(field+".activation", chain.Activation)
 	p.chainAgent(field+".agent", chain.Agent)
 	p.require(chain.BlockTime >= 0, field+".block_time", "it cannot be negative")
 	dated := chain.Anchor.Timestamp > 0 || chain.Anchor.Number == 0 // Every older log would seem to be later than the anchor, and so forged.

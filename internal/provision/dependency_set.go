@@ -1,11 +1,14 @@
 package provision
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common/math"
 
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/message"
@@ -14,7 +17,7 @@ import (
 // dependencySet is what Belay uses of the OP Stack's file of that name.
 type dependencySet struct {
 	Dependencies map[message.ChainID]struct {
-		ActivationTime uint64 `json:"activationTime"`
+		ActivationTime math.HexOrDecimal64 `json:"activationTime"`
 	} `json:"dependencies"`
 	ExpiryWindowSeconds uint32 `json:"overrideMessageExpiryWindow"`
 }
@@ -27,7 +30,7 @@ func ApplyDependencySet(path string, network *config.Network) error {
 		return err
 	}
 	var set dependencySet
-	if err := json.Unmarshal(text, &set); err != nil {
+	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &set); err != nil {
 		return fmt.Errorf("%s is not a dependency set in JSON: %w", path, err)
 	}
 	var mismatches []error
@@ -37,7 +40,7 @@ func ApplyDependencySet(path string, network *config.Network) error {
 		if !listed {
 			mismatches = append(mismatches, fmt.Errorf("%s has no chain %v under \"dependencies\"", path, chain.ID))
 		}
-		chain.Derived, chain.Activation = true, entry.ActivationTime
+		chain.Derived, chain.Activation = true, uint64(entry.ActivationTime)
 		delete(set.Dependencies, chain.ID)
 	}
 	for id := range set.Dependencies {
