@@ -109,19 +109,13 @@ func (c *chain) credit(index int, height uint64, in api.Block) {
 	c.appendBatch(postedBatch{Batch: batch, In: in})
 }
 
-// creditWhatIsSafe takes an abandoned chain's last word, which its nodes may never repeat.
-func (t *step) creditWhatIsSafe(i int, safe api.Block) {
-	c := &t.chains[i]
-	if !c.derived || safe == (api.Block{}) {
-		return
+// keepAtAbandon returns the highest block that an abandon does not roll back. A derived chain's safe blocks stay, in
+// doubt, as do blocks that have lost their batch. The gate then credits them, or fells them.
+func (c *chain) keepAtAbandon(safe api.Block) uint64 {
+	if !c.derived || !c.has(safe) {
+		return c.Posted
 	}
-	if c.has(safe) {
-		c.markSafe(safe.Number)
-	}
-	if last := min(c.Derivation.Safe, c.live()); last > c.Posted {
-		c.credit(i, last, t.settlement.head())
-		t.takeBatches(i)
-	}
+	return max(c.Posted, min(safe.Number, c.live()))
 }
 
 // unpostAbove takes the blocks above a height out of a derived chain's batches. They need a new [Safe] if they return.
@@ -182,7 +176,11 @@ func (r *SafeGoal) apply(t *step) error {
 		return ErrStale
 	}
 	c.Derivation.Goal = r.Block.Number
-	c.markSafe(r.Block.Number) // The lost log may have judged those blocks afresh.
+	c.markSafe(r.Block.Number)
+	// The lost log may have judged an invalid one afresh, and finalized it, by a source that has yet to be read again.
+	if r.Block.Number > c.live() && !slices.Contains(c.voided, c.at(c.live()+1).Hash) {
+		t.revive(c)
+	}
 	return nil
 }
 

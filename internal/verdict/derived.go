@@ -17,6 +17,8 @@ import (
 //	              read until MaxLag afterwards
 //	  or at once  do so twice, and name only agreed blocks     have no block that is not agreed
 //	              of settlement
+//	  abandoned   began to since the last reorganization,      have no block that is not agreed, late
+//	              and have not taken it back
 //	may be final  call it verified afterwards, moving          call the block final that it is posted in
 //	unposted      do not call it safe, late, and none          -
 //	              reports less than before
@@ -126,7 +128,7 @@ func (l *look) credited() safety.Record {
 	l.noteCredits()
 	var proven safety.Record
 	for _, c := range l.derivation.credits {
-		if l.vouchedFor(c) || (l.settlementHolds(c) && l.stayedSafe(c)) {
+		if l.vouchedFor(c) || (l.settlementHolds(c) && (l.stayedSafe(c) || l.wasLastWord(c))) {
 			record := l.safeRecord(c.About.Number)
 			record.In = l.settlement.Agreed.At(l.settlement.Agreed.Top)
 			proven = record
@@ -145,7 +147,9 @@ func (l *look) noteCredits() {
 	d.credits = slices.DeleteFunc(d.credits, func(c *credit) bool {
 		return !agreed.Has(c.About) || c.About.Number > height || !isNews(c.About.Number)
 	})
-	height, _ = l.nodes.safeThrough(agreed.span(), l.postedBy(Lately(l.now).Since, nil))
+	if height = l.safeNow(); agreed.chain.Abandoned() {
+		height = l.creditableIfAbandoned()
+	}
 	count := len(d.credits)
 	if isNews(height) && count < maxCredits && (count == 0 || height > d.credits[count-1].About.Number) {
 		suspicion := Suspicion{About: agreed.At(height), Since: l.now}
@@ -195,6 +199,13 @@ func (l *look) stayedSafe(c *credit) bool {
 	height, _ := l.nodes.safeThrough(l.agreed.span(), l.postedBy(w.Since, follows))
 	alive := l.namesOnlyAgreed(c) || l.nodes.Stands(c.About, l.nodes.moving(w, c.read.Due(MaxLag)))
 	return height >= c.About.Number && alive
+}
+
+// wasLastWord reports whether a credit is of an abandoned chain, whose nodes have had time to take their word back.
+// They need not repeat it, if they began to call the block safe since settlement last reorganized.
+func (l *look) wasLastWord(c *credit) bool {
+	chain := l.agreed.chain
+	return chain.Abandoned() && c.About.Number <= chain.Safe() && l.now.After(c.read.Due(MaxLag).Add(MaxLag))
 }
 
 // stillSafe returns the record that lets blocks be final whose settlement block is, or nil.
@@ -274,11 +285,32 @@ func (p *Posting) notCalledSafe(s *Suspicion) bool {
 	})
 }
 
-// awaitsCredit reports whether a derived chain's nodes are heard, and call a block safe. Settlement may have dropped
-// only the block that it was credited to, and not its batch.
+// safeNow returns the highest block that the nodes have lately called safe.
+func (p *Posting) safeNow() uint64 {
+	height, _ := p.nodes.safeThrough(p.agreed.span(), p.postedBy(Lately(p.now).Since, nil))
+	return height
+}
+
+// creditableIfAbandoned is the same while the nodes are heard. What is agreed to be safe counts too, however old their
+// last replies are, unless those take it back.
+func (p *Posting) creditableIfAbandoned() uint64 {
+	last, _ := p.nodes.safeThrough(p.agreed.span(), p.postedBy(time.Time{}, nil))
+	last = min(last, p.agreed.chain.Safe())
+	if p.nodes.Silent(Lately(p.now)) {
+		return last
+	}
+	return max(last, p.safeNow())
+}
+
+// awaitsCredit reports whether a derived chain's block has no credit, and may get one. It may have just
+// become safe, or settlement may have dropped only the block that it was credited to, and not its batch.
 func (p *Posting) awaitsCredit(b api.Block) bool {
+	if !p.agreed.chain.Derived() || b.Number <= p.agreed.Posted {
+		return false
+	}
 	w := Lately(p.now)
-	return p.agreed.chain.Derived() && b.Number > p.agreed.Posted && !p.nodes.Silent(w) && p.calledSafe(b, w.Since)
+	heardSafe := !p.nodes.Silent(w) && p.calledSafe(b, w.Since)
+	return heardSafe || (p.agreed.Has(b) && b.Number <= p.creditableIfAbandoned())
 }
 
 // calledSafe reports whether Agree nodes, asked since a time, call a block safe. It may be on any branch.
@@ -317,17 +349,13 @@ func lastingOf(c safety.Chain) uint64 {
 	return c.Firm()
 }
 
-// LastSafe returns a derived chain's highest block that is agreed to be safe, or that nodes which are heard call safe.
+// LastSafe returns a derived chain's highest block that has a credit, or may get one though it is abandoned.
 // It is zero for any other chain.
 func (n *Nodes) LastSafe(state *safety.State, index int, now time.Time) api.Block {
 	c := state.Chain(index)
 	if !c.Derived() {
 		return api.Block{}
 	}
-	p, w := PostingOf(state, index, n, Settlement{Agreed: AgreedSettlement(state)}, now), Lately(now)
-	height, _ := n.safeThrough(p.agreed.span(), p.postedBy(w.Since, nil))
-	if n.Silent(w) {
-		height = 0
-	}
-	return c.At(max(height, c.Safe())).Block
+	p := PostingOf(state, index, n, Settlement{Agreed: AgreedSettlement(state)}, now)
+	return c.At(max(p.creditableIfAbandoned(), c.Posted())).Block
 }

@@ -2,7 +2,6 @@ package stories
 
 import (
 	"testing"
-	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/quorum"
@@ -167,19 +166,6 @@ func TestDerived_WhatRestsOnASilentChainGetsRetryUntilThatIsAbandoned(t *testing
 	v.says(b1.Message(0), "valid cross-safe")
 	n.S.Finalize(s1)
 	v.says(b1.Message(0), "valid finalized")
-}
-
-// A block that is safe only by the tag waits for settlement's next block, and none comes.
-func TestDerived_AForcedAbandonKeepsSafeBlocksThatAreYetToBeCredited(t *testing.T) {
-	n, v := alone(t, byTags, func(v *node) { v.follows(v.S).BlockTime = time.Hour })
-	a1, b1 := n.pair()
-	n.derive(a1)
-	v.keeps("cross-unsafe", b1)
-
-	_, err := v.admin.AbandonChain(t.Context(), api.AbandonRequest{ChainID: n.A.ID, Reason: "a story", Force: true})
-	must(t, err)
-	v.shows("cross-safe", a1)
-	v.shows("cross-unsafe", b1)
 }
 
 // No batch can show that the backup's A1 has been replaced.

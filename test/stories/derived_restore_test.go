@@ -1,0 +1,35 @@
+package stories
+
+import (
+	"testing"
+
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+// The backup has B1 invalid. The lost log judged it afresh, and finalized it with its consumer, whose chain is not
+// derived. Their source is slow to be read again.
+func TestDerived_WhatWasJudgedAfreshAndFinalizedSinceABackupStandsAfterARestore(t *testing.T) {
+	n, v := alone(t, func(v *node) { v.follows(v.B).Derived = true })
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	v.shows("cross-unsafe", replace(a1))
+	restore := v.backUp()
+	again := n.A.Move(a1.Parent.Child(hello))
+	n.derive(b1)
+	v.comesBack("cross-unsafe", b1)
+	c1 := n.C.Add(consume(b1.Message(0)))
+	n.S.Finalize(n.S.Add(post(again), post(c1)))
+	v.shows("finalized", c1)
+
+	restore()
+	v.endpoints[n.A].Hold(chaintest.Everything)
+	v.start().confirm()
+	for range 2 { // One chance is to hear B's safe head, and the other to draw conclusions.
+		waitFor(t, "the validator to have had its chance", v.hadItsChance())
+	}
+	if head := v.status().Chains[1].Heads.Finalized; head != nil {
+		t.Errorf("B's finalized head is %v, and was B1", head)
+	}
+	v.endpoints[n.A].Heal()
+	v.neverShowsLess(again, b1, c1)
+}
