@@ -17,6 +17,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [Blocks that come back](returning-blocks.md): announced rewinds, replicas that trail, and chains that flap.
 - [A batch that differs from what was published](conflicts.md): displacing at once against holding a trial first; and junk.
 - [Derived chains](derived.md): turning a safe head into batches, and what unposted can mean.
+- [Trying to break derived chains](breaking-derived.md): an abandon that finalized too much, and a restore that felled a finalized block.
 - [Testing the core](testing-the-core.md): a naive model, a million histories, and breaking it on purpose.
 - [What the core's model and the mutants did not see](bug-e-the-cores-model-and-mutants.md): doubts, lapses, and three planted defects that no test noticed.
 

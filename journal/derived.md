@@ -42,7 +42,7 @@ That rehearsal can only hold its own gate back. Making it the judgment would hav
 Seeds from 1000000000000 draw derived chains.
 
 - A validator cut off from a chain said cross-safe 13 s after a rival had un-posted the block. Such an answer now needs the chain heard.
-- A forced abandon rolled back blocks that were safe and not yet credited. It now credits them first.
+- A forced abandon rolled back blocks that were safe and not yet credited. It now keeps them [until they are credited](breaking-derived.md).
 - A chain that was restored and then abandoned never ceased to be unsettled.
 - Such a chain also ceased to be stale, though no batch had borne out the backup's branch. A finalized consumer was linked to a block of that branch, and fell with it.
 - After a restore, one node that was resetting lowered the finalized head, if it answered before a third. How far a lost log may have finalized is a bound from above, and we had counted it from below.

@@ -109,12 +109,12 @@ func (o *Operator) judgeAbandon(ctx context.Context, request api.AbandonRequest,
 		err = o.awaitPostings(ctx, snapshot, record)
 	} else if !c.Abandoned() {
 		err = o.confirmSilence(ctx, snapshot, i, silentFor)
-		record.Safe = o.lastSafe(i)
 	}
+	record.Safe = o.lastSafe(i)
 	return snapshot, record, err
 }
 
-// lastSafe returns [safety.Abandon.Safe] for a chain, once settlement has been read.
+// lastSafe returns [safety.Abandon.Safe] for a chain.
 func (o *Operator) lastSafe(chain int) api.Block {
 	chains := o.sources.Load().Chains()
 	if chain >= len(chains) {
@@ -133,7 +133,6 @@ func (o *Operator) awaitPostings(ctx context.Context, snapshot *cluster.Snapshot
 	defer cancel()
 	switch {
 	case f.Settlement.AwaitRead(brief) == nil:
-		record.Safe = o.lastSafe(int(record.Chain))
 		return nil
 	case snapshot.SettlementStale():
 		return rpc.Refused(unread, "restored", id)

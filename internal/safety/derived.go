@@ -115,7 +115,7 @@ func (c *chain) keepAtAbandon(safe api.Block) uint64 {
 	if !c.derived || !c.has(safe) {
 		return c.Posted
 	}
-	return max(c.Posted, min(safe.Number, c.live()))
+	return max(c.Posted, safe.Number)
 }
 
 // unpostAbove takes the blocks above a height out of a derived chain's batches. They need a new [Safe] if they return.

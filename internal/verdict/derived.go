@@ -233,7 +233,7 @@ func (l *look) stillSafe() safety.Record {
 // The nodes are asked late, and must move, as the chain may just have replaced the block.
 func (l *look) afresh() safety.Record {
 	s := &l.derivation.afresh
-	if !l.state.WantsAfresh(l.index) || l.nodes.WouldFail(l.state) == l.agreed.At(l.agreed.Live+1) {
+	if !l.state.WantsAfresh(l.index) || l.nodes.Safe.Sound != l.agreed.At(l.agreed.Live+1) {
 		*s = Suspicion{}
 		return nil
 	}

@@ -16,6 +16,8 @@ type SafeHeads struct {
 	Readings []SafeReading
 	// Failure, unless nil, is of a block that they may call safe.
 	Failure *Failure
+	// Sound, unless zero, is an invalid block that would stand if it were judged afresh.
+	Sound api.Block
 }
 
 // SafeReading is one node's last reply. One with only a Node is that of a node that has never answered.

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/quorum"
@@ -79,6 +80,39 @@ func TestDerived_ASafeConsumerFailsWithAnAlarmUntilItsSourceReturns(t *testing.T
 	n.A.Move(a1)
 	n.derive(a1)
 	v.comesBack("cross-safe", a1, b1)
+}
+
+// B1 fell with A1, whose log has reappeared. But it also consumes from C1, which is not safe, and stays invalid.
+func TestDerived_ASafeConsumerStaysInvalidUntilAllItsLogsAreBack(t *testing.T) {
+	n, v, _ := derived(t, 1)
+	a1 := n.A.Add(hello)
+	c1 := n.C.Add(consume(a1.Message(0)))
+	b1 := n.B.Add(consume(a1.Message(0)), consume(c1.Message(0)))
+	v.shows("cross-unsafe", b1)
+	v.shows("cross-unsafe", n.A.Move(a1.Parent.Child(hello)))
+
+	n.derive(b1)
+	v.has(n.B, api.ProblemSafeInvalid)
+	v.keeps("invalid", b1)
+	v.told("rollback A1: A0 B0 C0")
+
+	n.derive(c1)
+	v.comesBack("cross-unsafe", b1, c1)
+	v.told("rollback A1: A0 B0 C0")
+}
+
+func TestDerived_ASafeConsumerStaysInvalidWhileItsReceiptsAreLate(t *testing.T) {
+	n, v, _ := derived(t, 1)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	v.shows("cross-unsafe", replace(a1))
+
+	v.stop()
+	v.endpoints[n.B].Hold(chaintest.Receipts)
+	n.derive(b1)
+	v.start().has(n.B, api.ProblemSafeInvalid)
+	v.keeps("invalid", b1)
+	v.told("rollback A1: A0 B0")
 }
 
 func TestDerived_ABlockThatWasLeftAsToldIsNotReportedAgainWhenItsBatchLands(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 // To judge a safe block afresh, the core makes it live. One that will fail again should rather stay invalid.
 // So each validator first compares its messages, and tells its own gate. That decides nothing for ever, so one reading
-// is enough. If the block cannot be read within the gate's wait, it is made live, and judged as any other.
+// is enough. The gate waits until every log has been found.
 
 // rehearsalPace is well within that wait.
 const rehearsalPace = verdict.MaxLag / 8
@@ -47,8 +47,9 @@ func (d *Digester) planRehearsals(ctx context.Context, state *safety.State, chai
 	}
 }
 
-// rehearse keeps a chain's watcher told why a block would fail, until the chain is final at its height.
+// rehearse keeps a chain's watcher told whether a block would fail or stand, until the chain is final at its height.
 func (d *Digester) rehearse(ctx context.Context, chain Chain, index int, b api.Block) {
+	chain.Watcher.NoteSound(api.Block{})
 	var logs *ethrpc.Logs
 	var failure *verdict.Failure
 	for pause, ok := rehearsalPace, true; ok; ok = sleep.For(ctx, pause) {
@@ -62,12 +63,24 @@ func (d *Digester) rehearse(ctx context.Context, chain Chain, index int, b api.B
 				continue
 			}
 		}
+		var hope verdict.Hope
 		if !failure.Holds(state) && !state.Chain(index).IsLive(b) {
 			if failure = d.Logs.FailureOf(state, b, logs.Consumed); failure != nil {
 				chain.Watcher.NoteFailure(failure)
+			} else if state.MayComeBack(index) {
+				hope = d.Logs.ConsumedBy(index).HopeOf(state, index, b, logs.Consumed)
 			}
 		}
+		d.hopes.Store(index, hope)
+		chain.Watcher.NoteSound(verdict.WouldStand(state, index, d.hopeOf))
 	}
+}
+
+// hopeOf returns the last result of a chain's rehearsal.
+func (d *Digester) hopeOf(chain int) verdict.Hope {
+	stored, _ := d.hopes.Load(chain)
+	hope, _ := stored.(verdict.Hope)
+	return hope
 }
 
 // readLogs returns nil if no node serves the block, as none need once its chain has left it.

@@ -31,7 +31,7 @@ func (w *Watcher) adoptSafe(set *ethrpc.NodeSet, old, next *watched) {
 	}
 	next.Safe = &verdict.SafeHeads{Agree: set.Config.MustAgreeOnSafe()}
 	if old.Safe != nil {
-		next.Safe.Failure = old.Safe.Failure
+		next.Safe.Failure, next.Safe.Sound = old.Safe.Failure, old.Safe.Sound
 	}
 	for _, node := range set.Safe {
 		p := &safePoller{watcher: w, node: node, prompt: request{Prompt: latest.NewPrompt()}}
@@ -74,7 +74,8 @@ func (p *safePoller) poll(ctx context.Context) error {
 		if k := slices.Index(next.safePollers, p); k >= 0 {
 			readings := slices.Clone(next.Safe.Readings)
 			changed, readings[k] = readings[k].SafeHead != head, readings[k].Next(head, asked)
-			next.Safe = &verdict.SafeHeads{Agree: next.Safe.Agree, Readings: readings, Failure: next.Safe.Failure}
+			heads := *next.Safe
+			heads.Readings, next.Safe = readings, &heads
 		}
 	})
 	if changed {
@@ -85,10 +86,21 @@ func (p *safePoller) poll(ctx context.Context) error {
 
 // NoteFailure keeps a derived chain's invalid block from being judged afresh, for as long as the failure holds.
 func (w *Watcher) NoteFailure(f *verdict.Failure) {
+	w.changeSafe(func(heads *verdict.SafeHeads) { heads.Failure = f })
+}
+
+// NoteSound sets [verdict.SafeHeads.Sound], without which the gate leaves a safe block invalid.
+func (w *Watcher) NoteSound(b api.Block) {
+	if heads := w.watched.Load().Safe; heads != nil && heads.Sound != b {
+		w.changeSafe(func(heads *verdict.SafeHeads) { heads.Sound = b })
+	}
+}
+
+func (w *Watcher) changeSafe(change func(*verdict.SafeHeads)) {
 	w.change(func(next *watched) {
 		if next.Safe != nil {
-			heads := *next.Safe
-			heads.Failure, next.Safe = f, &heads
+			next.Safe = new(*next.Safe)
+			change(next.Safe)
 		}
 	})
 }
