@@ -31,6 +31,11 @@ The gate judged a safe block afresh unless a message was *seen* to fail. None is
 Now every log must be found first. One in another chain's invalid block counts only if that chain passes the same test, as rings come back together.
 [The known issues](../docs/known-issues.md#what-can-still-be-wrong-or-lost) have what is left.
 
+## A frozen safe head counted once the node thawed
+
+The gate demanded a safe head and a new block, in either order. A node that thawed gave the new block first, and its last safe head was still the frozen one.
+The simulation got a cross-safe block with no batch that way, and a story a finalized one. The safe head must now be read after the sign of life, which costs at most one poll.
+
 ## The commands
 
 `init` took an activation time in milliseconds, an op-node of another settlement, and a node with no `safe` tag. It did not print activation times, which cannot change.

@@ -34,6 +34,8 @@ const maxCredits = 32
 type derivation struct {
 	credits                 []*credit
 	stillSafe, goal, afresh Suspicion
+	// stillAlive is about the block of stillSafe, and dates from the nodes' sign of life. It is zero until then.
+	stillAlive Suspicion
 	// revision is settlement's, as of the last look. reorganized is when the gate first saw that one.
 	revision    uint64
 	reorganized time.Time
@@ -46,6 +48,8 @@ type credit struct {
 	first *SafeHeads
 	// read is about the same block, and dates from when settlement had been read. It is zero until then.
 	read Suspicion
+	// alive is the same for the nodes' sign of life after that.
+	alive Suspicion
 }
 
 // derived returns the record, if any, that a derived chain's safe heads call for.
@@ -190,15 +194,22 @@ func (l *look) namesOnlyAgreed(c *credit) bool {
 }
 
 // stayedSafe reports whether the nodes still call a credit's block safe, now that they must know if its batch is gone.
-// They would not know if they had frozen. So they must move, unless they had named settlement's agreed blocks.
+// They would not know if they had frozen. So they must move, and then say it, unless they had named settlement's
+// agreed blocks.
 func (l *look) stayedSafe(c *credit) bool {
 	w := l.ask(&l.Ask, &c.read, MaxLag)
+	if !l.namesOnlyAgreed(c) {
+		if !l.nodes.Stands(c.About, l.nodes.moving(w, c.read.Due(MaxLag))) {
+			return false
+		}
+		c.alive.note(c.About, l.now)
+		w = l.ask(&l.Ask, &c.alive, 0)
+	}
 	follows := func(r SafeReading) bool {
 		return !r.namesSettlement() || r.followed.After(c.Since) || r.knowsOnly(l.settlement.Agreed)
 	}
 	height, _ := l.nodes.safeThrough(l.agreed.span(), l.postedBy(w.Since, follows))
-	alive := l.namesOnlyAgreed(c) || l.nodes.Stands(c.About, l.nodes.moving(w, c.read.Due(MaxLag)))
-	return height >= c.About.Number && alive
+	return height >= c.About.Number
 }
 
 // wasLastWord reports whether a credit is of an abandoned chain, whose nodes have had time to take their word back.
@@ -210,7 +221,7 @@ func (l *look) wasLastWord(c *credit) bool {
 
 // stillSafe returns the record that lets blocks be final whose settlement block is, or nil.
 func (l *look) stillSafe() safety.Record {
-	s, c := &l.derivation.stillSafe, l.agreed.chain
+	s, alive, c := &l.derivation.stillSafe, &l.derivation.stillAlive, l.agreed.chain
 	due := c.PostedBy(l.settlement.Agreed.Final)
 	if due <= c.StillSafe() {
 		*s = Suspicion{}
@@ -218,11 +229,15 @@ func (l *look) stillSafe() safety.Record {
 	}
 	if s.About.Number <= c.StillSafe() || s.About.Number > due || !l.agreed.Has(s.About) {
 		s.note(l.agreed.At(due), l.now)
+		*alive = Suspicion{}
 	}
-	w := l.ask(&l.Ask, s, 0)
-	height, _ := l.nodes.safeThrough(l.agreed.span(), l.verifiedBy(w.Since, nil))
-	// Nodes that have frozen would not show a rival.
-	stands, _ := l.nodes.StandsThrough(l.agreed, l.nodes.moving(w, s.Since))
+	// Nodes that have frozen would show neither a rival nor a lower safe head. So they must move, and then say it.
+	stands, _ := l.nodes.StandsThrough(l.agreed, l.nodes.moving(l.ask(&l.Ask, s, 0), s.Since))
+	if stands <= c.StillSafe() {
+		return nil
+	}
+	alive.note(s.About, l.now)
+	height, _ := l.nodes.safeThrough(l.agreed.span(), l.verifiedBy(l.ask(&l.Ask, alive, 0).Since, nil))
 	if height = min(height, stands); height <= c.StillSafe() {
 		return nil
 	}

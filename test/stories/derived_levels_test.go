@@ -269,3 +269,29 @@ func TestDerived_OneNodeThatIsResettingLowersNoHeadAfterARestore(t *testing.T) {
 	rollups[1].Heal()
 	v.neverShowsLess(a1)
 }
+
+// A's nodes have frozen while they call A1 safe. As they thaw, their new head is heard before their new safe head.
+func TestDerived_ASafeHeadFromBeforeASignOfLifeRaisesNothing(t *testing.T) {
+	for _, level := range []string{"cross-unsafe", "cross-safe"} {
+		t.Run(level, func(t *testing.T) {
+			var rollup *chaintest.RollupNode
+			n, v := alone(t, byTags, func(v *node) {
+				rollup = v.A.ServeRollupNode(t, v.S)
+				v.follows(v.A).RollupNodes, v.follows(v.A).BlockTime = []string{rollup.URL}, time.Hour
+			})
+			if level == "cross-unsafe" { // A credit needs a sign of life if the node names no block of settlement.
+				rollup.Distort(func(s *chaintest.SyncStatus) { s.CurrentL1, s.HeadL1 = nil, nil })
+			}
+			a1 := n.A.Add(hello)
+			v.keeps("cross-unsafe", a1)
+			n.S.Finalize(n.derive(a1))
+			v.keeps(level, a1)
+			waitFor(t, "the nodes to be asked again", v.waitedForNodes())
+
+			rollup.Hold(chaintest.Everything)
+			n.A.MakeSafe(a1.Parent)
+			n.keepProducing(n.A, 500*time.Millisecond)
+			v.keeps(level, a1)
+		})
+	}
+}
