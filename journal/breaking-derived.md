@@ -29,7 +29,8 @@ Now nothing is refuted by such a block until the chain's goal is known, and the 
 
 The gate judged a safe block afresh unless a message was *seen* to fail. None is seen to while its source is invalid, or receipts are late, or a validator has just started.
 Now every log must be found first. One in another chain's invalid block counts only if that chain passes the same test, as rings come back together.
-[The known issues](../docs/known-issues.md#what-can-still-be-wrong-or-lost) have what is left.
+A new safe head on top of the block used to revive it too, past that test. It no longer does.
+The blocks on top come back untested, so none is shown live until it is cross-unsafe.
 
 ## A frozen safe head counted once the node thawed
 

@@ -218,6 +218,9 @@ func (q *inquiry) explain(i int, b api.Block) (api.BlockReport, error) {
 	if q.State.ReturnsUnjudged(i, b) {
 		return api.BlockReport{}, errReturnsUnjudged
 	}
+	if c.IsLive(b) && c.AwaitsAfresh(b.Number) {
+		return api.BlockReport{}, errJudgedAfresh
+	}
 	if report.Standing == api.Live && !q.Vouches(i, c.At(b.Number)) {
 		// What it waits for is most wanted just when a chain is silent, so only the level is withheld.
 		report.Level, report.Settlement = 0, nil
@@ -230,6 +233,11 @@ func (q *inquiry) explain(i int, b api.Block) (api.BlockReport, error) {
 var errReturnsUnjudged = &api.Error{
 	Code:    api.CodeRetry,
 	Message: "that block has returned from a rollback, and is being judged again; `belay status` says what it waits for",
+}
+
+var errJudgedAfresh = &api.Error{
+	Code:    api.CodeRetry,
+	Message: "that block, or one below it, is being judged afresh; `belay status` says what it waits for",
 }
 
 func mayBeOn(nodes *verdict.Nodes, b api.Block) bool {

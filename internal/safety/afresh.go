@@ -143,6 +143,7 @@ func (t *step) revive(c *chain) {
 		c.Heads[api.LocalUnsafe] = n
 	}
 	c.Newest, c.Owed, c.Derivation.Kept = serial, nil, api.Block{}
+	c.Derivation.Revived = c.live()
 	c.Revision++
 	c.pardonGoneAbove(first)
 	if c.live() < c.top() {
@@ -170,10 +171,12 @@ func (c *chain) pardonGoneAbove(first uint64) {
 	}
 }
 
-// followSafe is called as a head's blocks join the branch. The chain must not be told to leave one that is due afresh.
-func (t *step) followSafe(i int, h *Head) {
+// followSafe is called as a head's blocks join the branch, above a height. The chain must not be told to leave one
+// that is due afresh. An invalid block that was on the branch before has had its notice, and waits for an [Afresh].
+func (t *step) followSafe(i int, h *Head, above uint64) {
 	c := &t.chains[i]
-	if !c.derived || !c.markSafe(min(h.Safe, c.top())) || h.Safe <= c.live() || !t.MayComeBack(i) {
+	invalidAndSafeJoins := c.live() >= above && h.Safe > c.live()
+	if !c.derived || !c.markSafe(min(h.Safe, c.top())) || !invalidAndSafeJoins || !t.MayComeBack(i) {
 		return
 	}
 	if c.Derivation.Kept = c.at(c.live() + 1).Block; slices.Contains(t.dueAfresh(), i) {
@@ -196,4 +199,10 @@ func (v Chain) Afresh(b api.Block) uint64 {
 		return 0
 	}
 	return v.c.at(b.Number).Afresh
+}
+
+// AwaitsAfresh reports whether a live block, or an ancestor, was invalid, and has not yet been found sound afresh.
+func (v Chain) AwaitsAfresh(number uint64) bool {
+	n := min(number, v.c.Derivation.Revived)
+	return n > v.c.Heads[api.CrossUnsafe] && v.c.at(n).Afresh > 0
 }

@@ -28,6 +28,8 @@ type derivation struct {
 	Goal uint64
 	// Kept is the block of the last [Afresh], until it is live again or leaves the branch.
 	Kept api.Block
+	// Revived is the highest block that was made live when blocks were last judged afresh.
+	Revived uint64 `rlp:"optional"`
 }
 
 const unknownGoal = math.MaxUint64
@@ -135,6 +137,7 @@ func (d *derivation) keepUpTo(height uint64) {
 	if d.Kept.Number > height {
 		d.Kept = api.Block{}
 	}
+	d.Revived = min(d.Revived, height)
 	if d.Safe = min(d.Safe, height); d.Goal != unknownGoal {
 		d.Goal = min(d.Goal, height)
 	}

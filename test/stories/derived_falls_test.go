@@ -109,10 +109,30 @@ func TestDerived_ASafeConsumerStaysInvalidWhileItsReceiptsAreLate(t *testing.T) 
 
 	v.stop()
 	v.endpoints[n.B].Hold(chaintest.Receipts)
-	n.derive(b1)
+	n.derive(n.B.Add())
 	v.start().has(n.B, api.ProblemSafeInvalid)
 	v.keeps("invalid", b1)
 	v.told("rollback A1: A0 B0")
+}
+
+// B2 is judged afresh with its parent, and may fail.
+func TestDerived_AnInvalidBlockIsNotShownLiveWhileItIsJudgedAfresh(t *testing.T) {
+	n, v, _ := derived(t, 1)
+	a1, b1 := n.pair()
+	_, b2 := n.pair()
+	v.shows("cross-unsafe", b2)
+	v.shows("cross-unsafe", n.A.Move(a1.Parent.Child(hello).Child()))
+
+	n.derive(b1)
+	waitFor(t, "B1 to stand, and B2 to fail", func() bool {
+		head := v.status().Chains[1].Heads.LocalUnsafe
+		report, err := v.client.BlockByHash(t.Context(), n.B.ID, b2.Hash)
+		if (head != nil && *head == b2.Block) || (err == nil && report.Standing == api.Live) {
+			t.Fatal("B2 is shown live")
+		}
+		return head != nil && *head == b1.Block
+	})
+	v.shows("invalid", b2)
 }
 
 func TestDerived_ABlockThatWasLeftAsToldIsNotReportedAgainWhenItsBatchLands(t *testing.T) {
