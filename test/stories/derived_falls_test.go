@@ -109,9 +109,12 @@ func TestDerived_ASafeConsumerStaysInvalidWhileItsReceiptsAreLate(t *testing.T) 
 
 	v.stop()
 	v.endpoints[n.B].Hold(chaintest.Receipts)
-	n.derive(n.B.Add())
+	n.derive(b1)
 	v.start().has(n.B, api.ProblemSafeInvalid)
+	b2 := b1.Child()
+	n.derive(b2) // It is safe by the time that it is shown.
 	v.keeps("invalid", b1)
+	v.keeps("invalid", b1, n.B.Move(b2))
 	v.told("rollback A1: A0 B0")
 }
 
