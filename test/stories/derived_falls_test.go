@@ -102,20 +102,21 @@ func TestDerived_ASafeConsumerStaysInvalidUntilAllItsLogsAreBack(t *testing.T) {
 }
 
 func TestDerived_ASafeConsumerStaysInvalidWhileItsReceiptsAreLate(t *testing.T) {
-	n, v, _ := derived(t, 1)
-	a1, b1 := n.pair()
-	v.shows("cross-unsafe", b1)
-	v.shows("cross-unsafe", replace(a1))
+	n, v, rollups := derived(t, 1)
+	b1 := n.B.Add(hello)
+	a1 := n.A.Add(consume(b1.Message(0)))
+	v.shows("cross-unsafe", a1)
+	v.shows("cross-unsafe", replace(b1))
 
 	v.stop()
-	v.endpoints[n.B].Hold(chaintest.Receipts)
-	n.derive(b1)
-	v.start().has(n.B, api.ProblemSafeInvalid)
-	b2 := b1.Child()
-	n.derive(b2) // It is safe by the time that it is shown.
-	v.keeps("invalid", b1)
-	v.keeps("invalid", b1, n.B.Move(b2))
-	v.told("rollback A1: A0 B0")
+	v.endpoints[n.A].Hold(chaintest.Receipts)
+	n.derive(a1)
+	v.start().has(n.A, api.ProblemSafeInvalid)
+	a2 := a1.Child() // It is safe by the time that it is shown.
+	rollups[0].Distort(func(s *chaintest.SyncStatus) { s.LocalSafe, s.Safe = a2, a2 })
+	v.keeps("invalid", a1)
+	v.keeps("invalid", a1, n.A.Move(a2))
+	v.told("rollback B1: A0 B0")
 }
 
 // B2 is judged afresh with its parent, and may fail.
