@@ -2,8 +2,8 @@ package check
 
 import (
 	"context"
+	"math/bits"
 	"reflect"
-	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -52,16 +52,18 @@ type Batch struct {
 	// hits is a [Checker]'s room for one for each claim.
 	hits []verdict.Hit
 
-	// memory covers a batch that is pooled, which is one from [NewBatch].
+	// memory covers a batch from [NewBatch]. pool is nil, or where it goes when it is freed.
 	memory admit.Loan
-	pooled bool
+	pool   *sync.Pool
 }
 
-// maxPooledBytes keeps one huge batch from leaving huge buffers in the pool.
-const maxPooledBytes = 1 << 20
+// sizeClasses keeps one huge batch from leaving huge buffers in a pool. The largest has room for 2,048.
+const sizeClasses = 12
 
 var (
-	batches = sync.Pool{New: func() any { return &Batch{pooled: true} }}
+	// batches has a pool for each room for questions and for claims, both powers of two. A sequencer's frames have
+	// few questions and many claims, and others' the reverse, so in one pool most batches would not fit.
+	batches [sizeClasses][sizeClasses]sync.Pool
 
 	questionBytes = sizeOf[Question]() + sizeOf[api.Answer]() + sizeOf[*Event]()
 	claimBytes    = sizeOf[message.Claim]() + sizeOf[verdict.Hit]()
@@ -78,28 +80,39 @@ func bytesFor(questions, claims int) int {
 // the memory. The queue that it is submitted to frees it.
 func NewBatch(account *admit.Account, questions, claims int) *Batch {
 	// A pooled batch may be up to twice as large as is needed.
-	memory, bytes := account.Borrow(admit.Memory), 2*bytesFor(questions, claims)
-	if !memory.Resize(bytes) {
+	memory := account.Borrow(admit.Memory)
+	if !memory.Resize(2 * bytesFor(questions, claims)) {
 		return nil
 	}
-	b := batches.Get().(*Batch)
-	if bytesFor(max(questions, cap(b.Questions)), max(claims, cap(b.Claims))) > bytes {
-		b = &Batch{pooled: true}
-	}
-	b.Questions, b.Claims, b.memory = slices.Grow(b.Questions, questions), slices.Grow(b.Claims, claims), memory
+	b := emptyBatch(questions, claims)
+	b.memory = memory
 	return b
 }
 
+func emptyBatch(questions, claims int) *Batch {
+	var pool *sync.Pool
+	if q, c := sizeClass(questions), sizeClass(claims); max(q, c) < sizeClasses {
+		pool, questions, claims = &batches[q][c], 1<<q, 1<<c
+		if b, ok := pool.Get().(*Batch); ok {
+			return b
+		}
+	}
+	return &Batch{
+		Questions: make([]Question, 0, questions), Answers: make([]api.Answer, 0, questions), Events: make([]*Event, 0, questions),
+		Claims: make([]message.Claim, 0, claims), hits: make([]verdict.Hit, 0, claims), pool: pool,
+	}
+}
+
+// sizeClass returns the exponent of the least power of two that is at least n.
+func sizeClass(n int) int { return bits.Len(uint(max(1, n) - 1)) }
+
 // Free gives back the memory of a batch from [NewBatch]. It does nothing to any other.
 func (b *Batch) Free() {
-	if !b.pooled {
-		return
-	}
 	b.memory.Resize(0)
-	if b.Bytes() <= maxPooledBytes {
+	if b.pool != nil {
 		clear(b.Questions)
 		b.Questions, b.Claims = b.Questions[:0], b.Claims[:0]
-		batches.Put(b)
+		b.pool.Put(b)
 	}
 }
 
