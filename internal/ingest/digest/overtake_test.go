@@ -112,6 +112,18 @@ func TestSlowValidatorsAllAlikeRepeatNothing(t *testing.T) {
 	r.wantSlow("when all are alike")
 }
 
+// Each validator has 40 large blocks at once, and room for four. Every read is quick, but the last ends late.
+func TestValidatorsThatAllQueueTheirBlocksRepeatNothing(t *testing.T) {
+	r := newRace(t, 3, 120)
+	r.blockLogs, r.takes = largeLogs, []time.Duration{4 * beat, 5 * beat, 5 * beat}
+	r.rounds(1)
+	r.reads = 0
+	if r.rounds(5); r.reads != 5*120 {
+		t.Errorf("%d blocks were read %d times", 5*120, r.reads)
+	}
+	r.wantSlow("when all queue alike")
+}
+
 // With one chain, two of three validators are idle at each block, and so may overtake.
 func TestSlowNodesAreSoonAskedForEachBlockOnlyOnce(t *testing.T) {
 	r := newRace(t, 3, 1)

@@ -18,6 +18,9 @@ import (
 
 // world is some validators' planners, one agreed state, and a clock.
 type world struct {
+	// blockLogs is how many logs each block has.
+	blockLogs uint64
+
 	t          testing.TB
 	state      *safety.State
 	now        time.Time
@@ -110,7 +113,7 @@ func (w *world) each(do func(*queue, *task) (ended bool)) {
 }
 
 func (w *world) digest(q *queue, t *task) bool {
-	w.apply(&safety.Digest{Chain: uint32(t.chain), Block: t.block, Parent: blockOf(t.chain, t.block.Number-1).Hash, Time: t.time})
+	w.apply(&safety.Digest{Chain: uint32(t.chain), Block: t.block, Parent: blockOf(t.chain, t.block.Number-1).Hash, Time: t.time, Logs: w.blockLogs})
 	q.noteFetched(t)
 	q.noteEnd(t, nil, w.now)
 	return true
