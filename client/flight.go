@@ -13,9 +13,11 @@ import (
 // flight is one frame of checks, from when it is sent until each has had its last result.
 type flight struct {
 	checkstream.Header
+	// calls has nil for each that is over. Nearly every flight has a check that is held for seconds, and would
+	// otherwise keep all the others, with whatever their callers have attached.
 	calls []*call
 	sent  time.Time
-	// said has each call's first outcome. replied is closed once the validator has given them all.
+	// said gets each call's first outcome. Once it has them all, it is left to the sender, and replied is closed.
 	said    []outcome
 	replied chan struct{}
 
@@ -40,7 +42,7 @@ func newFlight(calls []*call, giveBack bool, sent time.Time) *flight {
 	n := len(calls)
 	return &flight{
 		Header: checkstream.Header{Span: checkstream.Span{Count: n}, GiveBack: giveBack},
-		calls:  calls, sent: sent, said: make([]outcome, n), replied: make(chan struct{}),
+		calls:  slices.Clone(calls), sent: sent, said: make([]outcome, n), replied: make(chan struct{}),
 		stages: make([]stage, n), unreplied: n, open: n,
 	}
 }
@@ -168,7 +170,21 @@ func (fs *flights) move(f *flight, i int, next stage, said outcome) report {
 		place := fs.placeOf(f.FirstID)
 		fs.open = slices.Delete(fs.open, place, place+1)
 	}
-	return report{call: f.calls[i], sent: f.sent, outcome: said, released: was == held}
+	r := report{call: f.calls[i], sent: f.sent, outcome: said, released: was == held}
+	f.letGo(i)
+	return r
+}
+
+// letGo keeps no more than is needed of a check that has had a result.
+func (f *flight) letGo(i int) {
+	if f.stages[i] == over {
+		f.calls[i] = nil
+	} else {
+		f.calls[i] = f.calls[i].sequel(outcome{}, f.sent) // The first may have been allocated together with others.
+	}
+	if f.unreplied == 0 {
+		f.said = nil
+	}
 }
 
 // giveUp fails those of a flight's checks that have had no result.
