@@ -113,6 +113,16 @@ func TestAStreamThatIsCutShortIsAnError(t *testing.T) {
 	}
 }
 
+func FuzzAnyBytesComeBack(f *testing.F) {
+	for _, receipt := range append(block(3, 3), make([]byte, 700), bytes.Repeat([]byte{0xff}, 700)) {
+		f.Add(receipt[0], receipt[1:])
+	}
+	f.Fuzz(func(t *testing.T, first byte, rest []byte) {
+		receipt := append([]byte{first}, rest...)
+		wantRoundTrip(t, [][]byte{receipt, receipt, {1}})
+	})
+}
+
 func FuzzAFrameGivesNoMoreThanItsHeadSays(f *testing.F) {
 	stream := streamOf(f, block(4, 2))
 	head, _ := ReadHead(bytes.NewReader(stream))
@@ -120,7 +130,7 @@ func FuzzAFrameGivesNoMoreThanItsHeadSays(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte, expanded uint16) {
 		total := 0
 		_ = Expand(make([]byte, expanded), body, func(receipt []byte) error {
-			total += 1 + len(receipt)
+			total += max(1, len(receipt))
 			return nil
 		})
 		if total > int(expanded) {
