@@ -17,12 +17,18 @@ const (
 	// minAgentWait is added to twice what an agent usually takes, before the nodes are asked too. It is more than a
 	// node gets, as the nodes' reply costs several times the CPU, and just when that may be short.
 	minAgentWait = 100 * time.Millisecond
+	// All chains publish at once, so the more there are, the later the last of their agents is heard.
+	agentWaitPerChain, maxAgentWait = 5 * time.Millisecond, 600 * time.Millisecond
 	// agentGrace is how much longer a late agent gets, once the nodes have failed.
 	agentGrace = 500 * time.Millisecond
 	// An agent that has failed maxAgentMisses blocks in a row, which the nodes served, is not asked for avoidAgent.
 	maxAgentMisses = 2
 	avoidAgent     = 5 * time.Second
 )
+
+func (l *Limits) agentWait() time.Duration {
+	return min(max(minAgentWait, time.Duration(l.chains.Load())*agentWaitPerChain), maxAgentWait)
+}
 
 // agentConduct is how a chain's agent has served receipts.
 type agentConduct struct {
@@ -53,7 +59,7 @@ func (c AgentFirst) Logs(ctx context.Context, header Header) (*Logs, error) {
 	racing, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	var agentErr, nodesErr error
-	alone := c.agentConduct.receiptsTime.patience(minAgentWait)
+	alone := c.agentConduct.receiptsTime.patience(c.limits.agentWait())
 	logs, err := hedge.First(racing, 2, alone, func(ctx context.Context, k int, wait func(time.Duration)) (logs *Logs, _ error) {
 		if k == 0 {
 			logs, agentErr = c.logsFrom(ctx, agent, header, alone, wait)

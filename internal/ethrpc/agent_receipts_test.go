@@ -72,6 +72,23 @@ func TestOnlyAFirstReadingAsksTheAgent(t *testing.T) {
 	w.wantLogs(t)
 }
 
+func TestAnAgentGetsLongerOnlyWhileManyChainsAreRead(t *testing.T) {
+	limits := NewLimits(config.Tuning{}, config.Limits{}.NodeBytes())
+	var chains []*Chain
+	for range 200 {
+		chains = append(chains, limits.New(config.Chain{}, slog.Default()))
+	}
+	if wait := limits.agentWait(); wait != maxAgentWait {
+		t.Errorf("with 200 chains it gets %v", wait)
+	}
+	for _, c := range chains[12:] {
+		c.Close()
+	}
+	if wait := limits.agentWait(); wait != minAgentWait {
+		t.Errorf("with 12 chains it gets %v", wait)
+	}
+}
+
 func TestTheNodesStandInForABadAgent(t *testing.T) {
 	for name, serve := range map[string]func(*withAgent, http.ResponseWriter, *http.Request){
 		"hangs":   hang,

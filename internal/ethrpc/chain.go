@@ -97,6 +97,7 @@ func (l *Limits) New(chain config.Chain, logger *slog.Logger) *Chain {
 		streams:  l.replies.Open(),
 	}
 	c.life, c.close = context.WithCancel(context.Background())
+	l.chains.Add(1)
 	c.nodes.Store(new(NodeSet))
 	c.turn.Store(rand.Uint32()) // so that validators don't move in step
 	c.Reconfigure(chain)
@@ -133,6 +134,9 @@ func (c *Chain) OnHead(f func(Header)) { c.onHead.Store(&f) }
 
 // Close ends every connection, and with them every call in progress.
 func (c *Chain) Close() {
+	if c.life.Err() == nil {
+		c.limits.chains.Add(-1)
+	}
 	c.close()
 	c.setAgent(config.Chain{})
 }

@@ -31,6 +31,8 @@ type Limits struct {
 	clientReads, clientReadBytes int
 	// flows counts the large replies that are arriving, and so share the validator's link.
 	flows atomic.Int64
+	// chains counts those that are being read.
+	chains atomic.Int64
 	// spooledBytes is what all spools together take of the disk.
 	spooledBytes atomic.Int64
 	freeDisk     func(beside *os.File) (uint64, error)
