@@ -18,7 +18,9 @@ The throw-away is smaller, but it hashes 1.7 more permutations a log to rebuild 
 With S2 the expanded receipts go through the same code as a node's, so the two routes share every rule.
 
 S2 then proved to be deprecated. On a whole block and a much busier machine, S2, Snappy and MinLZ gave 217, 217 and 210 bytes, took 670 to 840 ns to write, and 280 to 350, 330 to 380 and 235 to 290 to read.
-**The frames use Snappy.** go-ethereum already depends on it, every language has it, and MinLZ takes no block over 8 MB.
+The frames then used Snappy. go-ethereum already depends on it, every language has it, and MinLZ takes no block over 8 MB.
+
+**They now use our own codec.** The table above timed one frame again and again, which flatters a general codec. See [the target](target.md).
 
 The agent does not verify what it passes on. That would cost it five permutations a log, and each validator does it anyway. The price is that a node which sends false receipts, or a deposit from
 before Canyon in its raw form, is found out by the validator, which then reads the nodes.

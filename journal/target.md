@@ -1,0 +1,67 @@
+# The target on one machine
+
+The stream, the table, agents and compact receipts were built apart. Together, at `target.yaml`, they collapsed: the median check took 0.3 to 1 s, and a fifth of the load was never offered.
+**The aims, a p99 of 50 ms on 6 cores in all, are not met.** The hardware's limit is about 1.5 cores with AVX-512, and 3 without.
+
+## Where the time goes
+
+Profiles of a quarter of the target (30 chains, 100,000 a second) on a busy machine with AVX-512. They are rough.
+
+| Who | Cores | Largest parts |
+|---|---|---|
+| Validators | 2.6 | polls 18%, deciding and answering 18%, verifying 16% (over a quarter of it Snappy), Go's scheduler 11%, reading checks 8%, peers 6% |
+| Entry points, with the Go client | 1.3 | drawing checks 21%, allocating and collecting 23%, Go's scheduler 13%, system calls 10% |
+| Agents | 0.5 | Snappy 38%, reading the push 21%, sending 18% |
+
+On the 32-core machine the simulator is the first to run out: it and the agents take 13 of their 14 cores, and a validator 4 to 5 of its 6. A check that an entry point
+sends a second late counts as never answered, which is where a p99 of 40 s comes from. Slow answers make clients ask again, so a cheaper validator also relieves the entry points.
+
+## Each change by itself
+
+| Change | Gain |
+|---|---|
+| Compact receipts use our own codec again | Reading a log: 298 to 311 ns, then 77 to 87. Writing: 612 to 684, then 258 to 261. Three alternate runs of `BenchmarkFrame`. At the target that is 0.7 core. A log takes 228 bytes, from 217. |
+| The client lets go of answered checks, and entry points collect less often | 7% of checks are held for 11 s, so nearly every frame kept all its checks: 670 MB at a quarter of the target. Entry points fell from 1.48 to 1.16 cores there (both changes, rough, one run each). |
+| A validator counts its own blocks' wait for room before it overtakes | Each has 40 blocks at once and room for four, so the first to finish found the others overdue. In the planner's test, 20 repeated reads of 600 became none. In a cluster, 5% of logs were repeated before, and 1 to 10% after: not shown. |
+| The index has 4 MiB of memory a chain, from 160 to 512 MiB | It held 7 s of the target's logs, and now 20. Not timed alone. A validator takes 1.6 GB, from 1.1. |
+| Batches are pooled by size | Regrowing them was an eighth of a starved validator's garbage. Not timed alone. |
+| An agent gets 5 ms for each chain before the nodes are asked too | Not timed alone. Up to 20 chains, nothing changes. |
+
+The wrong guess about the codec came from timing one frame again and again, probably because the processor learns its branches. klauspost's Snappy read no quicker than golang's (330 to 360 ns for both, rough), and wrote slower.
+
+## Every run
+
+`scripts/measure.sh target --agents --duration 30s`, on an AMD EPYC of family 25 with no AVX-512. Each is one run. Times are in ms. *Stolen* is the core-seconds that the host withheld.
+[The switches](experiments/target-switches.patch) are: N, bulk's threads at nice 5; M, two blocks matched at once; L, a key takes large buffers even while memory is scarce; A, 700 ms for an agent (since built in, as above);
+C, 3,000 MB for clients and 50 polls a second. *First three* are the pools, the overtaking and the index's memory. *Five* adds the client and the codec.
+
+| Build | Switches | Cores each | Stolen | Valid | Check p50; p99 | Consumed | Validators' cores |
+|---|---|---|---|---|---|---|---|
+| before | | 6 | 47 | no | 293; 48,722 | 80% | 13.1 |
+| first three | | 6 | 395 | no | 9,341; 54,357 | 40% | 11.0 |
+| first three | ALNM | 6 | 68 | no | 20; 41,551 | 58% | 12.9 |
+| first three | ALNMC | 6 | 136 | no | 219; 41,967 | 73% | 13.4 |
+| five | | 6 | 24 | no | 153; 44,994 | 80% | 12.3 |
+| five | ALNM | 6 | 5 | no | 7.6; 1,167 | 69% | 12.3 |
+| five | ALNMC | 5 | 3 | **yes** | 8.8; 265 | 83% | 12.5 |
+| five, 18 s | | 5 | 1,074 | no | 30,828; 35,436 | 16% | 8.3 |
+| five, 18 s | AL | 5 | 699 | no | 636; 26,290 | 71% | 8.8 |
+| five, 18 s | ALM | 5 | 605 | yes | 67; 1,215 | 92% | 8.2 |
+| five, 18 s | ALN | 5 | 742 | no | 23,331; 32,724 | 40% | 11.1 |
+
+The runs of 18 s were meant to tell the switches apart, but the host withheld about half of the CPU. **Two of them broke the promise of recovery:** the first `agrees-with-truth` 3 times, and the last
+that 3 times and `keeps-up` 26,105 times. Starvation is the likely cause, but their histories were not kept, so that is not shown. No other run had a violation.
+
+## Why three switches are only a patch
+
+- **N.** A thread with a low priority holds up Go's collector, and starves beside other programs. That was not tested.
+- **M.** A block keeps its turn while it waits for the disk, so one chain could delay the others. The turn should cover only look-ups in memory.
+- **L.** A key would pay for a buffer that a flood has left, which can be more than it is assured of. A stream should keep its own buffers. Regrowing them was 40% of a starved validator's garbage.
+
+## Next
+
+1. Build M and L soundly, and time N by itself. Together they gave the largest gain.
+2. Make room for held checks. The default memory refused to hold one 0.2 to 2.4 million times in a run of 30 s, and the client then asks again and again. With C it refused none.
+3. Measure with the simulator on another machine, or with AVX-512. On this one it cannot offer the load from 14 cores.
+4. Share polls among chains, as they are the validators' largest cost.
+5. Find why a starved run has millions of `unconfirmed` answers. A rollback alone does not do it: at a quarter of the target one gave 600.
