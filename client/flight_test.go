@@ -1,10 +1,13 @@
 package client
 
 import (
+	"runtime"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/eventually"
 )
 
 // Whatever a validator sends, each call is finished once at most, is otherwise left to its race, and gets no half answer.
@@ -48,4 +51,22 @@ func FuzzFramesFromAValidator(f *testing.F) {
 			t.Errorf("%d flights are left, and %d held checks", len(s.flights.open), s.flights.held)
 		}
 	})
+}
+
+func TestAHeldCheckDoesNotKeepTheRestOfItsBatchInMemory(t *testing.T) {
+	const validThenHeld = "\x81\x00\x01\x02\x00\x02\x04\x08not-seen"
+	s := &stream{client: new(Client), to: new(validator)}
+	together := []call{{done: func(api.Answer, error) {}}, {}}
+	answered := weak.Make(&together[0])
+	s.flights.add(newFlight([]*call{&together[0], &together[1]}, true, time.Now()))
+	if err := s.hear([]byte(validThenHeld), new(incoming)); err != nil {
+		t.Fatal(err)
+	}
+	eventually.Holds(t, "the answered check is freed", func() bool {
+		runtime.GC()
+		return answered.Value() == nil
+	})
+	if !s.flights.anyHeld() {
+		t.Error("the other check is not held")
+	}
 }

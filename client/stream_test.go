@@ -7,7 +7,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -171,23 +170,4 @@ func TestAStreamThatWasDeclinedIsTriedAgain(t *testing.T) {
 		requireValid(t, belay, 0)
 		return posts.Load() == before
 	})
-}
-
-func TestAHeldCheckDoesNotKeepTheRestOfItsBatchInMemory(t *testing.T) {
-	const validThenHeld = "\x81\x00\x01\x02\x00\x02\x04\x08not-seen"
-	var freed, ended atomic.Bool
-	tag, waiting := new([1 << 10]byte), checkOf(1)
-	waiting.WaitMS = 600_000
-	runtime.AddCleanup(tag, freed.Store, true)
-	scriptedStream(t, validThenHeld).SubmitAll([]client.Submission{
-		{Check: checkOf(0), Tag: tag, Done: func(api.Answer, error) {}},
-		{Check: waiting, Done: func(api.Answer, error) { ended.Store(true) }},
-	})
-	eventually.Holds(t, "the answered check's tag is freed", func() bool {
-		runtime.GC()
-		return freed.Load()
-	})
-	if ended.Load() {
-		t.Error("the other check was not held")
-	}
 }

@@ -48,6 +48,11 @@ C, 3,000 MB for clients and 50 polls a second. *First three* are the pools, the 
 | five, 18 s | AL | 5 | 699 | no | 636; 26,290 | 71% | 8.8 |
 | five, 18 s | ALM | 5 | 605 | yes | 67; 1,215 | 92% | 8.2 |
 | five, 18 s | ALN | 5 | 742 | no | 23,331; 32,724 | 40% | 11.1 |
+| **all six, as merged** | | 6 | 8 | no | 156; 43,238 | 81% | 12.5 |
+| all six | | 5 | 3 | no | 375; 42,810 | 50% | 13.1 |
+
+So the merged build still collapses. In the last run, checks waited up to 10 s from the fourth second on, with 169,000 `not-indexed` and 129,000 `no-quorum` answers in all. That was not traced.
+With all six, 30 s of `real-peak --agents` were valid: check p99 6.7, wait p99 78, freshness p99 308, on 2.6 cores and 0.3 for the agents. Before, they gave 7.5, 77 and 357 on 2.7.
 
 The runs of 18 s were meant to tell the switches apart, but the host withheld about half of the CPU. **Two of them broke the promise of recovery:** the first `agrees-with-truth` 3 times, and the last
 that 3 times and `keeps-up` 26,105 times. Starvation is the likely cause, but their histories were not kept, so that is not shown. No other run had a violation.
@@ -60,7 +65,7 @@ that 3 times and `keeps-up` 26,105 times. Starvation is the likely cause, but th
 
 ## Next
 
-1. Build M and L soundly, and time N by itself. Together they gave the largest gain.
+1. Build M and L soundly, and time N by itself. Together they gave the largest gain: a median of 8 ms, against 156.
 2. Make room for held checks. The default memory refused to hold one 0.2 to 2.4 million times in a run of 30 s, and the client then asks again and again. With C it refused none.
 3. Measure with the simulator on another machine, or with AVX-512. On this one it cannot offer the load from 14 cores.
 4. Share polls among chains, as they are the validators' largest cost.
