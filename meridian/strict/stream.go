@@ -41,7 +41,11 @@ type exchange struct {
 
 const checksPerFrame = 200
 
-var errResult = errors.New("a check got a result that it was not owed")
+var (
+	errResult = errors.New("a check got a result that it was not owed")
+	// errNoStream comes from de916af3, before an upgrade.
+	errNoStream = errors.New("the validator offers no check stream")
+)
 
 func (w *world) newStreamer(v int, key string) *streamer {
 	s := &streamer{world: w, validator: v, header: http.Header{}, idle: make(chan *stream, 4)}
@@ -59,6 +63,9 @@ func (s *streamer) take(ctx context.Context) (*stream, error) {
 	}
 	options := &websocket.DialOptions{Subprotocols: []string{checkstream.Protocol}, HTTPHeader: s.header}
 	conn, _, err := websocket.Dial(ctx, "ws://"+s.host(s.validator)+":9650", options) //nolint:bodyclose // Dial does.
+	if err == nil && conn.Subprotocol() != checkstream.Protocol {
+		return nil, errors.Join(errNoStream, conn.CloseNow())
+	}
 	return &stream{Conn: conn}, err
 }
 
