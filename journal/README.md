@@ -43,6 +43,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [The TypeScript client](typescript-client.md): why not viem's own transports, and where it is simpler than the Go client.
 - [The check stream](check-stream.md), and [the clients' retry budget](retry-budget.md).
 - [The target on one machine](target.md): why it collapsed, what each change gave, and what is left.
+- [The promise check after the quick paths](check-after-quick-paths.md): every run that failed, and why.
 - [Checks that wait](waiting.md): holding one check without holding up its batch.
 - [Deciding a check](deciding-checks.md): one decision, a table of blocks, waiting by block, and overload.
 - [Floods](floods.md): why the public waits its turn, and is not refused at once.
