@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -24,8 +23,11 @@ import (
 const accessKey, secretKey, bucketName = "test", "test-secret", "history"
 
 var build = sync.OnceValues(func() ([]byte, error) {
-	_, file, _, _ := runtime.Caller(0)
-	cmd := exec.Command("go", "-C", filepath.Join(filepath.Dir(file), "../../tools/s3"), "tool", "-n", "versitygw")
+	goMod, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return nil, err
+	}
+	cmd := exec.Command("go", "-C", filepath.Join(filepath.Dir(string(goMod)), "tools/s3"), "tool", "-n", "versitygw")
 	cmd.Stderr = os.Stderr
 	return cmd.Output()
 })
