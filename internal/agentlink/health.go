@@ -90,6 +90,7 @@ func (c *Client) Describe(sequencerMarked bool) *api.AgentStatus {
 		return nil
 	}
 	d := &api.AgentStatus{Name: c.Config.Address, Reached: last.err == nil, HeldBlocks: hexutil.Uint64(last.status.HeldBlocks)}
+	d.AgentParts = last.status.Parts
 	switch word := last.status.Released; {
 	case last.err != nil:
 		d.Problems = append(d.Problems, "it cannot be reached: "+last.err.Error())

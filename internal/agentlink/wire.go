@@ -35,7 +35,8 @@ type Status struct {
 	// HeldBlocks counts the blocks that the batcher may not have yet.
 	HeldBlocks uint64 `json:"heldBlocks"`
 	// Troubles say, in words, what needs an operator.
-	Troubles []string `json:"troubles"`
+	Troubles []string       `json:"troubles"`
+	Parts    api.AgentParts `json:"parts"`
 }
 
 // Released bounds the blocks that the batcher may ever have been given.

@@ -12,6 +12,9 @@ import (
 const (
 	AgentPort = 9655 + iota
 	AgentBatcherPort
+	_ // The documents give this one to sequencer.listen.
+	AgentFilterPort
+	AgentEnginePort
 )
 
 // DefaultAgentKeyFile is where an agent keeps its key unless told otherwise.
@@ -29,6 +32,10 @@ type Agent struct {
 	Chain message.ChainID `yaml:"chain"`
 	// Node is the URL of the node that the agent runs beside, over http(s) or ws(s). The sequencer's own is best.
 	Node string `yaml:"node"`
+	// RollupNode is the URL of the op-node that drives the node. A chain with no optimism_syncStatus needs none.
+	RollupNode string `yaml:"rollup_node,omitempty"`
+	// BlockTime is the chain's. The filter and engine.listen need it.
+	BlockTime time.Duration `yaml:"block_time,omitempty"`
 	// DataDir is the folder for what the agent must remember.
 	DataDir string `yaml:"data_dir,omitempty"`
 	// KeyFile holds the secret by which validators know the agent: 32 bytes in hex.
@@ -41,6 +48,10 @@ type Agent struct {
 	// `belay init` turns it on. See journal/agent.md.
 
 	Sequencer *AgentSequencer `yaml:"sequencer,omitempty"`
+	Belay     *AgentBelay     `yaml:"belay,omitempty"`
+	Engine    *AgentEngine    `yaml:"engine,omitempty"`
+	Obey      *AgentObey      `yaml:"obey,omitempty"`
+	Filter    *AgentFilter    `yaml:"filter,omitempty"`
 }
 
 // AgentValidators makes the agent serve the validators, always over TLS.
@@ -59,8 +70,6 @@ type AgentSequencer struct {
 type AgentBatcher struct {
 	// Listen is where the batcher reads blocks, by JSON-RPC with no password. Guard it as you do the node's own port.
 	Listen string `yaml:"listen"`
-	// RollupNode is the URL of the op-node that drives the node. A chain with no optimism_syncStatus needs none.
-	RollupNode string `yaml:"rollup_node,omitempty"`
 	// Hold is how long the batcher waits for each new block. The default is 10s.
 	Hold time.Duration `yaml:"hold,omitempty"`
 	// SoleSource is your word that no batcher of this chain gets blocks in any other way. Only then does the agent tell
@@ -81,7 +90,11 @@ func ParseAgent(text []byte, dir string) (*Agent, error) {
 		return nil, err
 	}
 	a.fillDefaults()
-	for _, path := range []*string{&a.DataDir, &a.KeyFile} {
+	paths := []*string{&a.DataDir, &a.KeyFile}
+	if a.Engine != nil && a.Engine.JWTSecretFile != "" {
+		paths = append(paths, &a.Engine.JWTSecretFile)
+	}
+	for _, path := range paths {
 		if !filepath.IsAbs(*path) {
 			*path = filepath.Join(dir, *path)
 		}
@@ -95,6 +108,7 @@ func (a *Agent) Marshal() ([]byte, error) { return encode(a) }
 func (a *Agent) fillDefaults() {
 	fill(&a.DataDir, "data")
 	fill(&a.KeyFile, DefaultAgentKeyFile)
+	a.fillStockDefaults()
 	if a.Batcher != nil {
 		fill(&a.Batcher.Hold, defaultHold)
 	}
@@ -104,7 +118,8 @@ func (a *Agent) check() error {
 	var p problems
 	p.require(a.Chain != message.ChainID{}, "chain", "give the chain's ID")
 	p.url("node", a.Node, NodeSchemes...)
-	p.require(a.Validators != nil || a.Batcher != nil, "validators and batcher", "give at least one, each with its listen")
+	hasPart := a.Validators != nil || a.Batcher != nil || a.AsksBelay()
+	p.require(hasPart, "validators, batcher, filter, obey and engine.listen", "give at least one")
 	if a.Validators != nil {
 		p.address("validators.listen", a.Validators.Listen)
 	}
@@ -116,9 +131,8 @@ func (a *Agent) check() error {
 	if b := a.Batcher; b != nil {
 		p.address("batcher.listen", b.Listen)
 		p.require(b.Hold >= time.Millisecond && b.Hold <= maxHold, "batcher.hold", "want 1ms to %v, not %v", maxHold, b.Hold)
-		if b.RollupNode != "" {
-			p.url("batcher.rollup_node", b.RollupNode, NodeSchemes...)
-		}
 	}
+	p.optionalURL("rollup_node", a.RollupNode)
+	p.stockParts(a)
 	return errors.Join(p...)
 }

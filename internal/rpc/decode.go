@@ -11,6 +11,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/check"
+	"github.com/meridian-network/belay/internal/opstack"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -184,7 +185,7 @@ func (x *exchange) decodeCheck(id []byte, dialect dialect, params Params) error 
 	} else {
 		var safety string
 		err = params.decodeBy(json.Unmarshal, 3, &asked.AccessList, &safety, &asked.Executing)
-		q.MinLevel, q.Posted = opStackLevel(safety)
+		q.MinLevel, q.Posted = opstack.Level(safety)
 	}
 	switch {
 	case err != nil:

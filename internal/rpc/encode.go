@@ -6,6 +6,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/check"
+	"github.com/meridian-network/belay/internal/opstack"
 )
 
 // null is a result that says nothing, and the ID of a call whose own cannot be read.
@@ -39,7 +40,7 @@ func appendAnswer(b, id []byte, dialect dialect, answer api.Answer) []byte {
 	case answer.Verdict == api.Valid:
 		return appendResult(b, id, null)
 	default:
-		b = strconv.AppendInt(append(appendOpening(b, id), `,"error":{"code":`...), opStackCode(answer), 10)
+		b = strconv.AppendInt(append(appendOpening(b, id), `,"error":{"code":`...), opstack.Code(answer), 10)
 		b = append(append(b, `,"message":"`...), answer.Verdict...)
 		b = append(append(b, ": "...), answer.Reason...)
 	}

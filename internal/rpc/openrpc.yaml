@@ -635,6 +635,29 @@ components:
         reached: { type: boolean }
         saysUnsent: { type: boolean, description: The validator would take its word that dropped blocks were never sent. }
         heldBlocks: { $ref: "#/components/schemas/Quantity" }
+        obey:
+          description: Present if it replaces invalid blocks. Like the two below, it counts from the agent's start.
+          type: object
+          properties:
+            dryRun: { type: boolean }
+            rebuilds: { $ref: "#/components/schemas/Quantity" }
+        filter:
+          description: Present if it is a pool's filter.
+          type: object
+          properties:
+            admitted: { $ref: "#/components/schemas/Quantity" }
+            refused: { $ref: "#/components/schemas/Quantity" }
+            failsafe: { type: boolean }
+            beside: { type: boolean, description: The pool gets another filter's answers. }
+            stricter: { $ref: "#/components/schemas/Quantity" }
+            looser: { $ref: "#/components/schemas/Quantity" }
+        engine:
+          description: Present if it checks each block before it is sealed.
+          type: object
+          properties:
+            passed: { $ref: "#/components/schemas/Quantity" }
+            emptied: { $ref: "#/components/schemas/Quantity" }
+            declared: { $ref: "#/components/schemas/Quantity" }
         problems: { type: array, items: { type: string } }
     Problems:
       description: Whatever keeps Belay from following a chain. Absent if all is well.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/check"
+	"github.com/meridian-network/belay/internal/opstack"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -72,7 +73,7 @@ func (x *exchange) scanParams(s *scanner, dialect dialect, q *check.Question) {
 	case opStackCheck:
 		x.scanEntries(s)
 		s.expect(',')
-		q.MinLevel, q.Posted = opStackLevel(string(s.string()))
+		q.MinLevel, q.Posted = opstack.Level(string(s.string()))
 		s.expect(',')
 		scanExecuting(s, &q.Executing)
 	case notACheck:

@@ -17,7 +17,7 @@ type ethMethods struct{ proxy *Proxy }
 
 // ChainId is spelled as its method is.
 func (m ethMethods) ChainId(ctx context.Context) (json.RawMessage, error) { //nolint:staticcheck // See above.
-	return m.proxy.node.call(ctx, "eth_chainId")
+	return m.proxy.node.Pass(ctx, "eth_chainId")
 }
 
 // BlockNumber releases nothing, as nobody can post a block by its number.
@@ -46,7 +46,7 @@ func (m ethMethods) GetHeaderByHash(ctx context.Context, hash common.Hash) (json
 type minerMethods struct{ proxy *Proxy }
 
 func (m minerMethods) SetMaxDASize(ctx context.Context, transaction, block json.RawMessage) (json.RawMessage, error) {
-	return m.proxy.node.call(ctx, "miner_setMaxDASize", transaction, block)
+	return m.proxy.node.Pass(ctx, "miner_setMaxDASize", transaction, block)
 }
 
 // blockAt is [Proxy.block] for a number or a tag.
@@ -85,7 +85,7 @@ func (p *Proxy) block(ctx context.Context, method string, params ...any) (json.R
 
 // readBlock returns a nil reply if the node has no such block.
 func (p *Proxy) readBlock(ctx context.Context, method string, params []any) (json.RawMessage, blockID, error) {
-	reply, err := p.node.call(ctx, method, params...)
+	reply, err := p.node.Pass(ctx, method, params...)
 	if err != nil || string(reply) == "null" {
 		return nil, blockID{}, err
 	}

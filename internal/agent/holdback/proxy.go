@@ -2,7 +2,8 @@
 // back for a while, and knows the highest that it has released. So after a rollback it can say that the dropped blocks
 // were never sent to settlement.
 //
-// Only a block's age holds it back. The proxy never asks Belay, so the chain posts whatever becomes of Belay.
+// Only a block's age holds it back, unless the agent is replacing it.
+// The proxy never asks Belay, so the chain posts whatever becomes of Belay.
 package holdback
 
 import (
@@ -16,6 +17,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/meridian-network/belay/internal/agent/upstream"
 	"github.com/meridian-network/belay/internal/agentlink"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/ethrpc"
@@ -25,10 +27,8 @@ const (
 	// openAfter is how long anything but a block's age may keep the batcher waiting. The proxy then lets blocks through,
 	// and reports a trouble, because a rollup that does not post in time loses its blocks.
 	openAfter = time.Minute
-	// callTimeout bounds each call to a node.
-	callTimeout = 30 * time.Second
-	// maxBatchCalls and maxBatchBytes bound a batch of calls, and its reply.
-	maxBatchCalls, maxBatchBytes = 1000, 256 << 20
+	// maxBatchCalls bounds a batch of calls.
+	maxBatchCalls = 1000
 )
 
 // Proxy serves a batcher. It has only the methods that a batcher needs, as any other might show a block that is held.
@@ -38,7 +38,7 @@ type Proxy struct {
 	now        func() time.Time
 	// headers and node are the same node. The first verifies what it reads, and the second passes replies on as they are.
 	headers      *ethrpc.Node
-	node, rollup *upstream
+	node, rollup *upstream.Client
 	server       *rpc.Server
 	released     *released
 
@@ -57,14 +57,14 @@ func Open(cfg *config.Agent, node *ethrpc.Node, logger *slog.Logger) (*Proxy, er
 
 func open(cfg *config.Agent, node *ethrpc.Node, logger *slog.Logger, now func() time.Time) (p *Proxy, err error) {
 	p = &Proxy{
-		soleSource: cfg.Batcher.SoleSource, logger: logger, now: now, headers: node, node: &upstream{url: cfg.Node},
+		soleSource: cfg.Batcher.SoleSource, logger: logger, now: now, headers: node, node: upstream.New(cfg.Node),
 		server: rpc.NewServer(), turn: make(chan struct{}, 1), ages: ages{hold: cfg.Batcher.Hold},
 	}
 	p.last.Store(new(allowance))
-	p.server.SetBatchLimits(maxBatchCalls, maxBatchBytes)
+	p.server.SetBatchLimits(maxBatchCalls, upstream.MaxBytes)
 	err = errors.Join(p.server.RegisterName("eth", ethMethods{p}), p.server.RegisterName("miner", minerMethods{p}))
-	if cfg.Batcher.RollupNode != "" {
-		p.rollup = &upstream{url: cfg.Batcher.RollupNode}
+	if cfg.RollupNode != "" {
+		p.rollup = upstream.New(cfg.RollupNode)
 		err = errors.Join(err, p.server.RegisterName("optimism", rollupMethods{p}), p.server.RegisterName("admin", adminMethods{p}))
 	}
 	if err != nil {
@@ -80,8 +80,8 @@ func open(cfg *config.Agent, node *ethrpc.Node, logger *slog.Logger, now func() 
 func (p *Proxy) Close() {
 	p.server.Stop()
 	p.released.close()
-	p.node.close()
-	p.rollup.close()
+	p.node.Close()
+	p.rollup.Close()
 }
 
 // ServeHTTP serves JSON-RPC, over HTTP or a WebSocket.
@@ -100,6 +100,16 @@ func (p *Proxy) Observe(ctx context.Context) {
 		_, _ = p.readSyncStatus(ctx)
 	}
 }
+
+// Withhold keeps a block, and every higher one, from the batcher until [Proxy.StopWithholding].
+// It reports whether the batcher is known never to have had them.
+func (p *Proxy) Withhold(number, timestamp uint64) (unsent bool) {
+	p.released.limit(number - 1)
+	return p.soleSource && p.released.bound().Excludes(number, timestamp, p.now())
+}
+
+// StopWithholding leaves only their age to hold blocks back.
+func (p *Proxy) StopWithholding() { p.released.limit(noCeiling) }
 
 // Report adds the proxy's part to the agent's status. It never waits.
 func (p *Proxy) Report(status *agentlink.Status) {
@@ -133,6 +143,7 @@ func (p *Proxy) allowed(ctx context.Context) (allowed allowance, err error) {
 			return err
 		}
 		allowed = p.ages.allowed(p.now(), p.released.height.Load())
+		allowed.height = min(allowed.height, p.released.ceiling.Load())
 		if before := p.last.Swap(new(allowed)); allowed.opened && !before.opened {
 			p.logger.Error(troubleOpened)
 		}
@@ -143,7 +154,7 @@ func (p *Proxy) allowed(ctx context.Context) (allowed allowance, err error) {
 
 // inTurn gives the batcher a plain error, and not the node's code, which would be about another call than its own.
 func (p *Proxy) inTurn(ctx context.Context, use func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, upstream.Timeout)
 	defer cancel()
 	select {
 	case p.turn <- struct{}{}:

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/meridian-network/belay/internal/agentlink"
@@ -23,7 +23,12 @@ import (
 
 const releasedFile, releasedFormat = "released", 1
 
-var errClosed = errors.New("the agent is stopping")
+const noCeiling = math.MaxUint64
+
+var (
+	errClosed   = errors.New("the agent is stopping")
+	errWithheld = errors.New("that block is being replaced")
+)
 
 // savedHeight is the content of the file.
 type savedHeight struct {
@@ -42,6 +47,8 @@ type released struct {
 	process uint64
 	// height never falls, even when the chain does: the batcher unloads nothing.
 	height atomic.Uint64
+	// ceiling is the highest block that may be released now. It changes only under mu.
+	ceiling atomic.Uint64
 	// timestamp is as in [agentlink.Released]. It is zero until the node's first head is in height.
 	timestamp atomic.Uint64
 	// failure is why the last save failed, or nil.
@@ -56,15 +63,9 @@ type released struct {
 }
 
 func openReleased(dir string, logger *slog.Logger, now func() time.Time) (*released, error) {
-	if err := durable.MkdirAll(dir); err != nil {
-		return nil, err
-	}
-	folder, err := os.Open(dir)
+	folder, err := durable.LockFolder(dir, "agent")
 	if err != nil {
 		return nil, err
-	}
-	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s is in use by a running agent: %w", dir, err), folder.Close())
 	}
 	r := &released{logger: logger, now: now, started: now(), process: rand.Uint64(), folder: folder}
 	switch r.saved, err = readHeight(filepath.Join(dir, releasedFile)); {
@@ -74,6 +75,7 @@ func openReleased(dir string, logger *slog.Logger, now func() time.Time) (*relea
 		logger.Warn("going on without the saved height", "error", err)
 	}
 	r.height.Store(r.saved)
+	r.ceiling.Store(noCeiling)
 	return r, nil
 }
 
@@ -120,12 +122,22 @@ func (r *released) bound() *agentlink.Released {
 	}
 }
 
+// limit sets the ceiling. Once it returns, height counts every higher block that the batcher will get.
+func (r *released) limit(ceiling uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.ceiling.Store(ceiling)
+}
+
 // raise must return nil before the batcher is shown a block of that height, or its hash.
 func (r *released) raise(height uint64) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.folder == nil {
 		return errClosed
+	}
+	if height > r.ceiling.Load() {
+		return errWithheld
 	}
 	if height <= r.saved {
 		return nil

@@ -56,7 +56,7 @@ func TestARestartedAgentNeverCallsASentBlockUnsent(t *testing.T) {
 }
 
 func TestThereIsNoWordUnlessTheAgentIsTheSoleSource(t *testing.T) {
-	r := newRig(t, func(b *config.AgentBatcher) { b.SoleSource = false })
+	r := newRig(t, func(a *config.Agent) { a.Batcher.SoleSource = false })
 	r.wantUnsent(false, r.build(1)...)
 }
 

@@ -38,7 +38,7 @@ type rig struct {
 	stop  func()
 }
 
-func newRig(t *testing.T, changes ...func(*config.AgentBatcher)) *rig {
+func newRig(t *testing.T, changes ...func(*config.Agent)) *rig {
 	t.Parallel()
 	r := &rig{T: t, chain: chaintest.New("A", 901, 1000)}
 	r.seconds.Store(1000)
@@ -54,16 +54,18 @@ func newRig(t *testing.T, changes ...func(*config.AgentBatcher)) *rig {
 		w.Write(methods.Answer(request, chaintest.View{Chain: r.chain, Head: r.chain.Head()}).Body.Bytes())
 	}))
 	t.Cleanup(node.Close)
-	batcher := &config.AgentBatcher{RollupNode: node.URL + "/secret", Hold: hold, SoleSource: true}
-	for _, change := range changes {
-		change(batcher)
+	r.config = config.Agent{
+		Chain: r.chain.ID, Node: node.URL + "/secret", RollupNode: node.URL + "/secret", DataDir: t.TempDir(),
+		Batcher: &config.AgentBatcher{Hold: hold, SoleSource: true},
 	}
-	r.config = config.Agent{Chain: r.chain.ID, Node: node.URL + "/secret", DataDir: t.TempDir(), Batcher: batcher}
+	for _, change := range changes {
+		change(&r.config)
+	}
 	r.start()
 	return r
 }
 
-func plainNode(b *config.AgentBatcher) { b.RollupNode = "" }
+func plainNode(a *config.Agent) { a.RollupNode = "" }
 
 func (r *rig) now() time.Time { return time.Unix(r.seconds.Load(), 0) }
 

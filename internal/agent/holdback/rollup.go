@@ -21,15 +21,15 @@ type (
 )
 
 func (m adminMethods) SequencerActive(ctx context.Context) (json.RawMessage, error) {
-	return m.proxy.rollup.call(ctx, "admin_sequencerActive")
+	return m.proxy.rollup.Pass(ctx, "admin_sequencerActive")
 }
 
 func (m rollupMethods) RollupConfig(ctx context.Context) (json.RawMessage, error) {
-	return m.proxy.rollup.call(ctx, "optimism_rollupConfig")
+	return m.proxy.rollup.Pass(ctx, "optimism_rollupConfig")
 }
 
 func (m rollupMethods) Version(ctx context.Context) (json.RawMessage, error) {
-	return m.proxy.rollup.call(ctx, "optimism_version")
+	return m.proxy.rollup.Pass(ctx, "optimism_version")
 }
 
 // SyncStatus changes only the unsafe heads. op-batcher loads up to unsafe_l2, and by the safe ones it decides what to
@@ -70,7 +70,7 @@ func (m rollupMethods) SyncStatus(ctx context.Context) (syncStatus, error) {
 
 // readSyncStatus asks the rollup node, and keeps its reference to the unsafe head.
 func (p *Proxy) readSyncStatus(ctx context.Context) (status syncStatus, err error) {
-	reply, err := p.rollup.call(ctx, "optimism_syncStatus")
+	reply, err := p.rollup.Pass(ctx, "optimism_syncStatus")
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,93 @@
+// Package upstream calls one of the programs beside an agent, by JSON-RPC.
+package upstream
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/meridian-network/belay/internal/config"
+)
+
+const (
+	// Timeout bounds each call.
+	Timeout = 30 * time.Second
+	// MaxBytes bounds a message.
+	MaxBytes = 256 << 20
+)
+
+// Client is a connection to a node, a batcher or the like. It connects when first asked.
+type Client struct {
+	url     string
+	options []rpc.ClientOption
+	client  atomic.Pointer[rpc.Client]
+}
+
+// New returns a client of a URL, or nil if that is empty.
+func New(url string, options ...rpc.ClientOption) *Client {
+	if url == "" {
+		return nil
+	}
+	return &Client{url: url, options: append(options, rpc.WithWebsocketMessageSizeLimit(MaxBytes))}
+}
+
+// Name is the program's host and port. It has none of the URL's secrets.
+func (u *Client) Name() string { return config.NodeName(u.url) }
+
+// Call returns the program's own error, as an [rpc.Error], or else one that says why it gave no reply.
+func (u *Client) Call(ctx context.Context, result any, method string, params ...any) error {
+	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	defer cancel()
+	client, err := u.connect(ctx)
+	if err == nil {
+		err = client.CallContext(ctx, result, method, params...)
+	}
+	if _, itsOwn := errors.AsType[rpc.Error](err); itsOwn || err == nil {
+		return err
+	}
+	if withURL, ok := errors.AsType[*url.Error](err); ok {
+		err = withURL.Err // The URL may hold a secret.
+	}
+	return fmt.Errorf("asking %s: %w", u.Name(), err)
+}
+
+// Ask is [Client.Call] with the method's name in any error.
+func (u *Client) Ask(ctx context.Context, result any, method string, params ...any) error {
+	if err := u.Call(ctx, result, method, params...); err != nil {
+		return fmt.Errorf("%s: %w", method, err)
+	}
+	return nil
+}
+
+// Pass is [Client.Call] for a reply that is passed on. If the program gives none, the caller gets the code -32000.
+// That matters, because op-batcher exits when miner_setMaxDASize fails with one of JSON-RPC's standard codes.
+func (u *Client) Pass(ctx context.Context, method string, params ...any) (result json.RawMessage, err error) {
+	err = u.Call(ctx, &result, method, params...)
+	return result, err
+}
+
+func (u *Client) connect(ctx context.Context) (*rpc.Client, error) {
+	if u.client.Load() == nil {
+		client, err := rpc.DialOptions(ctx, u.url, u.options...)
+		if err != nil {
+			return nil, err
+		}
+		if !u.client.CompareAndSwap(nil, client) {
+			client.Close()
+		}
+	}
+	return u.client.Load(), nil
+}
+
+// Close ends the connection. A nil client has none.
+func (u *Client) Close() {
+	if u != nil && u.client.Load() != nil {
+		u.client.Load().Close()
+	}
+}

@@ -1,0 +1,114 @@
+package config
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// The parts of an agent that act for a sequencer with no code for Belay.
+
+const defaultBatchWait = time.Minute
+
+// AgentBelay says how the agent asks Belay. The filter, obeying and engine.listen need it.
+type AgentBelay struct {
+	// URLs are the validators' public listeners.
+	URLs []string `yaml:"urls"`
+	// Key is the chain's, from `belay keys issue`. It gives reserved capacity, and lets the agent declare links.
+	Key string `yaml:"key,omitempty"`
+}
+
+// AgentEngine gives the agent its node's Engine API.
+type AgentEngine struct {
+	// URL is that API's, over http(s).
+	URL           string `yaml:"url"`
+	JWTSecretFile string `yaml:"jwt_secret_file"`
+	// PlainGeth says that the node is go-ethereum, which knows neither deposits nor noTxPool. It must then serve the
+	// testing namespace at the agent's node URL.
+	PlainGeth bool `yaml:"plain_geth,omitempty"`
+	// Listen is where the sequencer calls the Engine API through the agent, which checks each block before it is sealed.
+	Listen string `yaml:"listen,omitempty"`
+	// listen keeps the promise "halt" for a stock sequencer. It is off by default, as the chain then stops while the agent
+	// is down. Turn it on once a supervisor restarts the agent. See journal/stock-sequencers.md.
+
+	// MinLevel is what that check asks of each message. The default is cross-unsafe.
+	MinLevel api.Level `yaml:"min_level,omitempty"`
+}
+
+// AgentObey makes the agent replace its node's blocks when Belay finds them invalid.
+type AgentObey struct {
+	// DryRun makes it only log what it would replace.
+	DryRun bool `yaml:"dry_run"`
+	// Inbox says that the chain emits BatchPosted. Belay then skips an invalid block's batch, so a safe block may go too.
+	Inbox bool `yaml:"inbox,omitempty"`
+	// Batcher is the URL of op-batcher's admin API.
+	Batcher string `yaml:"batcher,omitempty"`
+	// BatchWait is how long a stopped batcher's transactions may take to land. The default is 1m.
+	BatchWait time.Duration `yaml:"batch_wait,omitempty"`
+	// Conductors are the URLs of all the chain's op-conductors.
+	Conductors []string `yaml:"conductors,omitempty"`
+}
+
+// AgentFilter makes the agent the filter of its node's pool.
+type AgentFilter struct {
+	// Listen is where the pool asks, by JSON-RPC over HTTP with no password.
+	Listen string `yaml:"listen"`
+	// Beside is the URL of another filter. The pool then gets that one's answers, and Belay's are only compared.
+	Beside string `yaml:"beside,omitempty"`
+}
+
+// Seals reports whether the agent stands on the Engine API.
+func (a *Agent) Seals() bool { return a.Engine != nil && a.Engine.Listen != "" }
+
+// AsksBelay reports whether a part is on that needs [AgentBelay].
+func (a *Agent) AsksBelay() bool { return a.Obey != nil || a.Filter != nil || a.Seals() }
+
+func (a *Agent) fillStockDefaults() {
+	if a.Engine != nil {
+		fill(&a.Engine.MinLevel, api.CrossUnsafe)
+	}
+	if a.Obey != nil {
+		fill(&a.Obey.BatchWait, defaultBatchWait)
+	}
+}
+
+func (p *problems) stockParts(a *Agent) {
+	if a.AsksBelay() {
+		p.require(a.Belay != nil && len(a.Belay.URLs) > 0, "belay.urls", "give each validator's URL")
+	}
+	if a.Belay != nil {
+		for i, url := range a.Belay.URLs {
+			p.url(fmt.Sprintf("belay.urls[%d]", i), url, "http", "https")
+		}
+	}
+	if a.Filter != nil || a.Seals() {
+		p.require(a.BlockTime >= time.Millisecond, "block_time", "give the chain's, such as 2s")
+	}
+	if a.Filter != nil {
+		p.address("filter.listen", a.Filter.Listen)
+		p.optionalURL("filter.beside", a.Filter.Beside)
+	}
+	if a.Engine != nil {
+		p.url("engine.url", a.Engine.URL, "http", "https")
+		p.require(a.Engine.JWTSecretFile != "", "engine.jwt_secret_file", "give the file that the node has for its Engine API")
+	}
+	if a.Seals() {
+		p.address("engine.listen", a.Engine.Listen)
+	}
+	if a.Obey != nil {
+		p.require(a.Engine != nil, "obey", "give engine.url and engine.jwt_secret_file too")
+		p.require(a.Obey.BatchWait >= time.Millisecond, "obey.batch_wait", "want 1ms or more, not %v", a.Obey.BatchWait)
+		p.require(len(a.Obey.Conductors) == 0 || a.RollupNode != "", "obey.conductors", "give rollup_node too")
+		p.optionalURL("obey.batcher", a.Obey.Batcher)
+		for i, url := range a.Obey.Conductors {
+			p.url(fmt.Sprintf("obey.conductors[%d]", i), url, NodeSchemes...)
+		}
+	}
+}
+
+func (p *problems) optionalURL(field, url string) {
+	if url != "" {
+		p.url(field, url, NodeSchemes...)
+	}
+}
