@@ -49,3 +49,20 @@ It refused a dependency set with a byte-order mark, or a quoted time. `belay nod
 - Blocks judged afresh in a chain of three and in a ring, across a restart, after a readmit, an announcement, a false declaration and a rival, and with a source that was final first.
 - A derived chain between two that post to the inbox.
 - Restores from backups in which the block was rolled back, left as told, or since un-posted.
+
+## Since closed: an abandon and a retirement stood in for the nodes
+
+Two wrong answers were left, with one cause. An operator's word that a chain is dead was taken for the word that only its nodes can give.
+
+| The wrong answer | The rule now |
+|---|---|
+| An abandon lifted the need for `StillSafe`, and let a dead node's last `safe` tag earn a credit. If that batch was in a dropped block of settlement that Belay never saw, a block with no batch was finalized. | A credit says whether it is *traced*: the nodes had named only agreed blocks of settlement. Only a traced credit does without their second word. |
+| A retirement ended the wait for the goal after a restore. Consumers that the lost log had finalized then fell, and the chain showed a lower finalized head. | That special case is deleted. The consumers wait for a void. |
+
+A third showed while we wrote the first test. A validator that had restarted, or was cut off before the block became safe, read its own ignorance as the nodes taking the block back, and rolled it back.
+A node now takes back only what it had said, or by a fresh reply.
+
+Refusing a retirement that would undo a block was the other option for the second. It fails for consumers that are digested after the retirement, as they are while their chains catch up.
+
+The price is that a dead chain with only the tag holds up its consumers' finality until an operator acts. The simulation's operator brings its nodes back, as after a restore.
+The tests are `TestDerived_AnAbandonFinalizesNothingThatOnlyTheTagHasCalledSafe`, `TestDerived_AnAbandonNeitherPostsNorUndoesWhatOnlyTheTagHasCalledSafe` and `TestDerived_RetiringADeadChainAfterARestoreUndoesNoConsumer`.

@@ -18,7 +18,7 @@ func AskAboutRivals(state *safety.State, troubles []api.Trouble) []api.Trouble {
 		if rivals := state.Rivals(i); rivals != nil {
 			questions = append(questions, rivalTrouble(state.Chain(i), rivals))
 		}
-		if state.Chain(i).BelowGoal() && state.Confirmation() == nil {
+		if c := state.Chain(i); c.BelowGoal() && !c.Retired() && state.Confirmation() == nil {
 			troubles = append(troubles, creditTrouble(state, i))
 		}
 	}
@@ -57,6 +57,7 @@ func creditTrouble(state *safety.State, index int) api.Trouble {
 		Text: sentence("chain %s is derived, so after the restore it shows no heads until its safe blocks have been "+
 			"credited to a new block of settlement, and that is final", id),
 		Advice: sentence("wait, and see that its nodes are running. Only if they are gone for good, "+
-			"`belay chains retire %s --reason TEXT`. That can undo blocks that were finalized since the backup", id),
+			"`belay chains retire %s --reason TEXT`, and void the blocks that then still wait for it. "+
+			"Those may have been finalized since the backup", id),
 	}
 }

@@ -46,6 +46,9 @@ type Safe struct {
 	// In, unless zero, is a settlement block no earlier than the one that Block was derived from.
 	// The live blocks up to Block are then posted there.
 	In api.Block
+	// Traced is set if the nodes named the blocks of settlement that they had read, and In has all those.
+	// The safe tag names none, so its batch may have been in a block that settlement has dropped.
+	Traced bool `rlp:"optional"`
 }
 
 // StillSafe says that the nodes call a block safe and verified, now that the settlement block of its [Safe] is final.
@@ -86,7 +89,7 @@ func (r *Safe) apply(t *step) error {
 	}
 	marked := c.markSafe(r.Block.Number)
 	if last := min(r.Block.Number, c.live(), c.final()+maxPostedBlocks); credits && last > c.Posted {
-		c.credit(int(r.Chain), last, r.In)
+		c.credit(r, last)
 	} else if !marked {
 		return ErrNoNews
 	}
@@ -103,12 +106,12 @@ func (c *chain) markSafe(height uint64) (news bool) {
 }
 
 // credit adds a batch of the blocks above the settled head, up to a height.
-func (c *chain) credit(index int, height uint64, in api.Block) {
-	batch := Batch{Chain: uint32(index), First: c.Posted + 1, Parent: c.at(c.Posted).Hash}
+func (c *chain) credit(r *Safe, height uint64) {
+	batch := Batch{Chain: r.Chain, First: c.Posted + 1, Parent: c.at(c.Posted).Hash}
 	for n := batch.First; n <= height; n++ {
 		batch.Hashes = append(batch.Hashes, c.at(n).Hash)
 	}
-	c.appendBatch(postedBatch{Batch: batch, In: in})
+	c.appendBatch(postedBatch{Batch: batch, In: r.In, Traced: r.Traced})
 }
 
 // keepAtAbandon returns the highest block that an abandon does not roll back. A derived chain's safe blocks stay, in
@@ -159,13 +162,38 @@ func (r *StillSafe) apply(t *step) error {
 
 func (c *chain) stillSafe() uint64 { return max(c.Derivation.StillSafe, c.final()) }
 
-// finalCeiling returns the highest block that the chain's nodes allow to be final. An abandoned chain's have no say.
-func (c *chain) finalCeiling() uint64 {
-	unasked := c.Abandoned != nil && (c.Abandoned.Retired || !c.Behind)
-	if !c.derived || unasked {
+// finalCeiling returns the highest block that the chain's nodes allow to be final, given settlement's finalized height.
+// An abandoned chain's nodes may be dead, so a traced credit stands in for their second word. No other credit does.
+func (c *chain) finalCeiling(settlementFinal uint64) uint64 {
+	switch {
+	case !c.derived:
 		return math.MaxUint64
+	case c.Abandoned != nil && (c.Abandoned.Retired || !c.Behind):
+		return c.tracedBy(settlementFinal)
 	}
 	return c.stillSafe()
+}
+
+// tracedBy returns the highest block that is still safe, or has a traced credit up to a settlement block.
+func (c *chain) tracedBy(settlementNumber uint64) uint64 {
+	for k := c.batchesBy(settlementNumber) - 1; k >= 0; k-- {
+		if batch := c.batches.Get(k); batch.Traced {
+			return max(batch.After, c.stillSafe())
+		}
+	}
+	return c.stillSafe()
+}
+
+// FirstUntraced returns a derived chain's first live, safe block that only its nodes can make final, or zero.
+func (v Chain) FirstUntraced() api.Block {
+	if !v.c.derived {
+		return api.Block{}
+	}
+	first := v.c.tracedBy(math.MaxUint64) + 1
+	if first > min(v.Safe(), v.c.live()) {
+		return api.Block{}
+	}
+	return v.c.at(first).Block
 }
 
 func (r *SafeGoal) apply(t *step) error {
@@ -195,10 +223,11 @@ func (c *chain) forgetGoal() {
 }
 
 // belowGoal reports whether a lost log may have finalized more of a derived chain than may be final now.
-// Settlement does not show what such a chain had posted, so if it is dead, only its retirement ends the wait.
+// Settlement does not show what such a chain had posted, so only its nodes end the wait. An abandon or a retirement
+// does not: whatever needs more of the chain stands, and waits, until an operator voids it.
 func (c *chain) belowGoal() bool {
 	goal := c.Derivation.Goal
-	return c.Behind && !(Chain{c}).Retired() && (goal == unknownGoal || min(goal, c.live()) > c.stillSafe())
+	return c.Behind && (goal == unknownGoal || min(goal, c.live()) > c.stillSafe())
 }
 
 func (s *State) anyBelowGoal() bool {

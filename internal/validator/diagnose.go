@@ -40,7 +40,7 @@ func (v *Validator) survey() (survey diagnosis.Survey, ok bool) {
 	}
 	for i := range chains {
 		c := state.Chain(i)
-		survey.Restoring = survey.Restoring || c.Behind()
+		survey.Restoring = survey.Restoring || (c.Behind() && !c.Retired())
 		if c.Posted() == state.Network().Chains[i].Anchor.Number && !c.Behind() {
 			survey.NeverPosted = append(survey.NeverPosted, c.ID())
 		}

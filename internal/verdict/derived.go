@@ -18,6 +18,7 @@ import (
 //	  or at once  do so twice, and name only agreed blocks     have no block that is not agreed
 //	              of settlement
 //	  abandoned   began to since the last reorganization,      have no block that is not agreed, late
+//	              named only agreed blocks of settlement,
 //	              and have not taken it back
 //	may be final  call it verified afterwards, moving          call the block final that it is posted in
 //	unposted      do not call it safe, late, and none          -
@@ -134,7 +135,7 @@ func (l *look) credited() safety.Record {
 	for _, c := range l.derivation.credits {
 		if l.vouchedFor(c) || (l.settlementHolds(c) && (l.stayedSafe(c) || l.wasLastWord(c))) {
 			record := l.safeRecord(c.About.Number)
-			record.In = l.settlement.Agreed.At(l.settlement.Agreed.Top)
+			record.In, record.Traced = l.settlement.Agreed.At(l.settlement.Agreed.Top), l.namesOnlyAgreed(c)
 			proven = record
 		}
 	}
@@ -213,10 +214,12 @@ func (l *look) stayedSafe(c *credit) bool {
 }
 
 // wasLastWord reports whether a credit is of an abandoned chain, whose nodes have had time to take their word back.
-// They need not repeat it, if they began to call the block safe since settlement last reorganized.
+// They need not repeat it, if they began to call the block safe since settlement last reorganized, and had read only
+// agreed blocks of settlement. With only the tag, they may have derived it from a block that Belay never saw.
 func (l *look) wasLastWord(c *credit) bool {
 	chain := l.agreed.chain
-	return chain.Abandoned() && c.About.Number <= chain.Safe() && l.now.After(c.read.Due(MaxLag).Add(MaxLag))
+	hadTime := l.now.After(c.read.Due(MaxLag).Add(MaxLag))
+	return chain.Abandoned() && c.About.Number <= chain.Safe() && hadTime && l.namesOnlyAgreed(c)
 }
 
 // stillSafe returns the record that lets blocks be final whose settlement block is, or nil.
@@ -306,10 +309,16 @@ func (p *Posting) safeNow() uint64 {
 	return height
 }
 
-// creditableIfAbandoned is the same while the nodes are heard. What is agreed to be safe counts too, however old their
-// last replies are, unless those take it back.
+// creditableIfAbandoned is the same while the nodes are heard. What is agreed to be safe counts too, unless they
+// have taken it back. A node that this validator last heard before it got that far, or never heard, has not.
 func (p *Posting) creditableIfAbandoned() uint64 {
-	last, _ := p.nodes.safeThrough(p.agreed.span(), p.postedBy(time.Time{}, nil))
+	safe := p.agreed.At(p.agreed.chain.Safe())
+	last, _ := p.nodes.safeThrough(p.agreed.span(), func(r SafeReading) api.Block {
+		if r.highest < safe.Number && r.Asked.Before(Lately(p.now).Since) {
+			return safe
+		}
+		return p.postedBy(time.Time{}, nil)(r)
+	})
 	last = min(last, p.agreed.chain.Safe())
 	if p.nodes.Silent(Lately(p.now)) {
 		return last

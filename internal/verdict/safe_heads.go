@@ -27,6 +27,8 @@ type SafeReading struct {
 	Asked time.Time
 	// Posted last changed after moved, and SettlementHead after followed. Each is zero until a change has been seen.
 	moved, followed time.Time
+	// highest is the greatest height that Posted has had.
+	highest uint64
 }
 
 // Next returns the reading after one more reply.
@@ -37,7 +39,7 @@ func (r SafeReading) Next(head ethrpc.SafeHead, asked time.Time) SafeReading {
 	if head.SettlementHead != r.SettlementHead && r.namesSettlement() {
 		r.followed = r.Asked
 	}
-	r.SafeHead, r.Asked = head, asked
+	r.SafeHead, r.Asked, r.highest = head, asked, max(r.highest, head.Posted.Number)
 	return r
 }
 

@@ -1,10 +1,12 @@
 package stories
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/chaintest"
 )
 
 // uncredited begins a story in which A2 is agreed to be safe, by the tag, and its credit waits for settlement's next
@@ -50,16 +52,70 @@ func TestDerived_AnAbandonPostsNothingThatTheNodesHaveTakenBack(t *testing.T) {
 	v.shows("invalid", b1)
 }
 
-// Settlement's nodes may have frozen below the block that A2 was derived from.
-func TestDerived_AnAbandonCreditsNothingToAFrozenHeadOfSettlement(t *testing.T) {
-	n, v, a2, _ := uncredited(t)
+// A's nodes may have derived A2 from a block of settlement that Belay never saw, or that its nodes have frozen below.
+func TestDerived_AnAbandonNeitherPostsNorUndoesWhatOnlyTheTagHasCalledSafe(t *testing.T) {
+	n, v, a2, b1 := uncredited(t)
 
 	v.abandonsDead(n.A)
 	n.S.Finalize(n.S.Head())
 	n.keepProducing(n.S, 500*time.Millisecond)
-	v.keeps("cross-safe", a2)
-	n.S.Finalize(n.S.Head())
-	v.shows("finalized", a2)
+	for range 2 { // One chance is to read settlement, and the other to credit the block.
+		v.withholds(a2.Message(0))
+	}
+	v.stop()
+	v.start()
+	v.withholds(a2.Message(0))
+	v.told("invalid-message A3: A2", "abandoned A2:")
+
+	v.voidsAsAdvised(a2)
+	v.shows("invalid", b1)
+}
+
+// A's nodes derived A1 from a block of settlement that was replaced before Belay saw it. They died before they noticed.
+func TestDerived_AnAbandonFinalizesNothingThatOnlyTheTagHasCalledSafe(t *testing.T) {
+	n, v := alone(t, byTags)
+	a1, b1 := n.pair()
+	s1 := n.derive(a1, b1)
+	v.shows("cross-safe", b1)
+
+	v.abandonsDead(n.A)
+	n.S.Finalize(s1)
+	v.neverFinalizes(a1)
+	if err := v.retireByForce(n.A); err == nil || !strings.Contains(err.Error(), "finalized or voided") {
+		t.Fatalf("A is retired while only its nodes can finalize A1: %v", err)
+	}
+
+	v.voidsAsAdvised(a1)
+	v.shows("invalid", b1)
+	must(t, v.retireByForce(n.A))
+}
+
+func TestDerived_AnAbandonedChainsBlocksAreFinalizedIfItsNodesHadNamedWhatTheyRead(t *testing.T) {
+	n, v, rollups := derived(t, 1)
+	a1, b1 := n.pair()
+	s1 := n.derive(a1, b1)
+	v.shows("cross-safe", b1)
+
+	rollups[0].Distort(func(s *chaintest.SyncStatus) { *s = chaintest.SyncStatus{} })
+	v.abandonsDead(n.A)
+	v.neverFinalizes(a1)
+	n.S.Finalize(s1)
+	v.shows("finalized", a1, b1)
+}
+
+// neverFinalizes demands that a block is not finalized once the validator has had its chance.
+func (v *node) neverFinalizes(b *block) {
+	v.t.Helper()
+	waitFor(v.t, "the validator to have had its chance", v.hadItsChance())
+	if v.standing(b) == "finalized" {
+		v.t.Fatalf("%v is finalized, and may have no final batch", b)
+	}
+}
+
+func (v *node) retireByForce(c *chain) error {
+	request := api.AbandonRequest{ChainID: c.ID, Reason: "for good", Retire: true, Force: true}
+	_, err := v.admin.AbandonChain(v.t.Context(), request)
+	return err
 }
 
 func TestDerived_AForcedAbandonPostsNothingOnTheWordOfFrozenNodes(t *testing.T) {

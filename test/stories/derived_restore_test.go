@@ -1,8 +1,10 @@
 package stories
 
 import (
+	"path/filepath"
 	"testing"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
@@ -32,4 +34,38 @@ func TestDerived_WhatWasJudgedAfreshAndFinalizedSinceABackupStandsAfterARestore(
 	}
 	v.endpoints[n.A].Heal()
 	v.neverShowsLess(again, b1, c1)
+}
+
+// The lost log finalized A1 and its consumer. Only A's nodes knew that A1 was posted, and they are gone.
+func TestDerived_RetiringADeadChainAfterARestoreUndoesNoConsumer(t *testing.T) {
+	for name, hasA1 := range map[string]bool{"the backup has the source": true, "the backup lacks it": false} {
+		t.Run(name, func(t *testing.T) {
+			n, v := alone(t, func(v *node) { v.follows(v.A).Derived = true })
+			backup := filepath.Join(t.TempDir(), "backup")
+			if !hasA1 {
+				v.saveBackup(backup)
+			}
+			a1, b1 := n.pair()
+			v.shows("cross-unsafe", b1)
+			if hasA1 {
+				v.saveBackup(backup)
+			}
+			n.derive(a1)
+			v.shows("cross-safe", a1)
+			n.S.Finalize(n.S.Add(post(b1)))
+			v.shows("finalized", b1)
+
+			v.restoreAndRetireA(backup)
+			v.waitsForAVoid(b1)
+			if head := v.status().Chains[0].Heads.Finalized; head != nil {
+				t.Errorf("A's finalized head is %v, and was A1", head)
+			}
+
+			rebuilt := replace(b1)
+			v.shows("cross-unsafe", rebuilt)
+			n.S.Finalize(n.S.Add(post(rebuilt)))
+			v.answers(checkOf(rebuilt.Chain.Add(hello).Message(0), api.CrossUnsafe), "valid cross-unsafe")
+			v.shows("finalized", rebuilt)
+		})
+	}
 }

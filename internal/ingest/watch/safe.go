@@ -123,8 +123,17 @@ func (w *Watcher) withinHorizon(ctx context.Context, head ethrpc.SafeHead) (ethr
 
 // safeProblems returns what is wrong with a derived chain's safe heads.
 func (w *watched) safeProblems(c safety.Chain, silent bool, now time.Time) (problems []api.Problem) {
-	if !c.Derived() || c.Abandoned() {
+	if !c.Derived() {
 		return nil
+	}
+	if c.Abandoned() {
+		first, heard := c.FirstUntraced(), !silent && w.Safe.Answering(now)
+		if first == (api.Block{}) || heard || c.Behind() {
+			return nil
+		}
+		detail := fmt.Sprintf("its blocks from %v up are not finalized until its nodes call them safe again, "+
+			"as settlement may have dropped their batch", first)
+		return []api.Problem{{Kind: api.ProblemNoSafeHead, Detail: detail, Block: &first}}
 	}
 	if live := c.Height(api.LocalUnsafe); c.Safe() > live {
 		detail := fmt.Sprintf("its nodes call block %v safe, and it is invalid", c.At(live+1).Block)
