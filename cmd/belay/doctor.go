@@ -19,7 +19,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/diagnosis"
 	"github.com/meridian-network/belay/internal/provision"
@@ -178,6 +177,9 @@ func derivationProbes(subject string, network *config.Network, chain config.Chai
 }
 
 func probeSecret(cfg *config.Config) (string, error) {
+	if cfg.JWTSecret != "" {
+		return "it is given by jwt_secret", nil
+	}
 	info, err := os.Stat(cfg.JWTSecretFile)
 	if cfg.Alone() && errors.Is(err, fs.ErrNotExist) {
 		return "it will be created at the first start", nil
@@ -186,7 +188,7 @@ func probeSecret(cfg *config.Config) (string, error) {
 		return "none, as befits a reader", nil
 	}
 	if err == nil {
-		_, err = client.ReadSecret(cfg.JWTSecretFile)
+		_, err = config.ReadSecret(cfg.JWTSecretFile)
 	}
 	if err == nil && info.Mode()&0o004 != 0 {
 		err = provision.Warnf("anyone on this machine can read %s", cfg.JWTSecretFile)
@@ -216,7 +218,7 @@ func probeCertificate(cfg *config.Config) (string, error) {
 		return "", err
 	}
 	options := x509.VerifyOptions{Roots: x509.NewCertPool(), Intermediates: x509.NewCertPool()}
-	options.DNSName, _, _ = net.SplitHostPort(cfg.Listen.Peer)
+	options.DNSName, _, _ = net.SplitHostPort(cfg.PeerAddress())
 	options.Roots.AppendCertsFromPEM(authority)
 	for _, der := range own.Certificate[1:] {
 		if intermediate, err := x509.ParseCertificate(der); err == nil {

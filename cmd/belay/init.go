@@ -91,6 +91,10 @@ func (f *initFlags) run(cmd *cobra.Command, dir string) error {
 		members = append(members, provision.Member{Name: fmt.Sprint("reader-", i), Host: host})
 	}
 	out := &output{cmd: cmd}
+	references := config.References{}
+	if err := references.Expand([]any{f.settlement, f.chains, f.sequencers}, "."); err != nil {
+		return usageError{err}
+	}
 	network, err := f.discover(cmd.Context(), out.logger())
 	if err != nil {
 		return err
@@ -102,6 +106,7 @@ func (f *initFlags) run(cmd *cobra.Command, dir string) error {
 	if err != nil {
 		return err
 	}
+	references.Contract([]any{&network, agents})
 	if err := provision.Cluster(dir, f.cluster, network, members, validator.Found); err != nil {
 		return err
 	}

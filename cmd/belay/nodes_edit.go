@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -55,7 +56,11 @@ restart. Run it for each validator. CHAIN is an ID, a name, or "settlement".`
 		describe(&change, args[1:])
 		var edited *config.Chain
 		path := cmd.Flag("config").Value.String()
-		err := config.EditNetwork(path, func(network *config.Network) (err error) {
+		references := config.References{}
+		if err := references.Expand([]any{&change.add, &change.remove}, filepath.Dir(path)); err != nil {
+			return usageError{err}
+		}
+		err := references.EditNetwork(path, func(network *config.Network) (err error) {
 			if edited, err = configuredChain(network, args[0]); err != nil {
 				return err
 			}

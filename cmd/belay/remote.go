@@ -48,7 +48,7 @@ func addListenerFlag(cmd *cobra.Command, listener string) {
 // config returns the configuration given, or else what a validator on this machine would have by default.
 func (r *remote) config() (*config.Config, error) {
 	if *r.configPath != "" {
-		return config.Load(*r.configPath)
+		return config.LoadAccess(*r.configPath)
 	}
 	listen := config.Listen{RPC: fmt.Sprint(":", config.RPCPort), Admin: fmt.Sprint(":", config.AdminPort)}
 	return &config.Config{Listen: listen, JWTSecretFile: config.DefaultSecretFile}, nil
@@ -172,7 +172,7 @@ func patient(cmd *cobra.Command) *cobra.Command {
 // commanding makes a command that uses the admin listener.
 func commanding(cmd *cobra.Command, run func(context.Context, *client.Admin, *remote, []string) error) *cobra.Command {
 	r := newRemote(cmd, "admin")
-	cmd.Flags().String("jwt-secret", os.Getenv("BELAY_JWT_SECRET"), "the `FILE` with the admin secret ($BELAY_JWT_SECRET)")
+	cmd.Flags().String("jwt-secret", os.Getenv("BELAY_JWT_SECRET"), "the `FILE` with your admin secret ($BELAY_JWT_SECRET)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		cfg, err := r.config()
 		if err != nil {
@@ -182,7 +182,11 @@ func commanding(cmd *cobra.Command, run func(context.Context, *client.Admin, *re
 		if err != nil {
 			return err
 		}
-		secret, err := client.ReadSecret(cmp.Or(r.setting("jwt-secret"), cfg.JWTSecretFile))
+		credential := cfg.MainAdmin()
+		if file := r.setting("jwt-secret"); file != "" {
+			credential = config.Admin{SecretFile: file}
+		}
+		secret, err := credential.ReadSecret()
 		if err != nil && cfg.Reader() {
 			return misuse("%s is a reader, and has no admin secret; give this command to a voter", cfg.Name)
 		} else if err != nil {

@@ -80,7 +80,7 @@ func logFlags(cmd *cobra.Command) func() *slog.Logger {
 }
 
 func serve(ctx context.Context, cfg *config.Config, logger *slog.Logger) error {
-	if !cfg.Alone() || !absent(cfg.JWTSecretFile) {
+	if !cfg.Alone() || cfg.JWTSecret != "" || !absent(cfg.JWTSecretFile) {
 		return validator.Serve(ctx, cfg, logger)
 	}
 	if err := provision.WriteSecret(cfg.JWTSecretFile); err != nil {

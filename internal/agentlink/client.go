@@ -146,7 +146,7 @@ func (c *Client) get(ctx context.Context, path string) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", bearer(c.Config.Token))
+	request.Header.Set("Authorization", bearer(c.Config.Token.Bytes()))
 	reply, err := c.transport.RoundTrip(request)
 	if err != nil {
 		return nil, err

@@ -37,7 +37,7 @@ func TestOnlyAChainsOwnAgentIsBelieved(t *testing.T) {
 	if said, err := unsent(two, own); said || err == nil {
 		t.Errorf("another chain's agent was believed: %v, %v", said, err)
 	}
-	own.Token[0]++
+	own.Token = config.AgentKey{0xee}.ChainAgent("").Token
 	if said, err := unsent(one, own); said || err == nil {
 		t.Errorf("the agent answered a wrong token: %v, %v", said, err)
 	}

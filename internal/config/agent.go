@@ -2,7 +2,6 @@ package config
 
 import (
 	"errors"
-	"path/filepath"
 	"time"
 
 	"github.com/meridian-network/belay/message"
@@ -89,17 +88,15 @@ func ParseAgent(text []byte, dir string) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := (References{}).Expand(a, dir); err != nil {
+		return nil, err
+	}
 	a.fillDefaults()
 	paths := []*string{&a.DataDir, &a.KeyFile}
-	if a.Engine != nil && a.Engine.JWTSecretFile != "" {
+	if a.Engine != nil {
 		paths = append(paths, &a.Engine.JWTSecretFile)
 	}
-	for _, path := range paths {
-		if !filepath.IsAbs(*path) {
-			*path = filepath.Join(dir, *path)
-		}
-	}
-	return a, a.check()
+	return a, errors.Join(makeAbsolute(dir, paths...), a.check())
 }
 
 // Marshal returns the text of a file.

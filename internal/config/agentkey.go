@@ -14,7 +14,7 @@ type ChainAgent struct {
 	// PublicKey is the agent's. The validator believes nobody else at that address.
 	PublicKey common.Hash `yaml:"public_key"`
 	// Token is the secret that lets the validator in. It does not let anyone pose as the agent.
-	Token common.Hash `yaml:"token"`
+	Token Secret `yaml:"token"`
 }
 
 // AgentKey is an agent's one secret. It is no certificate of the cluster's, as a chain's operator must not be able to
@@ -31,7 +31,8 @@ func (k AgentKey) Token() common.Hash { return k.derive("token") }
 
 // ChainAgent returns what validators need in order to use the agent at an address.
 func (k AgentKey) ChainAgent(address string) *ChainAgent {
-	return &ChainAgent{Address: address, PublicKey: common.Hash(k.Signer().Public().(ed25519.PublicKey)), Token: k.Token()}
+	public := common.Hash(k.Signer().Public().(ed25519.PublicKey))
+	return &ChainAgent{Address: address, PublicKey: public, Token: Secret(k.Token().Hex())}
 }
 
 func (k AgentKey) derive(purpose string) common.Hash {
@@ -43,6 +44,6 @@ func (p *problems) chainAgent(field string, agent *ChainAgent) {
 		return
 	}
 	p.reachable(field+".address", agent.Address)
-	hasKeys := agent.PublicKey != (common.Hash{}) && agent.Token != (common.Hash{})
+	hasKeys := agent.PublicKey != (common.Hash{}) && agent.Token.Bytes() != (common.Hash{})
 	p.require(hasKeys, field, "give public_key and token, as `belay init agent` printed them")
 }

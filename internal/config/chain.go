@@ -94,7 +94,7 @@ func NodeName(text string) string {
 	if u, err := url.Parse(text); err == nil && u.Host != "" {
 		return u.Host
 	}
-	return "an unparsable URL"
+	return cmp.Or(referencePattern.FindString(text), "an unparsable URL")
 }
 
 // SameNode reports whether two URLs plainly name one node. The scheme, the credentials

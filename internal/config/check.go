@@ -29,7 +29,7 @@ type problems []error
 
 func (p *problems) require(holds bool, field, format string, args ...any) {
 	if !holds {
-		*p = append(*p, fmt.Errorf("%s: %s", field, hideURLs(fmt.Sprintf(format, args...))))
+		*p = append(*p, fmt.Errorf("%s: %s", field, HideURLs(fmt.Sprintf(format, args...))))
 	}
 }
 
@@ -39,7 +39,8 @@ func (c *Config) check() error {
 	p.name("name", c.Name)
 	p.address("listen.rpc", c.Listen.RPC)
 	p.address("listen.admin", c.Listen.Admin)
-	p.reachable("listen.peer", c.Listen.Peer)
+	p.advertised(c)
+	p.admins(c)
 	p.door(c)
 	p.voters(c)
 	p.distinct(c)
@@ -57,19 +58,19 @@ func (p *problems) name(field, name string) {
 	p.require(plainName.MatchString(name), field, "want up to 63 letters, digits, dots, dashes or underscores, not %q", name)
 }
 
-func (p *problems) address(field, address string) (host string, ok bool) {
-	host, port, err := net.SplitHostPort(address)
+func (p *problems) address(field, address string) (ok bool) {
+	_, port, err := net.SplitHostPort(address)
 	if err == nil {
 		_, err = strconv.ParseUint(port, 10, 16)
 	}
 	p.require(err == nil, field, "want host:port, not %q", address)
-	return host, err == nil
+	return err == nil
 }
 
 // reachable checks an address that others must dial.
 func (p *problems) reachable(field, address string) {
-	if host, ok := p.address(field, address); ok {
-		p.require(host != "" && !net.ParseIP(host).IsUnspecified(), field, "other validators dial %q, so it must name a real host", address)
+	if p.address(field, address) {
+		p.require(!isWildcard(address), field, "other validators dial %q, so it must name a real host", address)
 	}
 }
 
@@ -88,18 +89,18 @@ func (p *problems) voters(c *Config) {
 		names[voter.Name] = true
 		p.reachable(field+".peer", voter.Peer)
 	}
-	if own, ok := c.OwnVoter(); ok {
-		p.require(own.Peer == c.Listen.Peer, "listen.peer", "it is %s, but the voter %s has %s", c.Listen.Peer, c.Name, own.Peer)
-	}
 }
 
 // peerAddresses lists where the cluster's own traffic goes.
 func (c *Config) peerAddresses() (addresses []string) {
 	if _, votes := c.OwnVoter(); !votes {
-		addresses = append(addresses, c.Listen.Peer)
+		addresses = append(addresses, c.PeerAddress())
 	}
 	for _, voter := range c.Voters {
 		addresses = append(addresses, voter.Peer)
+	}
+	if c.Listen.Peer != c.PeerAddress() {
+		addresses = append(addresses, c.Listen.Peer)
 	}
 	return addresses
 }

@@ -2,7 +2,6 @@ package config
 
 import (
 	"cmp"
-	"net"
 	"net/netip"
 	"net/url"
 	"regexp"
@@ -14,15 +13,6 @@ type ListenTLS struct {
 	// CertFile and KeyFile hold the certificate, followed by any intermediates, and its private key.
 	CertFile string `yaml:"cert_file"`
 	KeyFile  string `yaml:"key_file"`
-}
-
-// PublicAddress returns where others can reach the RPC listener. One that listens on every address is given the peer listener's host.
-func (l Listen) PublicAddress() string {
-	host, port, _ := net.SplitHostPort(l.RPC)
-	if host == "" || net.ParseIP(host).IsUnspecified() {
-		host, _, _ = net.SplitHostPort(l.Peer)
-	}
-	return net.JoinHostPort(host, port)
 }
 
 // ProxyNetworks returns those of the proxies that are well formed.
@@ -78,5 +68,5 @@ func HidePasswords(text string) string { return credentials.ReplaceAllString(tex
 
 var afterHost = regexp.MustCompile(`(://[^\s/?#"]*)[/?#][^\s"]*`)
 
-// hideURLs also takes out what follows each host, where providers put an API key. It is for a message that quotes a file.
-func hideURLs(text string) string { return afterHost.ReplaceAllString(HidePasswords(text), "$1/...") }
+// HideURLs also takes out what follows each host, where providers put an API key.
+func HideURLs(text string) string { return afterHost.ReplaceAllString(HidePasswords(text), "$1/...") }

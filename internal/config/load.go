@@ -1,16 +1,13 @@
 package config
 
 import (
-	"bytes"
 	"cmp"
-	"encoding"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/goccy/go-yaml"
 
 	"github.com/meridian-network/belay/message"
@@ -25,8 +22,9 @@ const (
 
 // Defaults that commands share with the file.
 const (
-	DefaultCluster    = "belay"
-	DefaultSecretFile = "jwt.hex"
+	DefaultCluster            = "belay"
+	DefaultSecretFile         = "jwt.hex"
+	DefaultTakeoverSecretFile = "takeover.hex"
 )
 
 // Load reads a configuration, fills in its defaults, makes its paths absolute,
@@ -61,8 +59,46 @@ func Parse(text []byte, dir string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.References = References{}
+	if err := c.References.Expand(c, dir); err != nil {
+		return nil, err
+	}
 	c.fillDefaults()
-	paths := []*string{&c.DataDir, &c.JWTSecretFile}
+	if err := errors.Join(makeAbsolute(dir, c.paths()...), c.check()); err != nil {
+		return nil, err
+	}
+	c.Network.modernize()
+	return c, nil
+}
+
+// LoadAccess is [Load] for a command that only calls the validator. It needs no reference but those in the listeners
+// and the admin secret, so that a halt does not fail for want of a provider's key.
+func LoadAccess(path string) (*Config, error) {
+	return load(path, func(text []byte, dir string) (*Config, error) {
+		c, err := decode[Config](text)
+		if err != nil {
+			return nil, err
+		}
+		if err := (References{}).Expand([]any{&c.Name, &c.Listen, &c.JWTSecretFile}, dir); err != nil {
+			return nil, err
+		}
+		if (References{}).Expand(&c.JWTSecret, dir) != nil {
+			c.JWTSecret = "" // The caller may have a credential of its own.
+		}
+		c.fillDefaults()
+		paths := []*string{&c.JWTSecretFile}
+		if c.Listen.TLS != nil {
+			paths = append(paths, &c.Listen.TLS.CertFile)
+		}
+		return c, makeAbsolute(dir, paths...)
+	})
+}
+
+func (c *Config) paths() []*string {
+	paths := []*string{&c.DataDir, &c.MemoryDir, &c.JWTSecretFile, &c.TakeoverSecretFile}
+	for i := range c.Admins {
+		paths = append(paths, &c.Admins[i].SecretFile)
+	}
 	if c.TLS != nil {
 		paths = append(paths, &c.TLS.CAFile, &c.TLS.CertFile, &c.TLS.KeyFile)
 	}
@@ -72,49 +108,22 @@ func Parse(text []byte, dir string) (*Config, error) {
 	if c.Archive != nil {
 		paths = append(paths, &c.Archive.CredentialsFile)
 	}
-	for _, path := range paths {
-		if *path != "" && !filepath.IsAbs(*path) {
-			*path = filepath.Join(dir, *path)
-		}
+	return paths
+}
+
+// Marshal returns the text of a file, with chain IDs in decimal as people know them, and secrets by their references.
+func (c *Config) Marshal() ([]byte, error) {
+	text, err := encode(c)
+	if err != nil || len(c.References) == 0 {
+		return text, err
 	}
-	if err := c.check(); err != nil {
+	written, err := decode[Config](text) // This copy shares nothing with c.
+	if err != nil {
 		return nil, err
 	}
-	c.Network.modernize()
-	return c, nil
+	c.References.Contract([]any{&written.Network, &written.JWTSecret, written.Admins, written.Archive})
+	return encode(written)
 }
-
-// decode reads a file's text as it stands, with no defaults and no checks.
-func decode[File any](text []byte, options ...yaml.DecodeOption) (*File, error) {
-	c := new(File)
-	options = append(options, yaml.Strict(), verbatim[common.Hash](), verbatim[common.Address](), verbatim[message.ChainID]())
-	if err := yaml.UnmarshalWithOptions(text, c, options...); err != nil {
-		// The parser would quote the lines around the mistake, and a node's URL often holds a secret.
-		return nil, errors.New(hideURLs(yaml.FormatError(err, false, false)))
-	}
-	return c, nil
-}
-
-// verbatim decodes a type from its text as written. YAML would first take a small hash for a number.
-func verbatim[T any, P interface {
-	*T
-	encoding.TextUnmarshaler
-}]() yaml.DecodeOption {
-	return yaml.CustomUnmarshaler(func(to *T, text []byte) error {
-		text, _, _ = bytes.Cut(text, []byte("#"))
-		text = bytes.Trim(text, "\"' \t\r\n")
-		if bytes.Contains(text, []byte("://")) { // The type's own error might quote a piece of it, which nothing would know for a URL.
-			return fmt.Errorf("%s is a URL, where a number, a hash or an address belongs", text)
-		}
-		if err := P(to).UnmarshalText(text); err != nil {
-			return fmt.Errorf("%s: %w", text, err)
-		}
-		return nil
-	})
-}
-
-// Marshal returns the text of a file, with chain IDs in decimal as people know them.
-func (c *Config) Marshal() ([]byte, error) { return encode(c) }
 
 func encode(value any, options ...yaml.EncodeOption) ([]byte, error) {
 	return yaml.MarshalWithOptions(value, append(options, yaml.IndentSequence(true),
@@ -149,6 +158,7 @@ func (c *Config) fillDefaults() {
 	fill(&c.Cluster, DefaultCluster)
 	fill(&c.DataDir, "data")
 	fill(&c.JWTSecretFile, DefaultSecretFile)
+	fill(&c.TakeoverSecretFile, DefaultTakeoverSecretFile)
 	fill(&c.Listen.RPC, loopback(RPCPort))
 	fill(&c.Listen.Admin, loopback(AdminPort))
 	fill(&c.Listen.Peer, cmp.Or(own.Peer, loopback(PeerPort)))

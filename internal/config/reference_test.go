@@ -26,9 +26,12 @@ const referenceOpening = `# Configuration
 
 Each validator has one YAML file, which ~belay init~ writes and ~belay doctor~ tests. [Operations](operations.md) says how to use it.
 An agent has [a file of its own](agent.md#configuration).
-An unknown key is an error. A relative path is relative to the file. A duration is written as ~500ms~, ~2s~ or ~168h~.
+An unknown key is an error. A relative path is relative to the file, and a leading tilde is your home. A duration is written as ~500ms~, ~2s~ or ~7d~.
 
-A running validator picks up changes to a chain's nodes and its agent, and renewed certificates. For anything else, restart it.
+Any text may hold ~${NAME}~, for a variable of the environment, or ~${file:PATH}~, for a file's contents. Inside brackets or braces, put that text in quotes.
+[Deployment](deployment.md#secrets) has examples.
+
+A running validator picks up changes to a chain's nodes and its agent, to ~admins~ and their secrets, and renewed certificates. For anything else, restart it.
 `
 
 func TestReferenceIsUpToDate(t *testing.T) {
@@ -128,21 +131,16 @@ func (r reference) section(path string, defaults reflect.Value) string {
 // statedDefault finds a default that another package applies, and that a comment ends with.
 var statedDefault = regexp.MustCompile(` The default is ([^.]+)\.$`)
 
-func keyOf(field reflect.StructField) string {
-	key, _, _ := strings.Cut(field.Tag.Get("yaml"), ",")
-	return key
-}
-
 // structIn returns the struct of this package that a field holds, points to or lists.
 func structIn(value reflect.Value) (reflect.Value, bool) {
 	if kind := value.Kind(); kind == reflect.Pointer || kind == reflect.Slice {
 		value = reflect.Zero(value.Type().Elem())
 	}
-	return value, value.Type().PkgPath() == reflect.TypeFor[Config]().PkgPath()
+	return value, value.Kind() == reflect.Struct && value.Type().PkgPath() == reflect.TypeFor[Config]().PkgPath()
 }
 
 func kindOf(t reflect.Type) string {
-	named := map[string]string{"Duration": "duration", "Hash": "hash", "Address": "address", "string": "text", "bool": "true or false"}
+	named := map[string]string{"Duration": "duration", "Hash": "hash", "Address": "address", "string": "text", "Secret": "text", "AdminRole": "text", "bool": "true or false"}
 	switch _, nested := structIn(reflect.Zero(t)); {
 	case t.Kind() == reflect.Slice:
 		return "list"

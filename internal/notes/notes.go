@@ -25,12 +25,12 @@ import (
 type Place struct {
 	// Log is the folder of the agreed log, in the data folder.
 	Log string
-	// Config is the configuration's file, if it has one. The notes beside it outlast the data folder.
+	// Config is the configuration's file, if it has one, or that name in memory_dir. The notes beside it outlast the data folder.
 	Config string
 }
 
 // Of returns the place of a validator's notes.
-func Of(cfg *config.Config) Place { return Place{Log: cfg.LogDir(), Config: cfg.Path} }
+func Of(cfg *config.Config) Place { return Place{Log: cfg.LogDir(), Config: cfg.MemoryPath()} }
 
 // Memory has the log's histories, and the revoked members. With no configuration file, it is beside the log.
 func (p Place) Memory() File { return File(cmp.Or(p.Config, p.Log) + ".memory") }

@@ -86,7 +86,7 @@ func Join(dir string, m Member, like *config.Config) (*config.Config, error) {
 			return nil, fmt.Errorf("%s already has a member named %s. If that one has lost its folder, delete %s, and run this again",
 				dir, m.Name, filepath.Join(dir, recordsDir, m.Name))
 		}
-		taken[other.Listen.Peer] = true
+		taken[other.PeerAddress()] = true
 	}
 	p, listed := freePlace(m, taken), slices.IndexFunc(shared.Voters, func(v config.Voter) bool { return v.Name == m.Name })
 	if shared.Voters = slices.Clone(shared.Voters); m.Voter && listed >= 0 {
@@ -160,6 +160,7 @@ type UnloadableError struct{ error }
 
 func writeMember(clusterDir string, c config.Config, p place) (loaded *config.Config, err error) {
 	c.Name, c.DataDir, c.JWTSecretFile = p.Name, "data", config.DefaultSecretFile
+	c.TakeoverSecretFile, c.MemoryDir, c.Advertise, c.JWTSecret, c.Admins = "", "", config.Advertise{}, "", nil
 	c.TLS = &config.TLS{CAFile: caFile, CertFile: certFile, KeyFile: keyFile}
 	c.Listen = config.Listen{RPC: p.address(config.RPCPort), Admin: p.adminAddress(), Peer: p.address(config.PeerPort)}
 	text, err := c.Marshal()

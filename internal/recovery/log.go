@@ -13,7 +13,7 @@ import (
 // LogConfig says where a validator's log is, and how to check the formats of all that it has stored.
 func LogConfig(cfg *config.Config) raftlog.Config {
 	logCfg := raftlog.Config{
-		Cluster: cfg.Cluster, Name: cfg.Name, Dir: cfg.LogDir(), ConfigFile: cfg.Path, Peer: cfg.Listen.Peer,
+		Cluster: cfg.Cluster, Name: cfg.Name, Dir: cfg.LogDir(), ConfigFile: cfg.MemoryPath(), Peer: cfg.PeerAddress(),
 		Voters: cfg.Voters, TLS: cfg.TLS, ElectionTimeout: cfg.Tuning.ElectionTimeout,
 	}
 	logCfg.CheckFormat = func(held raftlog.Contents) error {

@@ -13,7 +13,6 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
 )
@@ -50,7 +49,7 @@ func takeoverCode(state *safety.State, key ed25519.PrivateKey) hexutil.Bytes {
 
 // withTakeover gives a restored state its takeover, and passes that to [Restoration.Takeover].
 func (r Restoration) withTakeover(ctx context.Context, state *safety.State) (*safety.State, error) {
-	secret, err := client.ReadSecret(r.Config.JWTSecretFile)
+	secret, err := r.Config.MainAdmin().ReadSecret()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}

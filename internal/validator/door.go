@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/rpc/admit"
@@ -17,14 +16,14 @@ import (
 
 // doorOptions reads what the configuration says of the public and admin listeners.
 func doorOptions(cfg *config.Config) (options rpc.Options, err error) {
-	options.JWTSecret, err = client.ReadSecret(cfg.JWTSecretFile)
+	options.JWTSecret, err = cfg.MainAdmin().ReadSecret()
 	if err != nil && (!cfg.Reader() || !errors.Is(err, fs.ErrNotExist)) {
 		return options, err
 	}
 	options.Limits = rpc.Limits{MemoryBytes: cfg.Limits.ClientBytes(), PublicCores: cfg.Limits.PublicCores}
 	options.Proxies = admit.Proxies{Networks: cfg.Listen.ProxyNetworks(), Protocol: cfg.Listen.ProxyProtocol}
 	options.Sites.Origins = cfg.Listen.Origins
-	for _, address := range []string{cfg.Listen.RPC, cfg.Listen.Admin, cfg.Listen.Peer} {
+	for _, address := range []string{cfg.Listen.RPC, cfg.Listen.Admin, cfg.PeerAddress(), cfg.PublicAddress()} {
 		host, _, _ := net.SplitHostPort(address)
 		options.Sites.Hosts = append(options.Sites.Hosts, host)
 	}

@@ -116,7 +116,7 @@ func TestDoctorFailsAWrongInboxAndANodeWithoutReceipts(t *testing.T) {
 	// So it gets into the file only by hand.
 	err := initWith(batchInbox)
 	if err == nil {
-		err = config.EditNetwork(n.config(0), func(network *config.Network) error { network.Settlement.Inbox = wrong; return nil })
+		err = config.References{}.EditNetwork(n.config(0), func(network *config.Network) error { network.Settlement.Inbox = wrong; return nil })
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -25,7 +25,7 @@ func (c *chain) agentConfig() *config.ChainAgent {
 	if c.agent == nil {
 		return nil
 	}
-	return &config.ChainAgent{Address: c.name + "-agent:1", PublicKey: common.Hash{1}, Token: common.Hash{2}}
+	return &config.ChainAgent{Address: c.name + "-agent:1", PublicKey: common.Hash{1}, Token: config.Secret(common.Hash{2}.Hex())}
 }
 
 // giveToBatcher is called before blocks can be posted.
