@@ -22,7 +22,7 @@ const (
 
 // topic is what some held checks wait for: a change to one block. Tens of thousands wait for settlement at any time,
 // and most do while a chain is silent. Waking them for anything else would cost more than answering every other check.
-// Every topic also ends with a notice for its chain, and with any change to the halts.
+// Every topic also ends with a notice for its chain, and with any change to the halts or the routes.
 type topic struct {
 	chain  int
 	number uint64
@@ -53,9 +53,9 @@ func topicOf(e *Evidence, q *Question, reason api.Reason) (t topic, ok bool) {
 		t.level, t.unvouched = api.CrossSafe, true
 		return t, t.found && !q.Posted && t.number > c.Height(api.CrossSafe)
 	case e.holdUp.reason == api.ReasonBelowLevel:
-		t.level = q.MinLevel
+		t.level = e.minLevel(q, t.chain)
 	case e.holdUp.reason == api.ReasonNotSeen:
-		t.level = min(q.MinLevel, api.CrossUnsafe)
+		t.level = min(e.minLevel(q, t.chain), api.CrossUnsafe)
 	}
 	return t, t.level != 0
 }
@@ -63,7 +63,7 @@ func topicOf(e *Evidence, q *Question, reason api.Reason) (t topic, ok bool) {
 // changed reports whether a topic's checks are worth deciding again, as one state has followed another.
 func (t topic) changed(from, to *safety.State) bool {
 	switch {
-	case haltsChanged(from, to), t.several && from.LatestNotice() != to.LatestNotice():
+	case !to.SameDemands(from), t.several && from.LatestNotice() != to.LatestNotice():
 		return true
 	case t.chain == noChain || t.chain >= len(from.Network().Chains):
 		return false
@@ -76,10 +76,6 @@ func (t topic) changed(from, to *safety.State) bool {
 		passed(before.levels[level], after.levels[level]) ||
 		(digestMatters && passed(before.matched, after.matched)) ||
 		(t.posted && passed(before.posted, after.posted))
-}
-
-func haltsChanged(from, to *safety.State) bool {
-	return len(from.Halts()) != len(to.Halts()) || len(from.HaltsInForce()) != len(to.HaltsInForce())
 }
 
 // heads is all that a topic looks at in its chain.
@@ -175,7 +171,7 @@ func (all *topics) end(e *topicEvent) {
 }
 
 func (all *topics) notify(before, after *safety.State) {
-	concernsAll := haltsChanged(before, after) || before.LatestNotice() != after.LatestNotice()
+	concernsAll := !after.SameDemands(before) || before.LatestNotice() != after.LatestNotice()
 	moved := func(i int) bool {
 		return i != noChain && i < len(before.Network().Chains) && headsOf(before.Chain(i)) != headsOf(after.Chain(i))
 	}

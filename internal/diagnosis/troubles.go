@@ -72,7 +72,7 @@ func (h *History) troubles(status api.Status) (all []api.Trouble) {
 			Advice: "`belay doctor` tests the store.",
 		})
 	}
-	return all
+	return append(all, h.reported...)
 }
 
 // names gives each chain's name as the subject of a sentence.
@@ -93,10 +93,7 @@ func sentence(format string, args ...any) string {
 }
 
 func halted(name names, halt api.Halt) api.Trouble {
-	scope := "on any chain"
-	if halt.ChainID != (message.ChainID{}) {
-		scope = "from or to " + name(halt.ChainID)
-	}
+	scope := halt.Scope().Describe(name)
 	return api.Trouble{
 		Kind: api.TroubleHalted, ChainID: halt.ChainID, Since: halt.At,
 		Text:   sentence("halt %d is in force, so no message %s is valid. %s began it: %q", halt.Number, scope, cmp.Or(halt.By, "Someone"), halt.Reason),

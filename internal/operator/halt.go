@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -26,13 +27,15 @@ func (o *Operator) Halts(ctx context.Context) ([]api.Halt, error) {
 // A request whose key and scope are those of a halt in force gets that halt.
 func (o *Operator) Halt(ctx context.Context, request api.HaltRequest) (uint64, error) {
 	record := &safety.Halt{Key: cmp.Or(request.Key, rand.Text()), ChainID: request.ChainID, Act: quorum.Act(request.By, request.Reason)}
+	record.Route = request.Scope().Route
 	ctx, cancel := context.WithTimeout(ctx, quorum.ChangeTimeout)
 	defer cancel()
 	snapshot, err := o.Quorum.Read(ctx)
 	// It goes round again only if a concurrent request took the key, or resumed the halt at once.
 	for err == nil {
-		if halt, inForce := snapshot.HaltInForce(record.Key, record.ChainID); inForce {
-			if err := o.Takeover.MayAcknowledge(ctx, o.sources.Load().SettlementRPC, snapshot.State, halt); err != nil {
+		if halt, inForce := snapshot.HaltInForce(record.Key, request.Scope()); inForce {
+			what := fmt.Sprintf("halt %d", halt.Number)
+			if err := o.Takeover.MayAcknowledge(ctx, o.sources.Load().SettlementRPC, snapshot.State, what); err != nil {
 				return 0, err
 			}
 			return uint64(halt.Number), nil

@@ -2,6 +2,7 @@
 // the automatic halt, and the abandon of a chain that stays silent.
 //
 //	halt.go, autohalt                  halts
+//	route.go                           routes' levels
 //	abandon.go, decree.go              abandoning and readmitting a chain, voiding a block, confirming a restore
 //	addchain.go, addchain_retired.go   adding a chain
 //	members.go                         changing the voters

@@ -121,13 +121,17 @@ func (e *Explainer) settlementBlock(ctx context.Context, asked api.Block) (api.B
 	if err != nil {
 		return api.BlockReport{}, err
 	}
-	if snapshot.SettlementStale() {
+	return e.settlementBlockIn(ctx, snapshot.State, asked)
+}
+
+func (e *Explainer) settlementBlockIn(ctx context.Context, state *safety.State, asked api.Block) (api.BlockReport, error) {
+	if state.SettlementStale() {
 		return api.BlockReport{}, quorum.ErrCatchingUp
 	}
 	report := api.BlockReport{ChainID: e.Settlement, Block: asked, Standing: api.Unknown}
-	head, finalized, _ := snapshot.SettlementHeads()
+	head, finalized, _ := state.SettlementHeads()
 	for n := finalized.Number; n <= head.Number; n++ {
-		if b := snapshot.SettlementAt(n); b.Hash == asked.Hash || asked == (api.Block{Number: n}) {
+		if b := state.SettlementAt(n); b.Hash == asked.Hash || asked == (api.Block{Number: n}) {
 			report.Block, report.Standing = b, api.Live
 			if b == finalized {
 				report.Level = api.Finalized
@@ -226,6 +230,11 @@ func (q *inquiry) explain(i int, b api.Block) (api.BlockReport, error) {
 		report.Level, report.Settlement = 0, nil
 		report.Detail = "this validator cannot vouch for its level yet"
 	}
+	if report.Level >= api.CrossSafe {
+		report.UnpostedSources = []api.ChainBlock{}
+	} else if report.Level != 0 {
+		report.UnpostedSources = q.State.UnpostedSources(i, b.Number)
+	}
 	addFalls(&report, c)
 	return report, nil
 }
@@ -256,6 +265,7 @@ func (q *inquiry) explainFinal(c safety.Chain, number uint64, asked *common.Hash
 	if report.Block.Hash == hash {
 		_, settlement, _ := q.State.SettlementHeads()
 		report.Standing, report.Level, report.Settlement = api.Live, api.Finalized, &settlement
+		report.UnpostedSources = []api.ChainBlock{}
 	}
 	addFalls(&report, c)
 	return report, nil

@@ -1,11 +1,14 @@
 package query
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -24,4 +27,26 @@ func (e *Explainer) Exposure(ctx context.Context, chain message.ChainID, number 
 			number, chain, c.Height(api.Finalized), c.Height(api.LocalUnsafe))
 	}
 	return api.Exposure{Chains: falls}, nil
+}
+
+// Exposures reports what each chain's rollback or silence would cost the others now, the costliest first.
+func (e *Explainer) Exposures(ctx context.Context) ([]api.ChainExposure, error) {
+	snapshot, err := e.Quorum.Read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for i := range snapshot.Network().Chains {
+		if snapshot.Chain(i).Behind() {
+			return nil, quorum.ErrCatchingUp
+		}
+	}
+	all := []api.ChainExposure{}
+	for exposure := range snapshot.Exposures() {
+		all = append(all, exposure)
+		admit.TurnOf(ctx).Yield()
+	}
+	slices.SortStableFunc(all, func(a, b api.ChainExposure) int {
+		return cmp.Or(cmp.Compare(b.Messages, a.Messages), cmp.Compare(b.Blocks, a.Blocks))
+	})
+	return all, nil
 }

@@ -24,6 +24,7 @@ type Explainer struct {
 	Checker    *check.Checker
 
 	sources atomic.Pointer[Sources]
+	tallies tallies
 }
 
 // Sources is what an [Explainer] needs of the chains.
@@ -42,5 +43,9 @@ type inquiry struct{ *check.Evidence }
 
 // inquire reports false if a quorum has not confirmed the state that explain was last given.
 func (e *Explainer) inquire(ctx context.Context, explain func(*inquiry)) bool {
-	return e.Checker.Inquire(ctx, rpc.Keyless(ctx), func(q *check.Evidence) { explain(&inquiry{q}) })
+	return e.inquireAs(ctx, rpc.Keyless(ctx), explain)
+}
+
+func (e *Explainer) inquireAs(ctx context.Context, keyless bool, explain func(*inquiry)) bool {
+	return e.Checker.Inquire(ctx, keyless, func(q *check.Evidence) { explain(&inquiry{q}) })
 }

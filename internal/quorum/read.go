@@ -55,13 +55,22 @@ func (a *Access) ReadChain(ctx context.Context, id message.ChainID) (*cluster.Sn
 	if err != nil {
 		return nil, 0, err
 	}
-	i, known := snapshot.IndexOf(id)
-	if !known && snapshot.Confirmation() != nil {
-		return nil, 0, ErrCatchingUp
-	} else if !known {
-		return nil, 0, &api.Error{Code: api.CodeUnknownChain, Message: fmt.Sprintf("unknown chain %s", id)}
+	i, err := IndexOf(snapshot.State, id)
+	if err != nil {
+		return nil, 0, err
 	}
 	return snapshot, i, nil
+}
+
+// IndexOf returns the index of a chain that a caller has named.
+func IndexOf(state *safety.State, id message.ChainID) (int, error) {
+	i, known := state.IndexOf(id)
+	if !known && state.Confirmation() != nil {
+		return 0, ErrCatchingUp
+	} else if !known {
+		return 0, &api.Error{Code: api.CodeUnknownChain, Message: fmt.Sprintf("unknown chain %s", id)}
+	}
+	return i, nil
 }
 
 // Confirmed returns a snapshot to answer a question from, given that the confirmer's

@@ -43,10 +43,9 @@ func (c *LogCopy) copyOwner() *logcopy.Owner {
 	}
 }
 
-// hurryCopy has a notice, a halt or a resume copied at once.
+// hurryCopy has a notice, a halt, a resume or a route's level copied at once.
 func (c *LogCopy) hurryCopy(before, after *safety.State) {
-	sameHalts := len(after.Halts()) == len(before.Halts()) && len(after.HaltsInForce()) == len(before.HaltsInForce())
-	if !sameHalts || after.LatestNotice() != before.LatestNotice() {
+	if !after.SameDemands(before) || after.LatestNotice() != before.LatestNotice() {
 		c.Writer.Hurry(raftlog.Count(after.NoticeRun()))
 	}
 }

@@ -222,9 +222,9 @@ func (t *Takeover) ErrAwaited(state *safety.State) error {
 	return rpc.Refused("%s", text)
 }
 
-// MayAcknowledge fails if a halt is in force in this cluster, and perhaps not at the voters that it gave up.
+// MayAcknowledge fails if a halt or a route's level is in force in this cluster, and perhaps not at the voters that it gave up.
 func (t *Takeover) MayAcknowledge(
-	ctx context.Context, settlement *ethrpc.Chain, state *safety.State, halt api.Halt,
+	ctx context.Context, settlement *ethrpc.Chain, state *safety.State, what string,
 ) error {
 	var advice string
 	switch {
@@ -236,7 +236,7 @@ func (t *Takeover) MayAcknowledge(
 		return nil
 	}
 	return &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf(
-		"halt %d is in force here, but the voters that were given up may still say valid. %s", halt.Number, advice)}
+		"%s is in force here, but the voters that were given up may still say valid. %s", what, advice)}
 }
 
 func shows(ctx context.Context, settlement *ethrpc.Chain, b api.Block) bool {

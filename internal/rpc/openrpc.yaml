@@ -37,6 +37,15 @@ methods:
             description: The first block that a notice will probably replace soon, of this chain and of each source. It is only a warning.
             type: array
             items: { $ref: "#/components/schemas/ChainBlock" }
+          routes:
+            description: The levels that an operator demands of messages to this chain.
+            type: array
+            items:
+              type: object
+              properties:
+                from: { $ref: "#/components/schemas/ChainID" }
+                to: { $ref: "#/components/schemas/ChainID" }
+                minLevel: { $ref: "#/components/schemas/Level" }
   - name: belay_announceRewind
     summary: A sequencer names the blocks that it has dropped. It needs that chain's key as a bearer token, and is safe to repeat.
     paramStructure: by-position
@@ -90,9 +99,10 @@ methods:
     paramStructure: by-position
     params:
       - $ref: "#/components/contentDescriptors/chainID"
-      - name: numberOrHash
+      - name: block
+        description: A number, a hash, or a level for the chain's head there.
         required: true
-        schema: { anyOf: [{ $ref: "#/components/schemas/Quantity" }, { $ref: "#/components/schemas/Hash" }] }
+        schema: { anyOf: [{ $ref: "#/components/schemas/Quantity" }, { $ref: "#/components/schemas/Hash" }, { $ref: "#/components/schemas/Level" }] }
     result: { name: report, schema: { $ref: "#/components/schemas/BlockReport" } }
   - name: belay_transaction
     summary: The messages that a transaction sent or consumed, up to 100, each with its level or the notice that undid it.
@@ -116,6 +126,49 @@ methods:
       - $ref: "#/components/contentDescriptors/chainID"
       - { name: number, required: true, schema: { $ref: "#/components/schemas/Quantity" } }
     result: { name: exposure, schema: { $ref: "#/components/schemas/Exposure" } }
+  - name: belay_exposures
+    summary: What other chains have built on each chain's unposted blocks, the costliest first.
+    params: []
+    result:
+      name: exposures
+      schema:
+        type: array
+        items:
+          type: object
+          properties:
+            chainID: { $ref: "#/components/schemas/ChainID" }
+            unposted: { $ref: "#/components/schemas/Quantity" }
+            dependentChains: { $ref: "#/components/schemas/Quantity" }
+            dependentBlocks: { $ref: "#/components/schemas/Quantity" }
+            dependentMessages: { $ref: "#/components/schemas/Quantity" }
+  - name: belay_routes
+    summary: Each route that has a setting, and each pair of chains with exposed messages, the most exposed first.
+    paramStructure: by-position
+    params:
+      - name: only
+        description: Lists this route alone. An end that is left out means every chain.
+        schema:
+          type: object
+          properties: { from: { $ref: "#/components/schemas/ChainID" }, to: { $ref: "#/components/schemas/ChainID" } }
+    result:
+      name: routes
+      schema:
+        type: array
+        items:
+          type: object
+          properties:
+            from: { $ref: "#/components/schemas/ChainID" }
+            to: { $ref: "#/components/schemas/ChainID" }
+            minLevel: { $ref: "#/components/schemas/Level" }
+            exposed: { $ref: "#/components/schemas/Quantity" }
+            changes: { $ref: "#/components/schemas/Quantity" }
+            setting:
+              type: object
+              properties:
+                minLevel: { $ref: "#/components/schemas/Level" }
+                by: { type: string }
+                at: { type: string, format: date-time }
+                reason: { type: string }
   - name: belay_notices
     summary: Up to 64 notices after a cursor. Ask again until there are none.
     paramStructure: by-position
@@ -128,11 +181,13 @@ methods:
     params: [{ name: after, schema: { $ref: "#/components/schemas/Quantity" } }]
     result: { name: notices, schema: { type: array, items: { $ref: "#/components/schemas/Notice" } } }
   - name: belay_subscribe
-    summary: Over a WebSocket, pushes each notice after a cursor, or from now, as a belay_subscription notification.
+    summary: Over a WebSocket, pushes each notice after a cursor, or a HeadsUpdate at each change, as a belay_subscription notification.
     paramStructure: by-position
     params: &subscribeParams
-      - { name: topic, required: true, schema: { const: notices } }
-      - { name: after, schema: { $ref: "#/components/schemas/Quantity" } }
+      - { name: topic, required: true, schema: { enum: [notices, heads] } }
+      - name: afterOrChainID
+        description: For notices, the cursor, which is the latest notice by default. For heads, the one chain to list.
+        schema: { anyOf: [{ $ref: "#/components/schemas/Quantity" }, { $ref: "#/components/schemas/ChainID" }] }
       - { name: chainID, description: Leaves every other chain out of each notice., schema: { $ref: "#/components/schemas/ChainID" } }
     result: { name: subscription, schema: { type: string } }
     errors: [{ code: -32010, message: the notices after the cursor are no longer all kept }]
@@ -177,6 +232,8 @@ methods:
           properties:
             reason: { type: string }
             chainID: { $ref: "#/components/schemas/ChainID" }
+            from: { $ref: "#/components/schemas/ChainID" }
+            to: { $ref: "#/components/schemas/ChainID" }
             by: { type: string }
             key: { type: string }
             after: { $ref: "#/components/schemas/Quantity" }
@@ -195,6 +252,24 @@ methods:
             halt: { $ref: "#/components/schemas/Quantity" }
             reason: { type: string }
             by: { type: string }
+    result: { $ref: "#/components/contentDescriptors/nothing" }
+  - name: admin_setRoute
+    summary: Has each check of a message on a route answered as if it had asked for at least a level. local-unsafe lifts the setting.
+    tags: [{ name: admin }]
+    paramStructure: by-position
+    params:
+      - name: request
+        required: true
+        schema:
+          type: object
+          required: [minLevel]
+          properties:
+            from: { $ref: "#/components/schemas/ChainID" }
+            to: { $ref: "#/components/schemas/ChainID" }
+            minLevel: { $ref: "#/components/schemas/Level" }
+            reason: { type: string }
+            by: { type: string }
+            after: { $ref: "#/components/schemas/Quantity" }
     result: { $ref: "#/components/contentDescriptors/nothing" }
   - name: admin_abandonChain
     summary: Counts a silent chain's unposted blocks as rolled back, and returns the number of the notice.
@@ -523,6 +598,17 @@ components:
       type: object
       propertyNames: { $ref: "#/components/schemas/Level" }
       additionalProperties: { $ref: "#/components/schemas/Block" }
+    HeadsUpdate:
+      type: object
+      properties:
+        chains:
+          type: array
+          items:
+            type: object
+            properties: { chainID: { $ref: "#/components/schemas/ChainID" }, heads: { $ref: "#/components/schemas/Heads" } }
+        halts: { $ref: "#/components/schemas/Halts" }
+        notice: { $ref: "#/components/schemas/Quantity" }
+        stale: { type: boolean, description: "The validator has no quorum, and every head is null." }
     Message:
       type: object
       required: [identifier, payloadHash]
@@ -607,6 +693,8 @@ components:
       properties:
         number: { $ref: "#/components/schemas/Quantity" }
         chainID: { $ref: "#/components/schemas/ChainID" }
+        from: { $ref: "#/components/schemas/ChainID" }
+        to: { $ref: "#/components/schemas/ChainID" }
         key: { type: string }
         by: { type: string }
         at: { type: string, format: date-time }
@@ -804,6 +892,10 @@ components:
         timestamp: { $ref: "#/components/schemas/Quantity" }
         settlement: { $ref: "#/components/schemas/Block" }
         waiting: { $ref: "#/components/schemas/Waiting" }
+        unpostedSources:
+          description: For each other chain, the highest unposted block that this one depends on. Absent until that is known.
+          type: array
+          items: { $ref: "#/components/schemas/ChainBlock" }
         cause: { $ref: "#/components/schemas/Cause" }
         path: { type: array, items: { $ref: "#/components/schemas/ChainBlock" } }
         detail: { type: string }

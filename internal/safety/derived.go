@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/message"
 )
 
 // A derived chain posts nothing that Belay can read. Its nodes read settlement for it, and call blocks safe.
@@ -254,7 +253,7 @@ func (r *Unpost) apply(t *step) error {
 // haltForLeavingFinalized is called when a chain is sent back. A derived one has then left a finalized block.
 func (t *step) haltForLeavingFinalized(c *chain) {
 	key := "finalized-" + c.id.String()
-	if _, halted := t.HaltInForce(key, message.ChainID{}); c.derived && !halted {
+	if _, halted := t.HaltInForce(key, api.HaltScope{}); c.derived && !halted {
 		t.beginHalt(&Halt{Key: key, Act: Act{By: "belay", Reason: LeftFinalized, UnixMilli: t.unixMilli}})
 	}
 }

@@ -26,8 +26,11 @@ func (a Act) wire() api.Act {
 }
 
 func (h *Halt) apply(t *step) error {
-	if _, known := t.indexOf[h.ChainID]; !known && h.ChainID != (message.ChainID{}) {
-		return fmt.Errorf("%w: no chain %s", ErrInvalidRecord, h.ChainID)
+	if err := t.requireChains(h.ChainID, h.Route.From, h.Route.To); err != nil {
+		return err
+	}
+	if h.ChainID != (message.ChainID{}) && h.Route != (api.Route{}) {
+		return fmt.Errorf("%w: a halt is of a chain or of a route, and not both", ErrInvalidRecord)
 	}
 	if h.Key == "" || !utf8.ValidString(h.Key) || len(h.Key)+h.textBytes() > maxActBytes {
 		return fmt.Errorf("%w: a halt needs a key, and at most %d bytes of text", ErrInvalidRecord, maxActBytes)
@@ -45,6 +48,7 @@ func (t *step) beginHalt(h *Halt) { t.beginHaltFrom(0, h) }
 // beginHaltFrom gives a halt the next number, or a higher one.
 func (t *step) beginHaltFrom(number uint64, h *Halt) {
 	halt := api.Halt{Number: hexutil.Uint64(max(number, t.nextHalt, t.lastHalt()+1)), ChainID: h.ChainID, Key: h.Key, Act: h.wire()}
+	halt.From, halt.To = h.Route.From, h.Route.To
 	t.setHalts(append(slices.Clip(t.halts), halt))
 }
 
@@ -58,7 +62,7 @@ func (s *State) lastHalt() uint64 {
 // haltForBrokenFinality halts, and halts again after a resume if settlement still disagrees.
 func (t *step) haltForBrokenFinality() error {
 	key := "finality-" + t.settlement.finalized().Hash.Hex()
-	if _, halted := t.HaltInForce(key, message.ChainID{}); halted {
+	if _, halted := t.HaltInForce(key, api.HaltScope{}); halted {
 		return ErrNoNews
 	}
 	t.beginHalt(&Halt{Key: key, Act: Act{By: "belay", Reason: BrokenFinality, UnixMilli: t.unixMilli}})
@@ -85,6 +89,7 @@ func (r *Resume) apply(t *step) error {
 func (s *State) setHalts(halts []api.Halt) {
 	s.halts = halts
 	s.inForce = slices.DeleteFunc(slices.Clone(halts), func(h api.Halt) bool { return h.Resumed != nil })
+	s.demands = s.workOutDemands()
 }
 
 // Halts returns every halt there has been, oldest first. The caller must not change them.
@@ -94,26 +99,19 @@ func (s *State) Halts() []api.Halt { return s.halts }
 func (s *State) HaltsInForce() []api.Halt { return s.inForce }
 
 // HaltInForce returns the halt in force that has that key and that scope.
-func (s *State) HaltInForce(key string, chain message.ChainID) (api.Halt, bool) {
-	if k := slices.IndexFunc(s.inForce, func(h api.Halt) bool { return h.Key == key && h.ChainID == chain }); k >= 0 {
+func (s *State) HaltInForce(key string, scope api.HaltScope) (api.Halt, bool) {
+	if k := slices.IndexFunc(s.inForce, func(h api.Halt) bool { return h.Key == key && h.Scope() == scope }); k >= 0 {
 		return s.inForce[k], true
 	}
 	return api.Halt{}, false
 }
 
-// Halted reports whether a halt covers a message from one chain to another. A
-// destination of zero could be any chain, so every halt covers it.
+// Halted reports whether a halt covers a message from one chain to another, as in [api.Halt.Covers].
 func (s *State) Halted(from, to message.ChainID) bool {
-	var anyChain message.ChainID
-	for i := range s.inForce {
-		if id := s.inForce[i].ChainID; id == anyChain || id == from || id == to || to == anyChain {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(s.inForce, func(h api.Halt) bool { return h.Covers(from, to) })
 }
 
 // HaltedAltogether reports whether a halt covers every message to a chain. For a chain of zero, only a halt of all does.
 func (s *State) HaltedAltogether(chain message.ChainID) bool {
-	return slices.ContainsFunc(s.inForce, func(h api.Halt) bool { return h.ChainID == chain || h.ChainID == message.ChainID{} })
+	return slices.ContainsFunc(s.inForce, func(h api.Halt) bool { return h.CoversAllTo(chain) })
 }

@@ -9,6 +9,7 @@ import (
 var urgent = []reflect.Type{
 	reflect.TypeFor[Announce](), reflect.TypeFor[Rewind](), reflect.TypeFor[Fall](), reflect.TypeFor[Unpost](),
 	reflect.TypeFor[Abandon](), reflect.TypeFor[Void](), reflect.TypeFor[Seal](), reflect.TypeFor[Halt](),
+	reflect.TypeFor[SetRoute](),
 }
 
 // IsUrgent reports whether an encoded record is of such a kind. It decodes nothing.

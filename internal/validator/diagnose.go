@@ -19,6 +19,7 @@ const surveyInterval = time.Second
 func (v *Validator) keepHistory(ctx context.Context) {
 	for ctx.Err() == nil {
 		if survey, ok := v.survey(); ok {
+			survey.Reported = v.reporters.troubles()
 			v.history.Store(v.history.Load().Observe(time.Now(), survey))
 		}
 		sleep.For(ctx, surveyInterval)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/message"
 )
 
 // metrics are a validator's own. Gauges of the agreed state are read when scraped.
@@ -111,7 +110,7 @@ func (v stateCollector) Collect(out chan<- prometheus.Metric) {
 func consumedWhileHalted(state *safety.State, chain int) (messages uint64) {
 	const slackSeconds = 2
 	c, inForce := state.Chain(chain), state.HaltsInForce()
-	k := slices.IndexFunc(inForce, func(h api.Halt) bool { return h.ChainID == c.ID() || h.ChainID == message.ChainID{} })
+	k := slices.IndexFunc(inForce, func(h api.Halt) bool { return h.CoversAllTo(c.ID()) })
 	if k < 0 {
 		return 0
 	}

@@ -4,8 +4,10 @@ import { createClient, createTransport, type EIP1193RequestFn, rpcSchema, type T
 import { announce, type Rewind } from './announce.js'
 import { check } from './check.js'
 import { Cluster, type Options } from './cluster.js'
+import { type FollowHeads, followHeads } from './heads.js'
 import { announceLost, type Lost } from './lost.js'
 import { type FollowNotices, followNotices, type FollowRebuilds, followRebuilds } from './notices.js'
+import type { ChainExposure, Route, RouteStatus } from './routes.js'
 import { beforeSeal, type Declaration, declareLinks, type Draft, gate } from './seal.js'
 import { type Check, decode, type Notice } from './wire.js'
 
@@ -14,6 +16,8 @@ export { BlockDraft } from './draft.js'
 export { toMessage } from './wire.js'
 export type { AnnounceReply, Answer, Block, ChainBlock, Check, Fall, Gate, Halt, Level, Message, Notice, Rebuild } from './wire.js'
 export type { Decision, Declaration, Draft } from './seal.js'
+export type { HeadsUpdate } from './heads.js'
+export type { ChainExposure, FollowHeads, Route, RouteStatus }
 export type { FollowNotices, FollowRebuilds, Lost, Options, Rewind }
 
 /** Belay's actions, for `extend` on any viem client. They go to the validators at `urls`, and not through that client's transport. */
@@ -70,5 +74,14 @@ function actions(cluster: Cluster) {
      * One that was obeyed may come again, so rewind only if `firstReplaced` is still on the branch.
      */
     followRebuilds: (following: FollowRebuilds) => followRebuilds(cluster, following),
+    /**
+     * Calls `onHeads` with each chain's heads and the halts: as they are now, and then as they change, whichever validators come and go.
+     * A slow handler skips updates. It returns when the signal aborts. It throws if the handler does, or the chain is unknown.
+     */
+    followHeads: (following: FollowHeads) => followHeads(cluster, following),
+    /** Lists each route that has a setting, and each pair of chains with exposed messages. Given a route, it lists that one alone. */
+    getRoutes: async (only?: Route) => decode<RouteStatus[]>(await cluster.call('belay_routes', only ? [{ from: only.from, to: only.to }] : [])),
+    /** Says what each chain's rollback or silence would cost the others now, the costliest first. */
+    getExposures: async () => decode<ChainExposure[]>(await cluster.call('belay_exposures', [])),
   }
 }

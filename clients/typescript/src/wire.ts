@@ -31,10 +31,19 @@ export type Answer =
   | { verdict: 'retry'; reason?: string; error?: Error }
 
 export type Rebuild = { firstReplaced: Block; rebuildOn: Block; notice: bigint }
-/** A halt with no chain covers them all. */
-export type Halt = { number: bigint; chainID?: bigint; by: string; at: string; reason: string }
+/** A halt covers the messages from or to `chainID`, or else those on a route. An end that is left out means every chain. */
+export type Halt = { number: bigint; chainID?: bigint; from?: bigint; to?: bigint; by: string; at: string; reason: string }
 /** `doubt` warns of the first block that will probably fall, of the asker's chain and of each source that has one. */
-export type Gate = { notice: bigint; sourcesNotice: bigint; halts: Halt[]; rebuild: Rebuild | null; lastAnnouncement: bigint; doubt?: ChainBlock[] }
+export type Gate = {
+  notice: bigint
+  sourcesNotice: bigint
+  halts: Halt[]
+  rebuild: Rebuild | null
+  lastAnnouncement: bigint
+  doubt?: ChainBlock[]
+  /** The levels that an operator demands of messages to this chain. Checks already go by them. */
+  routes?: { from?: bigint; to?: bigint; minLevel: Level }[]
+}
 
 /** What became of the blocks that a sequencer has announced. `notice` is the one that replaced them, if any did. */
 export type AnnounceReply = {
@@ -83,7 +92,10 @@ export function encodeRequest(method: string, params: unknown): string {
   return JSON.stringify({ jsonrpc: '2.0', id: 0, method, params }, (_, value) => (typeof value === 'bigint' ? toHex(value) : value))
 }
 
-const quantities = new Set(['number', 'notice', 'sourcesNotice', 'chainID', 'messagesLost', 'blocksUncounted', 'lastAnnouncement'])
+const quantities = new Set([
+  ...['number', 'notice', 'sourcesNotice', 'chainID', 'messagesLost', 'blocksUncounted', 'lastAnnouncement'],
+  ...['from', 'to', 'exposed', 'changes', 'unposted', 'dependentChains', 'dependentBlocks', 'dependentMessages'],
+])
 
 /** Turns a result into one of the types above. */
 export function decode<T>(result: unknown): T {

@@ -50,6 +50,7 @@ type Backend struct {
 	published chan struct{}
 	awaited   []*check.Event
 	halts     []api.Halt
+	routes    []api.RouteStatus
 	rebuild   *api.Rebuild
 	announced api.Announcement
 	// arrived has the blocks above the scripted heights that have become cross-unsafe.
@@ -141,7 +142,7 @@ func (b *Backend) answer(questions []check.Question, answers []api.Answer) {
 		if answers[i] = b.decide(q); len(gate.Halts) > 0 {
 			answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonHalted}
 			answers[i].HaltedAltogether = slices.ContainsFunc(gate.Halts, func(halt api.Halt) bool {
-				return halt.ChainID == q.Executing.ChainID || halt.ChainID == message.ChainID{}
+				return halt.CoversAllTo(q.Executing.ChainID)
 			})
 		} else if answers[i].Verdict == api.Valid {
 			answers[i].Notice = gate.Notice
@@ -320,7 +321,10 @@ func (b *Backend) Halt(_ context.Context, request api.HaltRequest) (uint64, erro
 		}
 	}
 	act := api.Act{By: request.By, At: time.Unix(0, 0).UTC(), Reason: request.Reason}
-	b.halts = append(b.halts, api.Halt{Number: hexutil.Uint64(len(b.halts) + 1), ChainID: request.ChainID, Key: request.Key, Act: act})
+	b.halts = append(b.halts, api.Halt{
+		Number: hexutil.Uint64(len(b.halts) + 1), Key: request.Key, Act: act,
+		ChainID: request.ChainID, From: request.From, To: request.To,
+	})
 	return uint64(len(b.halts)), nil
 }
 

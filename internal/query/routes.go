@@ -1,0 +1,109 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/quorum"
+	"github.com/meridian-network/belay/internal/rpc/admit"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
+)
+
+// tallies has a tally for each chain, by index.
+type tallies struct {
+	mu  sync.Mutex
+	all []safety.ExposedTally
+}
+
+func (t *tallies) count(state *safety.State, chain int) []int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for len(t.all) <= chain {
+		t.all = append(t.all, safety.ExposedTally{})
+	}
+	return t.all[chain].Count(state, chain)
+}
+
+// Exposed counts the messages whose consuming blocks are not yet cross-safe, for each route that has any.
+// Those with an end left out are among them.
+func (e *Explainer) Exposed(ctx context.Context, state *safety.State) map[api.Route]uint64 {
+	exposed, chains := map[api.Route]uint64{}, state.Network().Chains
+	for to := range chains {
+		for from, messages := range e.tallies.count(state, to) {
+			if messages == 0 {
+				continue
+			}
+			for _, route := range including(api.Route{From: chains[from].ID, To: chains[to].ID}) {
+				exposed[route] += uint64(messages)
+			}
+		}
+		admit.TurnOf(ctx).Yield()
+	}
+	return exposed
+}
+
+// including returns the routes that include one. Some are the same, if it has an end left out.
+func including(r api.Route) [4]api.Route { return [...]api.Route{r, {From: r.From}, {To: r.To}, {}} }
+
+// Routes lists each route that has a setting, and each pair of chains with exposed messages, the most exposed first.
+// Given a route, it lists that one alone.
+func (e *Explainer) Routes(ctx context.Context, only *api.Route) ([]api.RouteStatus, error) {
+	snapshot, err := e.Quorum.Read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	exposed, set := e.Exposed(ctx, snapshot.State), map[api.Route]api.RouteStatus{}
+	for _, status := range snapshot.RouteSettings() {
+		set[status.Route] = status
+	}
+	describe := func(route api.Route) api.RouteStatus {
+		status := set[route]
+		status.Route, status.MinLevel, status.Exposed = route, api.LocalUnsafe, hexutil.Uint64(exposed[route])
+		for _, wider := range including(route) {
+			if setting := set[wider].Setting; setting != nil {
+				status.MinLevel = max(status.MinLevel, setting.MinLevel)
+			}
+		}
+		return status
+	}
+	if only != nil {
+		return []api.RouteStatus{describe(*only)}, requireChains(snapshot.State, *only)
+	}
+	listed := map[api.Route]api.RouteStatus{}
+	for route, status := range set {
+		if status.Setting != nil {
+			listed[route] = describe(route)
+		}
+	}
+	for route := range exposed {
+		if route.IsPair() {
+			listed[route] = describe(route)
+		}
+	}
+	admit.TurnOf(ctx).Yield()
+	return slices.SortedFunc(maps.Values(listed), mostExposedFirst), nil
+}
+
+func requireChains(state *safety.State, route api.Route) error {
+	for _, id := range []message.ChainID{route.From, route.To} {
+		if _, err := quorum.IndexOf(state, id); err != nil && id != (message.ChainID{}) {
+			return err
+		}
+	}
+	return nil
+}
+
+func mostExposedFirst(a, b api.RouteStatus) int {
+	if a.Exposed != b.Exposed {
+		return cmp.Compare(b.Exposed, a.Exposed)
+	}
+	return cmp.Or(bytes.Compare(a.From[:], b.From[:]), bytes.Compare(a.To[:], b.To[:]))
+}

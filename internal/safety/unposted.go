@@ -1,0 +1,57 @@
+package safety
+
+import (
+	"iter"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// UnpostedSources returns, for each other chain, the highest unposted block that a live block depends on, at any
+// distance. It returns nil, and not an empty list, while a message in that support has yet to be matched.
+func (s *State) UnpostedSources(index int, number uint64) []api.ChainBlock {
+	sources := []api.ChainBlock{}
+	for i, height := range s.Support(index, number) {
+		c := &s.chains[i]
+		if height > c.Matched {
+			return nil
+		}
+		if i != index && height > c.Posted {
+			sources = append(sources, c.name(height))
+		}
+	}
+	return sources
+}
+
+// Exposures yields, for each chain in turn, what other chains have built on its unposted blocks.
+func (s *State) Exposures() iter.Seq[api.ChainExposure] {
+	return func(yield func(api.ChainExposure) bool) {
+		safe := s.cutOf(func(c *chain) uint64 { return c.Heads[api.CrossSafe] })
+		// inTop[j][k] counts the messages in the highest k live blocks of chain j.
+		inTop := make([][]uint64, len(s.chains))
+		for j := range s.chains {
+			c := &s.chains[j]
+			inTop[j] = make([]uint64, c.live()-safe[j]+1)
+			for k := range c.live() - safe[j] {
+				inTop[j][k+1] = inTop[j][k] + c.at(c.live()-k).Messages
+			}
+		}
+		for i := range s.chains {
+			source, survivors := &s.chains[i], s.cutOf((*chain).live)
+			exposure := api.ChainExposure{ChainID: source.id, Unposted: hexutil.Uint64(source.live() - source.Posted)}
+			survivors[i] = source.Posted
+			s.lower(survivors, safe)
+			for j, height := range survivors {
+				if lost := s.chains[j].live() - height; j != i && lost > 0 {
+					exposure.Chains++
+					exposure.Blocks += hexutil.Uint64(lost)
+					exposure.Messages += hexutil.Uint64(inTop[j][lost])
+				}
+			}
+			if !yield(exposure) {
+				return
+			}
+		}
+	}
+}
