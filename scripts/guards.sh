@@ -150,7 +150,8 @@ guard 'Table: an observation outlives a reply' check/heard.go 'o.nodes == nodes 
 guard 'Table: an observation outlives its span' check/heard.go '!end.After(o.until)' '!end.IsZero()' internal/check KeptObservations
 guard 'Cross-safe ignores settlement' check/evidence.go 'e.SettlementStands() || e.restsOnWhatStands(b)' 'true' test/stories SilentSettlementStops
 guard 'A posted block proves a log absent before it is sound' verdict/proof.go 'min(lastingOf(c), c.Height(api.CrossUnsafe))' 'c.Posted()' test/stories MayBeInvalidProves
-guard 'A check may execute on an unknown chain' check/evidence.go 'e.State.IndexOf(on); !known' 'e.State.IndexOf(on); false && known' test/stories OnAnUnknownChain
+guard 'A check may execute on an unknown chain' check/evidence.go 'destination, known = e.State.IndexOf(on)' 'destination, _ = e.State.IndexOf(on)' test/stories OnAnUnknownChain
+guard "A check ignores its route's level" check/evidence.go 'max(q.MinLevel, e.demands.From(i))' 'q.MinLevel' test/stories HighestMatchingLevel
 
 # The gate: asking again.
 guard 'Gate: replies from before the suspicion count' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 'now.Add(-MaxLag)' internal/verdict .
@@ -432,7 +433,7 @@ guard 'Restore: a takeover is not read' safety/settlement.go 't.readTakeovers(b.
 guard 'Restore: the old cluster goes on reporting' validator/follow.go 'snapshot.TakenOver()' 'false' test/stories RunsUnseen/hears_settlement
 guard 'Restore: a finalized log needs no settlement' check/evidence.go '!e.ReadsSettlement()' 'false' test/stories RunsUnseen/cut_off
 guard 'Restore: a gate needs no settlement' validator/taken_over.go 'q.ReadsSettlement()' 'true' test/stories RunsUnseen/cut_off
-guard 'Restore: a halt is acknowledged at once' operator/halt.go 'o.Takeover.MayAcknowledge(ctx, o.sources.Load().SettlementRPC, snapshot.State, halt)' 'error(nil)' test/stories RecoverGaveUp
+guard 'Restore: a halt is acknowledged at once' operator/halt.go 'o.Takeover.MayAcknowledge(ctx, o.sources.Load().SettlementRPC, snapshot.State, what)' 'func(string) error { return nil }(what)' test/stories RecoverGaveUp
 guard 'Restore: a dropped takeover still counts' safety/settlement.go 't.succession.unpost()' '' internal/safety DropsItsTakeover
 guard 'Restore: a takeover that names a low head is ignored' safety/takeover.go 'isNew && postedSinceRestore' 'false && postedSinceRestore' internal/safety NamesTooLowAHead
 guard 'Restore: old blocks are a sign of life' verdict/reading.go ' || r.isOld(tip, agreed)' '' internal/verdict RisesThroughAgreedBlocks

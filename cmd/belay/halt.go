@@ -21,21 +21,24 @@ func haltCommand() *cobra.Command {
 		Long: `Stop every valid answer, until this halt is resumed. Following chains and notices go on.
 
 When it returns, the halt is durable and in force on every validator.`,
-		Example: "  belay halt --config belay.yaml --reason \"bridge exploit\"\n  belay halt --config belay.yaml --chain 901 --reason \"bad release\"",
+		Example: "  belay halt --config belay.yaml --reason \"bridge exploit\"\n  belay halt --config belay.yaml --chain 901 --reason \"bad release\"\n" +
+			"  belay halt --config belay.yaml --from 901 --to 902 --reason \"one bridge\"",
 	}
 	var chain chainFlag
 	cmd.Flags().Var(&chain, "chain", "cover only messages from or to this chain")
+	from, to := routeFlags(cmd)
 	reason, by := cmd.Flags().String("reason", "", "why, for the record"), byFlag(cmd)
 	_ = cmd.MarkFlagRequired("reason")
 	return commanding(cmd, func(ctx context.Context, admin *client.Admin, r *remote, _ []string) error {
-		number, err := admin.Halt(ctx, api.HaltRequest{Reason: *reason, ChainID: chain.id, By: *by})
+		request := api.HaltRequest{Reason: *reason, ChainID: chain.id, From: from.id, To: to.id, By: *by}
+		number, err := admin.Halt(ctx, request)
 		if isRefusal(err) {
 			return fmt.Errorf("the halt was refused, and has NOT begun: %w", err)
 		} else if err != nil {
 			return fmt.Errorf("the halt was not acknowledged; `belay halts` shows whether it began: %w", err)
 		}
 		return r.show(map[string]hexutil.Uint64{"halt": hexutil.Uint64(number)}, func() {
-			r.line("Halt %d of %s is in force. To lift it: belay resume %[1]d", number, scope(api.Halt{ChainID: chain.id}))
+			r.line("Halt %d of %s is in force. To lift it: belay resume %[1]d", number, scopeText(request.Scope()))
 		})
 	})
 }
@@ -105,15 +108,18 @@ func haltsCommand() *cobra.Command {
 				if halt.Resumed != nil {
 					resumed = actText(*halt.Resumed)
 				}
-				r.row(uint64(halt.Number), scope(halt), actText(halt.Act), resumed)
+				r.row(uint64(halt.Number), scopeText(halt.Scope()), actText(halt.Act), resumed)
 			}
 		})
 	})
 }
 
-func scope(halt api.Halt) string {
-	if halt.ChainID == (message.ChainID{}) {
+func scopeText(scope api.HaltScope) string {
+	switch {
+	case scope == api.HaltScope{}:
 		return "all chains"
+	case scope.ChainID != message.ChainID{}:
+		return chainText(scope.ChainID)
 	}
-	return "chain " + halt.ChainID.String()
+	return "messages " + scope.Describe(chainText)
 }

@@ -24,7 +24,11 @@ func askBlock(ctx context.Context, c *client.Client, chain message.ChainID, text
 	if common.IsHexHash(text) {
 		return c.BlockByHash(ctx, chain, common.HexToHash(text))
 	}
-	number, notNumber := parseNumber("block number or hash", text)
+	var level api.Level
+	if level.UnmarshalText([]byte(text)) == nil {
+		return c.BlockByLevel(ctx, chain, level)
+	}
+	number, notNumber := parseNumber("block number, hash or level", text)
 	short := shortBlock.FindStringSubmatch(text)
 	if short == nil && notNumber != nil {
 		return api.BlockReport{}, notNumber

@@ -17,9 +17,9 @@ func whyCommand() *cobra.Command {
 		Short: "Say where a block stands, and why it is invalid or waiting",
 		Long: `Say where a block stands, and why it is invalid or waiting.
 
-Give its number, its hash, or the short form that the other commands print.
+Give its number, its hash, the short form that the other commands print, or a level for the chain's head there.
 It exits 3 for a block that is invalid or rolled back, and 4 for one not known.`,
-		Example: "  belay why 901 1520\n  belay why 901 1520:6f1c09ab",
+		Example: "  belay why 901 1520\n  belay why 901 1520:6f1c09ab\n  belay why 901 cross-safe",
 		Args:    cobra.ExactArgs(2),
 	}, func(ctx context.Context, c *client.Client, r *remote, args []string) error {
 		chain, err := parseChain(args[0])
@@ -75,6 +75,9 @@ func (o *output) blockReport(report api.BlockReport, asked string) {
 	if wait := report.Waiting; wait != nil {
 		o.line("%s", waitText(*wait))
 	}
+	for _, source := range report.UnpostedSources {
+		o.line("  it depends on %s, which is not posted", chainBlockText(source))
+	}
 	for i := 1; i < len(report.Path); i++ {
 		o.line("  it depends on %s", chainBlockText(report.Path[i]))
 	}
@@ -88,11 +91,17 @@ func (o *output) blockReport(report api.BlockReport, asked string) {
 
 func exposureCommand() *cobra.Command {
 	return asking(&cobra.Command{
-		Use:     "exposure CHAIN NUMBER",
-		Short:   "Show what a rollback of a block would undo; it changes nothing",
-		Example: "  belay exposure 901 1520",
-		Args:    cobra.ExactArgs(2),
+		Use:     "exposure [CHAIN NUMBER]",
+		Short:   "Show whose rollback or silence would cost most, or what one block's rollback would undo",
+		Example: "  belay exposure\n  belay exposure 901 1520",
+		Args:    cobra.MaximumNArgs(2),
 	}, func(ctx context.Context, c *client.Client, r *remote, args []string) error {
+		switch len(args) {
+		case 0:
+			return showExposures(ctx, c, r)
+		case 1:
+			return misuse("give a chain and a block's number, or neither")
+		}
 		chain, chainErr := parseChain(args[0])
 		number, numberErr := parseNumber("block number", args[1])
 		if err := errors.Join(chainErr, numberErr); err != nil {

@@ -32,9 +32,9 @@ func (t *tallies) count(state *safety.State, chain int) []int64 {
 	return t.all[chain].Count(state, chain)
 }
 
-// Exposed counts the messages whose consuming blocks are not yet cross-safe, for each route that has any.
+// exposed counts the messages whose consuming blocks are not yet cross-safe, for each route that has any.
 // Those with an end left out are among them.
-func (e *Explainer) Exposed(ctx context.Context, state *safety.State) map[api.Route]uint64 {
+func (e *Explainer) exposed(ctx context.Context, state *safety.State) map[api.Route]uint64 {
 	exposed, chains := map[api.Route]uint64{}, state.Network().Chains
 	for to := range chains {
 		for from, messages := range e.tallies.count(state, to) {
@@ -60,8 +60,18 @@ func (e *Explainer) Routes(ctx context.Context, only *api.Route) ([]api.RouteSta
 	if err != nil {
 		return nil, err
 	}
-	exposed, set := e.Exposed(ctx, snapshot.State), map[api.Route]api.RouteStatus{}
-	for _, status := range snapshot.RouteSettings() {
+	if only != nil {
+		if err := requireChains(snapshot.State, *only); err != nil {
+			return nil, err
+		}
+	}
+	return e.RoutesIn(ctx, snapshot.State, only), nil
+}
+
+// RoutesIn is [Explainer.Routes], for a state that need not be confirmed.
+func (e *Explainer) RoutesIn(ctx context.Context, state *safety.State, only *api.Route) []api.RouteStatus {
+	exposed, set := e.exposed(ctx, state), map[api.Route]api.RouteStatus{}
+	for _, status := range state.RouteSettings() {
 		set[status.Route] = status
 	}
 	describe := func(route api.Route) api.RouteStatus {
@@ -75,7 +85,7 @@ func (e *Explainer) Routes(ctx context.Context, only *api.Route) ([]api.RouteSta
 		return status
 	}
 	if only != nil {
-		return []api.RouteStatus{describe(*only)}, requireChains(snapshot.State, *only)
+		return []api.RouteStatus{describe(*only)}
 	}
 	listed := map[api.Route]api.RouteStatus{}
 	for route, status := range set {
@@ -89,7 +99,7 @@ func (e *Explainer) Routes(ctx context.Context, only *api.Route) ([]api.RouteSta
 		}
 	}
 	admit.TurnOf(ctx).Yield()
-	return slices.SortedFunc(maps.Values(listed), mostExposedFirst), nil
+	return slices.SortedFunc(maps.Values(listed), mostExposedFirst)
 }
 
 func requireChains(state *safety.State, route api.Route) error {

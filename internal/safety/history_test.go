@@ -140,6 +140,7 @@ func (h *history) run(t *rapid.T) {
 	}
 	h.t = t
 	h.count("histories", true)
+	h.compareExposures()
 	for _, b := range h.blocks[1:] {
 		if b.chain != settlementChain {
 			h.compareBlock(b)

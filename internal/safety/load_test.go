@@ -75,6 +75,9 @@ func (l *load) digest(i int, links []safety.Link) *safety.Digest {
 	c := l.state.Chain(i)
 	top := c.At(c.Top())
 	d := &safety.Digest{Chain: uint32(i), Block: top.Block, Parent: c.At(top.Number - 1).Hash, Time: top.Time, Messages: 10_000, Links: links}
+	for _, link := range links {
+		d.Sources = d.Sources.With(int(link.Chain), int(d.Messages)/len(links))
+	}
 	for turn := range l.edges {
 		first := uint32(turn * l.chains)
 		for k, link := range links {

@@ -206,6 +206,7 @@ func (h *harness) observeLogs(b *block, skip func(*consumed) bool) observation {
 func (h *harness) digest(b *block, matches []match, waits map[int]uint64) observation {
 	m := h.model
 	record := &safety.Digest{Chain: uint32(b.chain), Block: b.ref(), Parent: b.parent.ref().Hash, Time: b.time, Messages: b.messages()}
+	record.Sources = b.sources()
 	var links []*block
 	var compared uint64
 	for chain := range m.chains {

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"context"
 	"math"
 	"slices"
 	"strconv"
@@ -93,6 +94,7 @@ func (v stateCollector) Collect(out chan<- prometheus.Metric) {
 	v.history.Load().Explain(time.Now(), &survey.Status)
 	g.network(survey.Status)
 	snapshot := v.replica.Load()
+	g.routes(survey.Status.Chains, v.RoutesIn(context.Background(), snapshot.State, nil))
 	g.set(appliedDesc, snapshot.Index)
 	g.set(haltsDesc, uint64(len(snapshot.HaltsInForce())))
 	for i, chain := range survey.Status.Chains {

@@ -1,6 +1,7 @@
 package console_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -8,6 +9,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/meridian/meridiantest"
+	"github.com/meridian-network/belay/message"
 )
 
 // The network is a line, 901 → 902 → 903, beside 904, which consumes nothing.
@@ -25,6 +27,7 @@ func TestOperatorFollowsARealRollbackAndHalt(t *testing.T) {
 	p.until(`text("#cascade").includes("Imagined rollback") && all("#cascade .fall").length === 3`)
 	p.screenshot("exposure")
 	p.click("#cascade-title a")
+	p.until(`/chain 901.* of 2 chains/.test(text("#costliest")) && /902.*903.*local-unsafe/.test(text("#routes"))`)
 
 	network.Inject(t, "{do: rollback, chain: 0, depth: 200}")
 	p.until(`text("#notices").includes("Rollback")`)
@@ -56,5 +59,11 @@ func TestOperatorFollowsARealRollbackAndHalt(t *testing.T) {
 	}
 	p.until(`!all(".halted").length && /Resumed .* by grace/.test(text("#halts"))`)
 	p.until(`all("#timeline .valid")[0]?.getBBox().height > 0 && all("#timeline .notice").length && all("#timeline .halt").length === 1`)
+	route := api.RouteRequest{From: message.ChainIDFromUint64(904), MinLevel: api.CrossSafe}
+	_, err = admin.Halt(t.Context(), api.HaltRequest{Reason: "one way", From: route.From})
+	if err := errors.Join(err, admin.SetRoute(t.Context(), route)); err != nil {
+		t.Fatal(err)
+	}
+	p.until(`text(".halted").includes("No message from chain 904") && text("#routes b") === "cross-safe"`)
 	p.until(`all("#members a").some(link => link.href === "` + network.Validators[1].RPC + `/")`)
 }

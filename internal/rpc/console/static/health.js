@@ -2,8 +2,9 @@
 
 import { h, byID, draw, table, cells, label, height, count, clock } from "./view.js";
 
-const scope = (halt) => (halt.chainID ? `chain ${label(halt.chainID)}` : "all chains");
-const act = ({ by, at, reason }) => `${clock(at)}${by ? ` by ${by}` : ""}${reason ? `: ${reason}` : ""}`;
+const route = ({ from, to }) => [from && `from chain ${label(from)}`, to && `to chain ${label(to)}`].filter(Boolean).join(" ");
+const scope = (halt) => (halt.chainID ? `chain ${label(halt.chainID)}` : route(halt) || "all chains");
+export const act = ({ by, at, reason }) => `${clock(at)}${by ? ` by ${by}` : ""}${reason ? `: ${reason}` : ""}`;
 
 export function drawBanners({ status, trouble, heardAt, node }) {
   const halts = status?.halts ?? [];
@@ -26,7 +27,7 @@ function cutOffBanner({ reached, message }, heardAt, node) {
 }
 
 function haltBanner(halt) {
-  const covered = halt.chainID ? `from or to ${scope(halt)}` : "on any chain";
+  const covered = halt.chainID ? `from or to ${scope(halt)}` : route(halt) || "on any chain";
   return h("div.banner.halted", h("strong", "■ HALTED"), h("span",
     h("b", `No message ${covered} is valid. `), `Halt ${Number(halt.number)} began at ${act(halt)}`, h("br"),
     "Chains are still followed, and notices still sent. To lift it: ", h("code", `belay resume ${Number(halt.number)}`)));

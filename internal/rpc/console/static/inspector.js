@@ -1,7 +1,7 @@
 // One chosen block: where it stands, why, and what its rollback would undo.
 
 import { call, hex } from "./rpc.js";
-import { h, byID, draw, label, height, noticeHref, blockLink, blockHref, exposureHref, chainBlockLink } from "./view.js";
+import { h, byID, draw, label, levels, height, noticeHref, blockLink, blockHref, exposureHref, chainBlockLink } from "./view.js";
 import { causes, damage } from "./cascade.js";
 
 const hashLength = 66;
@@ -15,7 +15,7 @@ const needs = {
 
 export async function inspect({ chainID, block }) {
   try {
-    const report = await call("belay_block", hex(chainID), block.length === hashLength ? block : hex(block));
+    const report = await call("belay_block", hex(chainID), block.length === hashLength || levels.includes(block) ? block : hex(block));
     if (report.status !== "live" || report.level === "finalized") return { report };
     const exposure = await call("belay_exposure", report.chainID, report.block.number).catch(() => null);
     return { report, exposure };
@@ -39,11 +39,13 @@ export function drawBlock({ inspection }) {
   });
 }
 
-function live({ chainID, block, level, settlement, waiting }, exposure) {
+function live({ chainID, block, level, settlement, waiting, unpostedSources }, exposure) {
   return [
     level ? h("div.standing", h(`i.block.${level}`), level) : h("p", "It is on its chain's branch, but its level cannot be confirmed just now."),
     settlement && h("p", `It rests on settlement block ${height(settlement)}.`),
     waiting && [h("h3", "Why it is no higher"), wait(waiting, chainID, block)],
+    unpostedSources?.length > 0 && [h("h3", "Unposted blocks that it depends on"),
+      unpostedSources.map((source, i) => [i > 0 && "; ", chainBlockLink(source)])],
     exposure && [h("h3", "Its rollback would undo"), `${damage(exposure.chains ?? [])}. `,
       h("a", { href: exposureHref(chainID, height(block)) }, "Draw it")],
   ];

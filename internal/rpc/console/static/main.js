@@ -4,6 +4,7 @@ import { call, timeline, hex, Refusal } from "./rpc.js";
 import { byID, decimal, learnNames, chainNamed } from "./view.js";
 import { drawBanners, drawSummary, drawMembers, drawHalts } from "./health.js";
 import { drawDiagnosis, drawNodes } from "./diagnosis.js";
+import { drawRoutes } from "./routes.js";
 import { drawTimeline } from "./timeline.js";
 import { drawLanes } from "./lanes.js";
 import { drawCascade, drawNotices } from "./cascade.js";
@@ -12,6 +13,7 @@ import { drawTransaction, search } from "./transaction.js";
 
 const pollMs = 500;
 const timelinePollMs = 5000;
+const routesPollMs = 5000;
 const transactionPollMs = 2000;
 const noticesKept = 64;
 
@@ -21,6 +23,8 @@ const state = {
   heardAt: null, // when status was last vouched for
   trouble: null, // why it is not now
   halts: [],
+  routes: [],
+  exposures: [],
   notices: [], // oldest first
   points: [], // of the timeline
   noticeCursor: 0,
@@ -81,6 +85,12 @@ async function poll() {
   drawAll();
 }
 
+async function pollRoutes() {
+  state.routes = (await call("belay_routes").catch(() => null)) ?? state.routes;
+  state.exposures = (await call("belay_exposures").catch(() => null)) ?? state.exposures;
+  setTimeout(pollRoutes, routesPollMs);
+}
+
 async function pollTimeline() {
   state.points = await timeline().catch(() => state.points);
   setTimeout(pollTimeline, timelinePollMs);
@@ -106,7 +116,7 @@ function drawAll() {
   drawBanners(state);
   drawMembers(state);
   if (!state.status) return;
-  for (const panel of [drawSummary, drawDiagnosis, drawLanes, drawCascade, drawTimeline, drawNotices, drawTransaction, drawBlock, drawNodes, drawHalts]) panel(state);
+  for (const panel of [drawSummary, drawDiagnosis, drawLanes, drawCascade, drawTimeline, drawNotices, drawTransaction, drawBlock, drawRoutes, drawNodes, drawHalts]) panel(state);
 }
 
 async function choose() {
@@ -142,4 +152,5 @@ addEventListener("resize", drawAll);
 addEventListener("hashchange", choose);
 choose();
 poll();
+pollRoutes();
 pollTimeline();
