@@ -313,21 +313,26 @@ func traffic(receipts, logsEach int) ([]testReceipt, *Logs) {
 		return b
 	}
 	hash := func() common.Hash { return common.Hash(fill(32)) }
-	list, want := make([]testReceipt, receipts), &Logs{[]common.Hash{}, []Consumed{}}
+	list, want := make([]testReceipt, receipts), &Logs{Hashes: []common.Hash{}, Consumed: []Consumed{}, Emitters: []uint32{}}
 	for i := range list {
 		list[i].kind = []byte{types.LegacyTxType, types.DynamicFeeTxType, depositType, 0x55}[i%4]
 		for range logsEach {
 			log := &types.Log{Address: common.Address(fill(20)), Topics: []common.Hash{hash(), hash(), hash()}, Data: fill(160)}
+			payload := Payload{log.Address, message.PayloadHash(log.Topics, log.Data)}
 			if index := len(want.Hashes); index%3 == 0 {
 				m := message.Message{PayloadHash: hash()}
 				m.Identifier.Position = message.Position{ChainID: testChainID, BlockNumber: 5, LogIndex: uint32(i)}
-				log.Address = message.Inbox
+				log.Address, payload = message.Inbox, Payload{m.Identifier.Origin, m.PayloadHash}
 				log.Topics, log.Data = m.Event()
 				want.Consumed = append(want.Consumed, Consumed{LogIndex: uint32(index), Claim: m.Claim()})
 			}
 			want.Hashes = append(want.Hashes, message.LogHash(log.Address, message.PayloadHash(log.Topics, log.Data)))
+			want.Emitters, want.Payloads = append(want.Emitters, uint32(i)), append(want.Payloads, payload)
 			list[i].logs = append(list[i].logs, log)
 		}
+	}
+	if len(want.Payloads) > MaxPayloads {
+		want.Payloads = nil
 	}
 	return list, want
 }

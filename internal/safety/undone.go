@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/api"
 )
 
@@ -22,6 +24,18 @@ func (v Chain) Undone() (blocks []api.Block) {
 		return cmp.Or(cmp.Compare(notices[b], notices[a]), cmp.Compare(b.Number, a.Number))
 	})
 	return blocks
+}
+
+// ParentOf returns the parent of a block that is gone, or is on the branch above the finalized head.
+func (v Chain) ParentOf(b api.Block) (parent api.Block, known bool) {
+	if v.c.has(b) && b.Number > v.c.final() {
+		return v.c.at(b.Number - 1).Block, true
+	}
+	gone := v.c.findGone(b)
+	if gone == nil || gone.Parent == (common.Hash{}) {
+		return api.Block{}, false
+	}
+	return api.Block{Number: b.Number - 1, Hash: gone.Parent}, true
 }
 
 // RefutedLog returns the log whose message made a block invalid, if that is why it is, and it is still remembered.
