@@ -50,3 +50,16 @@ It is a warning, because the index or an archive may have the logs.
 
 The review found that one Base block's receipts shrink from 1.39 MB to 127 kB. But Go's gzip took 186 and 205 ms of CPU for 11.0 MB of generated raw receipts, and gave 2.2 MB.
 That is 55 MB a second, so a node that compresses so would be slower on any link above about 350 Mbit/s, and would take 1.5 s for the busiest chain's block. No real provider was at hand to measure the gain.
+
+## Compression, where it pays
+
+It was added later, by those figures. A node is asked for gzip unless it has answered within 2 ms, or its chain's receipts have lately passed 8 MiB, which would take it 150 ms to compress.
+A WebSocket cannot choose for each call, so it asks for deflate only over TLS. gzip was tried only against a mock, and deflate not at all.
+
+## Headers
+
+| Option | Verdict |
+|---|---|
+| A map of headers for each chain | Not built: one provider's token would go to the chain's other nodes. |
+| A node as `{url, headers}` | Not built: `init`, `nodes add`, `chains add`, the agent and the agreed log would each need a new form. |
+| After the URL's `#`, which HTTP never sends | Chosen. Every place that takes a URL already keeps it secret. |

@@ -114,7 +114,7 @@ func (a *Agent) fillDefaults() {
 func (a *Agent) check() error {
 	var p problems
 	p.require(a.Chain != message.ChainID{}, "chain", "give the chain's ID")
-	p.url("node", a.Node, NodeSchemes...)
+	p.nodeURL("node", a.Node)
 	hasPart := a.Validators != nil || a.Batcher != nil || a.AsksBelay()
 	p.require(hasPart, "validators, batcher, filter, obey and engine.listen", "give at least one")
 	if a.Validators != nil {

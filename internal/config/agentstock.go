@@ -102,13 +102,13 @@ func (p *problems) stockParts(a *Agent) {
 		p.require(len(a.Obey.Conductors) == 0 || a.RollupNode != "", "obey.conductors", "give rollup_node too")
 		p.optionalURL("obey.batcher", a.Obey.Batcher)
 		for i, url := range a.Obey.Conductors {
-			p.url(fmt.Sprintf("obey.conductors[%d]", i), url, NodeSchemes...)
+			p.nodeURL(fmt.Sprintf("obey.conductors[%d]", i), url)
 		}
 	}
 }
 
 func (p *problems) optionalURL(field, url string) {
 	if url != "" {
-		p.url(field, url, NodeSchemes...)
+		p.nodeURL(field, url)
 	}
 }

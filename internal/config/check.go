@@ -163,11 +163,11 @@ func (p *problems) chain(field string, chain Chain, ids map[message.ChainID]bool
 	}
 	for name, text := range map[string]string{".rpc": chain.RPC, ".sequencer": chain.Sequencer} {
 		if text != "" {
-			p.url(field+name, text, NodeSchemes...)
+			p.nodeURL(field+name, text)
 		}
 	}
 	for i, node := range chain.Nodes {
-		p.url(fmt.Sprintf("%s.nodes[%d]", field, i), node, NodeSchemes...)
+		p.nodeURL(fmt.Sprintf("%s.nodes[%d]", field, i), node)
 	}
 	nodes := len(chain.URLs())
 	p.require(nodes > 0 && nodes <= maxNodes, field+".nodes", "give the URLs of 1 to %d nodes", maxNodes)

@@ -36,7 +36,7 @@ func (p *problems) rollupNodes(field string, chain Chain) {
 		return
 	}
 	for i, node := range chain.RollupNodes {
-		p.url(fmt.Sprintf("%s[%d]", field, i), node, NodeSchemes...)
+		p.nodeURL(fmt.Sprintf("%s[%d]", field, i), node)
 	}
 	p.require(chain.Derived, field, "only a derived chain has any; set derived: true")
 	if count := len(chain.SafeURLs()); chain.Derived {

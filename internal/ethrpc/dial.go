@@ -44,6 +44,9 @@ var errNoWebSocket = errors.New("no WebSocket on offer")
 type dialer struct {
 	url     string
 	chainID message.ChainID
+	// httpHeaders are those that url gives. A dial fills them in.
+	httpHeaders http.Header
+	usual       *usualReceipts
 	// rollup is set for a rollup node, such as op-node, which serves no eth_ method.
 	rollup bool
 	// tryWebSocket asks for a WebSocket even at an http URL.
@@ -82,10 +85,11 @@ func (d dialer) dial(life context.Context) (c *conn, err error) {
 func (d dialer) negotiate(life context.Context) (*conn, error) {
 	ctx, cancel := context.WithTimeout(life, dialTimeout)
 	defer cancel()
-	u, err := url.Parse(d.url)
+	u, headers, err := config.SplitNodeURL(d.url)
 	if err != nil {
-		return nil, errors.New("the URL cannot be parsed") // The parser's error quotes it.
+		return nil, err
 	}
+	d.httpHeaders = headers
 	if u.Scheme == "ws" || u.Scheme == "wss" {
 		return d.open(ctx, life, u, upgrade)
 	}
@@ -153,7 +157,7 @@ func (d dialer) connect(ctx, life context.Context, u *url.URL, speak protocol) (
 	}
 	d.step()
 	c := &conn{url: u, tcp: &impatient{tcp, stallTimeout}, id: firstID, headerMethods: d.headerMethods, rawHeaders: d.rawHeaders}
-	c.stream = c.tcp
+	c.stream, c.httpHeaders, c.wantsCompression = c.tcp, d.httpHeaders, d.wantsCompression
 	c.outlive = context.AfterFunc(life, c.interrupt)
 	if secure {
 		c.stream = tls.Client(c.stream, &tls.Config{ServerName: u.Hostname(), VerifyConnection: func(tls.ConnectionState) error { d.step(); return nil }})
@@ -177,13 +181,18 @@ func upgrade(ctx context.Context, c *conn) error {
 		Transport:     &http.Transport{DialContext: dialed, DialTLSContext: dialed},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	socket, response, err := websocket.Dial(ctx, c.url.String(), &websocket.DialOptions{HTTPClient: client}) //nolint:bodyclose // Dial closes it.
+	options := &websocket.DialOptions{HTTPClient: client, HTTPHeader: c.httpHeaders}
+	// A WebSocket settles this once, perhaps before its distance is known. Providers all use TLS.
+	if c.stream != c.tcp && c.wantsCompression() {
+		options.CompressionMode = websocket.CompressionNoContextTakeover
+	}
+	socket, response, err := websocket.Dial(ctx, c.url.String(), options) //nolint:bodyclose // Dial closes it.
 	if response != nil && err != nil {
 		var text []byte
 		if response.Body != nil {
 			text, _ = io.ReadAll(response.Body) // Dial has kept the start of it in memory.
 		}
-		return fmt.Errorf("%w: %w", errNoWebSocket, refusalIn(response, text, c.url))
+		return fmt.Errorf("%w: %w", errNoWebSocket, c.refusalIn(response, text))
 	}
 	if failed, ok := errors.AsType[*url.Error](err); ok {
 		return fmt.Errorf("%w: %w", errNoWebSocket, failed.Err) // some servers just hang up

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -36,10 +37,11 @@ type Node struct {
 }
 
 func (c *Chain) newNode(d dialer) *Node {
-	n := &Node{chain: c, id: crc32.ChecksumIEEE([]byte(d.url)) | 1}
+	address, _, _ := strings.Cut(d.url, "#")
+	n := &Node{chain: c, id: crc32.ChecksumIEEE([]byte(address)) | 1}
 	n.life, n.close = context.WithCancel(c.life)
 	d.near, d.headerMethods, d.rawHeaders = new(atomic.Bool), &n.headerMethods, &c.rawHeaders
-	d.throttle, d.upgrades = new(throttle), new(throttle)
+	d.throttle, d.upgrades, d.usual = new(throttle), new(throttle), &c.usualReceipts
 	ration, memory := rations{c.limits.newRation(), c.limits.newRation()}, c.limits.replies
 	n.headers, n.receipts = newPool(n.life, d, ration, memory), newPool(n.life, d, ration, memory)
 	n.lookups = newPool(n.life, d, ration, memory)
@@ -51,7 +53,7 @@ func (c *Chain) newNode(d dialer) *Node {
 // Name returns the node's host and port. The rest of its URL often holds a key.
 func (n *Node) Name() string { return n.heads.host() }
 
-// ID is the same on every validator that has the node under the same URL. It is never 0.
+// ID is the same on every validator that has the node under the same URL, whatever its headers. It is never 0.
 func (n *Node) ID() uint32 { return n.id }
 
 // Life returns a context that ends when the node is no longer configured, or its chain is closed.

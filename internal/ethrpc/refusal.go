@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"regexp"
 	"strconv"
 	"strings"
@@ -69,7 +68,7 @@ func Answered(err error) bool {
 // A gateway may refuse a call as one too many in a form of its own, with no error for a status.
 func (c *conn) unreadable(reply []byte, why error) error {
 	if len(reply) < freeBytes {
-		if r := refusalIn(&http.Response{StatusCode: http.StatusOK, Status: "200 OK"}, reply, c.url); r.tooOften() {
+		if r := c.refusalIn(&http.Response{StatusCode: http.StatusOK, Status: "200 OK"}, reply); r.tooOften() {
 			return r
 		}
 	}
@@ -77,7 +76,7 @@ func (c *conn) unreadable(reply []byte, why error) error {
 }
 
 // refusalIn returns the refusal in a response that has no result. Proxies put JSON-RPC's errors under any status.
-func refusalIn(reply *http.Response, body []byte, from *url.URL) *refusal {
+func (c *conn) refusalIn(reply *http.Response, body []byte) *refusal {
 	r := &refusal{Code: reply.StatusCode, Message: "HTTP " + reply.Status}
 	var said struct {
 		Error *refusal `json:"error"`
@@ -89,7 +88,7 @@ func refusalIn(reply *http.Response, body []byte, from *url.URL) *refusal {
 	} else if text != "" && !isPage {
 		r.Message += ": " + strconv.Quote(text)
 	}
-	r.Message = withoutKeys(r.Message, from)
+	r.Message = c.withoutKeys(r.Message)
 	r.status, r.retryAfter = reply.StatusCode, retryAfter(reply.Header)
 	return r
 }
@@ -97,9 +96,16 @@ func refusalIn(reply *http.Response, body []byte, from *url.URL) *refusal {
 // mayBeKey matches the parts of a URL that are long enough to be a key.
 var mayBeKey = regexp.MustCompile(`[^/?&=:]{8,}`)
 
-// withoutKeys removes a URL's keys from a proxy's words, which may quote the request.
-func withoutKeys(text string, of *url.URL) string {
-	for _, key := range mayBeKey.FindAllString(of.User.String()+of.RequestURI(), -1) {
+// mayBeToken does the same for the words of a header's value.
+var mayBeToken = regexp.MustCompile(`\S{4,}`)
+
+// withoutKeys removes the keys in the URL and in its headers from a proxy's words, which may quote the request.
+func (c *conn) withoutKeys(text string) string {
+	keys := mayBeKey.FindAllString(c.url.User.String()+c.url.RequestURI(), -1)
+	for _, values := range c.httpHeaders {
+		keys = append(keys, mayBeToken.FindAllString(strings.Join(values, " "), -1)...)
+	}
+	for _, key := range keys {
 		text = strings.ReplaceAll(text, key, "...")
 	}
 	return text

@@ -74,7 +74,12 @@ func (u *Client) Pass(ctx context.Context, method string, params ...any) (result
 
 func (u *Client) connect(ctx context.Context) (*rpc.Client, error) {
 	if u.client.Load() == nil {
-		client, err := rpc.DialOptions(ctx, u.url, u.options...)
+		endpoint, headers, err := config.SplitNodeURL(u.url)
+		if err != nil {
+			return nil, err
+		}
+		options := append([]rpc.ClientOption{rpc.WithHeaders(headers)}, u.options...)
+		client, err := rpc.DialOptions(ctx, endpoint.String(), options...)
 		if err != nil {
 			return nil, err
 		}
