@@ -42,6 +42,8 @@ const (
 	TroubleAwaitsTakeover TroubleKind = "awaits-takeover"
 	// TroubleStalled: the chain has new blocks, but none has become cross-unsafe for a while.
 	TroubleStalled TroubleKind = "stalled"
+	// TroubleCatchingUp: the validators are working off unread blocks, as after an outage.
+	TroubleCatchingUp TroubleKind = "catching-up"
 	// TroubleNotPosting: the chain's next batch is overdue, by the pace that it has kept.
 	TroubleNotPosting TroubleKind = "not-posting"
 	// TroubleNotFinalizing: likewise for settlement's next finalized block.

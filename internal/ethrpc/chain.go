@@ -64,6 +64,8 @@ type Chain struct {
 	spooling chan struct{}
 	// spooledBytes is what its spools take of the disk.
 	spooledBytes atomic.Int64
+	// memory has all the accounts of the chain and of its nodes.
+	memory *budget.Group
 	// copies is the memory for other validators' copies of its blocks, and streams for its agents' receipts.
 	copies, streams *budget.Account
 	// headerTime is the usual wait for a header.
@@ -93,9 +95,9 @@ func (l *Limits) New(chain config.Chain, logger *slog.Logger) *Chain {
 		logger:   logger.With("chain", chain.ID.String()),
 		headers:  lru.NewCache[common.Hash, Header](cachedHeaders),
 		spooling: make(chan struct{}, 1),
-		copies:   l.replies.Open(),
-		streams:  l.replies.Open(),
+		memory:   l.replies.Group(),
 	}
+	c.copies, c.streams = c.memory.Open(), c.memory.Open()
 	c.life, c.close = context.WithCancel(context.Background())
 	l.chains.Add(1)
 	c.nodes.Store(new(NodeSet))

@@ -42,7 +42,7 @@ func (c *Chain) newNode(d dialer) *Node {
 	n.life, n.close = context.WithCancel(c.life)
 	d.near, d.headerMethods, d.rawHeaders = new(atomic.Bool), &n.headerMethods, &c.rawHeaders
 	d.throttle, d.upgrades, d.usual = new(throttle), new(throttle), &c.usualReceipts
-	ration, memory := rations{c.limits.newRation(), c.limits.newRation()}, c.limits.replies
+	ration, memory := rations{c.limits.newRation(), c.limits.newRation()}, c.memory
 	n.headers, n.receipts = newPool(n.life, d, ration, memory), newPool(n.life, d, ration, memory)
 	n.lookups = newPool(n.life, d, ration, memory)
 	d.tryWebSocket = true

@@ -40,7 +40,7 @@ type pool struct {
 	took [2]atomic.Int64
 }
 
-func newPool(life context.Context, d dialer, r rations, memory *budget.Budget) *pool {
+func newPool(life context.Context, d dialer, r rations, memory *budget.Group) *pool {
 	return &pool{dialer: d, life: life, idle: make(chan *conn, maxIdle), dials: make(chan struct{}, maxDials), rations: r, memory: memory.Open()}
 }
 

@@ -9,12 +9,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"github.com/meridian-network/belay/internal/base/bulk"
 	"github.com/meridian-network/belay/internal/compact"
 )
-
-// turnBytes is more than a frame of short receipts has.
-const turnBytes = 256 << 10
 
 var errStreamBegun = errors.New("some of another reply has already been passed on")
 
@@ -98,11 +94,6 @@ func readFrames(stream io.Reader, to *slicer) error {
 		if to.filling().expandedBytes > 0 {
 			to.dispatch()
 			to.open()
-		}
-		// A long frame may cost its sender a few bytes. So it waits as many turns as its size is worth, or it would
-		// take the workers from other chains.
-		for range head.ExpandedBytes / turnBytes {
-			bulk.Go(&to.working, func() {})
 		}
 		current := to.filling()
 		if size := int64(head.BodyBytes + head.ExpandedBytes); size > maxPooledBytes {

@@ -44,11 +44,25 @@ func (b *Budget) HeldBytes() int64 {
 // Account is what one party holds.
 type Account struct {
 	budget    *Budget
+	group     *Group
 	heldBytes int64
 }
 
 // Open returns an account for a new party. It needs no closing.
-func (b *Budget) Open() *Account { return &Account{budget: b} }
+func (b *Budget) Open() *Account { return b.Group().Open() }
+
+// Group is some parties that may be greedy together, such as one chain's nodes. Each must also leave free a third of
+// what the others hold. So however many they are, they leave a quarter, and there is still some for each.
+type Group struct {
+	budget    *Budget
+	heldBytes int64
+}
+
+// Group returns a new group.
+func (b *Budget) Group() *Group { return &Group{budget: b} }
+
+// Open returns an account for a new party in the group.
+func (g *Group) Open() *Account { return &Account{budget: g.budget, group: g} }
 
 // Loan is what one piece of work holds, on its party's account.
 type Loan struct {
@@ -67,7 +81,8 @@ func (l *Loan) Grow(bytes int64) error {
 	if l.heldBytes+bytes > b.limitBytes/16*7 {
 		return ErrTooLarge
 	}
-	if bytes > 0 && l.account.heldBytes+bytes > max(b.limitBytes-b.heldBytes-bytes, b.assuredBytes) {
+	reserved := (l.account.group.heldBytes - l.account.heldBytes) / 3
+	if bytes > 0 && l.account.heldBytes+bytes > max(b.limitBytes-b.heldBytes-bytes-reserved, b.assuredBytes) {
 		return ErrSpent
 	}
 	l.add(bytes)
@@ -84,5 +99,6 @@ func (l *Loan) Repay() {
 func (l *Loan) add(bytes int64) {
 	l.heldBytes += bytes
 	l.account.heldBytes += bytes
+	l.account.group.heldBytes += bytes
 	l.account.budget.heldBytes += bytes
 }

@@ -33,7 +33,9 @@ func work() {
 // Go runs job once a worker is free, and counts it in done. Callers are served in
 // order, so with jobs of a few milliseconds a small block never waits for all of a
 // large one. A job must not wait for anything.
-func Go(done *sync.WaitGroup, job func()) {
+func Go(done *sync.WaitGroup, job func()) { giveToWorker(done, job) }
+
+func giveToWorker(done *sync.WaitGroup, job func()) {
 	start()
 	done.Add(1)
 	jobs <- func() {

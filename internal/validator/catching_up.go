@@ -1,0 +1,16 @@
+package validator
+
+import (
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/diagnosis"
+)
+
+// reportCatchingUp has the status give the time left while the validators work off unread blocks.
+func (v *Validator) reportCatchingUp() {
+	var progress diagnosis.CatchUp
+	v.reportTroubles(func() []api.Trouble {
+		return progress.Observe(diagnosis.Lags(v.replica.Load().State), time.Now())
+	})
+}
