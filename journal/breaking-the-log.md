@@ -17,6 +17,16 @@ The first cure compared histories, and not terms. `TestSkipsInAStormLoseNothing`
 The manual counts this in the operator's word. A voter that is stopped between showing its tickets and resuming has spent them, and waits as after a crash.
 The Spin models have no skipped voter that still runs.
 
+**Cured since.** No promise needs a voter to join an unfinished bootstrap while a third is out of reach, so it can wait. `spec/skipped_voter.pml` now has a skipped voter that runs, and loses a write without either cure.
+
+| Fault | Cure | Cost | Test |
+|---|---|---|---|
+| An emptied or old disk joins the skipped voter's cluster of one. | A voter joins an unfinished bootstrap only from a wait in which it granted a claim, which no disk can fake. If too few are left who did, and all voters are heard or skipped, the bootstrap begins again. | If one voter dies and another crashes within a bootstrap's few milliseconds, it takes the operator's word. | `TestSkipLosesNothingThoughADiskThenGoesBack`, `TestABootstrapThatTooFewMayJoinBeginsAgain` |
+| Its sibling: a voter stops cleanly with one witness, which is then skipped. Later a copy of the stopped disk resumes through that witness, and those two serve. | The bootstrap does not skip that witness. | If the last voter to run is lost for good, it takes `belay recover`. | `TestSkipWaitsForTheOnlyWitnessOfACleanStop` |
+
+The second cannot be cured where the copy resumes. Those two voters see just what they would if the third were dead, and must then serve within 5 s.
+For the first, a voter could also have joined once it heard every other. That was not built, as one cut link would keep it waiting.
+
 ## What held
 
 Real validators took about 570,000 checks on the stream in two runs of 70 s, with three voters and with five. A quarter were forged, and a quarter gave `wait`.

@@ -35,6 +35,8 @@ guard 'Voters: a ticket is honored twice' $protocol/resume.go 'given.For == give
 guard 'Voters: one ticket is enough' $protocol/resume.go '2*honored <= len(stop.Tickets)' 'honored == 0' internal/$protocol CleanRestart
 guard 'Voters: a resumed mark starts low' $protocol/view.go 'max(v.RosterAt, v.ResumedAt)' 'v.RosterAt' internal/$protocol CleanRestart
 guard 'Voters: a skipped voter is joined' $protocol/rejoin.go ' && !e.promisedToShun(s)' '' internal/$protocol Skip
+guard 'Voters: an old disk joins a skipped voter' $protocol/rejoin.go ' && !e.hadNoPartIn(s)' '' internal/$protocol Skip
+guard 'Voters: the witness of a clean stop is skipped' $protocol/bootstrap.go 'skipsWitnesses(reports)' 'false' internal/$protocol Skip
 guard 'Voters: a skipped voter leads on' $protocol/rejoin.go 'e.isOutbid()' 'false' internal/$protocol Skip
 guard 'Voters: a quorum is skipped' $protocol/bootstrap.go 'e.skipsAQuorum()' 'false' internal/$protocol Skip
 guard 'Voters: a full disk confirms answers' $protocol/view.go '!v.Serving || v.DiskFull' '!v.Serving' internal/$protocol FullDisk

@@ -81,5 +81,12 @@ check "no generations" fresh -DWITHOUT_GENERATIONS -DCHANGES=0 -DWRITES=3 -DWRON
 check "no generations" unstuck -DWITHOUT_GENERATIONS -DCHANGES=0 -DWRITES=2 -DWRONG_DISKS=1
 check "no admission" fresh -DWITHOUT_ADMISSION -DFOUNDERS=7 -DCHANGES=0 -DWRONG_DISKS=0
 
+model=skipped_voter.pml optimize=$optimize_rest
+check "a skipped voter" holds
+optimize=-O0
+check "no shunning" durable -DWITHOUT_SHUNNING -DSTOPS=0 -DBOOTSTRAPS=3 -DWRONG_DISKS=0
+check "no taking part" durable -DWITHOUT_TAKING_PART -DSTOPS=0
+check "no witnesses" durable -DWITHOUT_WITNESSES
+
 echo "$((checks - failures)) passed, $failures failed"
 [[ $failures == 0 ]]

@@ -15,7 +15,7 @@
  * quorum, and an election picks the best log of a quorum. Writes are bits, later ones higher,
  * so a log's set of writes also serves as its last index. Entries that change the members
  * have no bit, so equal logs may outrank each other either way.
- * Left out: an operator's commands, and liveness. Readers and changes of the voters are in changing_voters.pml.
+ * Left out: liveness. Readers and changes of the voters are in changing_voters.pml, and a skip in skipped_voter.pml.
  * A voter is one process here. If most may have two, a bootstrap also waits for the first ones to be gone (moved.go), which only puts it off.
  */
 

@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 )
@@ -13,6 +14,9 @@ import (
 
 const skippedAQuorum = "the skipped voters were a quorum while others were rejoining, so they may hold records " +
 	"that no other has; start one of them or, if they are lost for good, stop this voter and run `belay recover`"
+
+const skippedWitnesses = "a voter stopped while only skipped ones ran, so a copy of its disk could serve beside them; " +
+	"start one of them or, if they are lost for good, stop this voter and run `belay recover`"
 
 // Skip gives the operator's word for some voters, in place of any given before. With none, it takes that back.
 func (e *Engine) Skip(now time.Time, voters []string) error {
@@ -58,11 +62,47 @@ func (e *Engine) skipsAQuorum() bool {
 	return log.Roster().quorum(isSkipped) || log.agreedRoster().quorum(isSkipped)
 }
 
+// skipsWitnesses reports whether the skipped voters gave most of the tickets for some voter's clean stop.
+// If they still run, they would let a copy of that voter's disk resume, and could then have a quorum again.
+func skipsWitnesses(reports map[string]*Report) bool {
+	takesPart := func(name string) bool { return reports[name] == nil || !reports[name].isOfSkipped() }
+	return slices.ContainsFunc(slices.Collect(maps.Values(reports)), func(r *Report) bool {
+		skipped := slices.DeleteFunc(slices.Clone(r.Witnesses), takesPart)
+		return 2*len(skipped) > len(r.Witnesses)
+	})
+}
+
+func (r *Report) isOfSkipped() bool { return r.Wait == 0 }
+
 // A skipped voter may have begun a bootstrap of its own, and lead a cluster of one. The later claim must win.
 
 // promisedToShun reports whether a voter runs in an unfinished bootstrap, earlier than one that this voter has agreed to.
 func (e *Engine) promisedToShun(s *Status) bool {
 	return !s.runsItsHistory() && e.state.Promise > s.Term
+}
+
+// hadNoPartIn reports whether a voter runs in an unfinished bootstrap, and this voter has granted no claim in its wait.
+// It must not join then: its disk may have been emptied or put back, and so have lost the promise to a later bootstrap.
+func (e *Engine) hadNoPartIn(s *Status) bool {
+	waitsAsVoter := e.wait != nil && s.Membership.HasVoter(e.cfg.Name)
+	return !s.runsItsHistory() && waitsAsVoter && e.wait.granted.Term == 0
+}
+
+// cannotFinish reports whether too few voters may join the member's bootstrap, and all are there to begin another.
+func (e *Engine) cannotFinish() bool {
+	m, ours := e.member, e.state.Membership
+	if !m.roster.Bootstrapping {
+		return false
+	}
+	isAwaited := func(name string) bool { return name != e.cfg.Name && e.heard(name) == nil && !e.isSkipped(name) }
+	mayJoin := func(name string) bool {
+		s := e.heard(name)
+		if s == nil {
+			return name == e.cfg.Name
+		}
+		return s.Generation == m.generation || (s.Report != nil && s.Report.Granted.Term != 0)
+	}
+	return !slices.ContainsFunc(names(ours.Voters), isAwaited) && !ours.majority(mayJoin)
 }
 
 // isOutbid reports whether the member's bootstrap is unfinished, and a voter has agreed to a later one.

@@ -3,6 +3,7 @@ package protocol_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -92,6 +93,89 @@ func TestSkipLosesNothingThoughTheSkippedVoterHadBegunABootstrap(t *testing.T) {
 			w.awaitServing(all...)
 			w.wantAll(all...)
 		})
+	}
+}
+
+func TestSkipLosesNothingThoughADiskThenGoesBack(t *testing.T) {
+	t.Parallel()
+	for name, isEmpty := range map[string]bool{"an empty disk": true, "an old disk": false} {
+		t.Run(name, func(t *testing.T) {
+			w, _ := serving(t, 3, 0)
+			skipped, rest := w.skipABootstrapper()
+			wrong := rest[0].disk.copy()
+			if isEmpty {
+				wrong = disk{}
+			}
+			w.awaitServing(rest...)
+			w.haltAndGoBack(skipped, rest, wrong)
+		})
+	}
+}
+
+// haltAndGoBack has the rest acknowledge a halt. The first of them then starts on a wrong disk, and hears only the skipped voter.
+func (w *world) haltAndGoBack(skipped *validator, rest []*validator, wrong disk) {
+	_ = rest[0].skip()
+	w.result(rest[0].append("a halt"))
+	kill(rest[0])
+	rest[0].disk = wrong
+	clear(w.cut)
+	w.cutBetween(rest[1], skipped)
+	w.cutBetween(rest[1], rest[0])
+	start(rest[0])
+	w.wantNoAnswer(skipped, rest[0])
+	clear(w.cut)
+	w.awaitServing(w.validators...)
+	w.wantAll(w.validators...)
+}
+
+// A copy of the stopped voter's disk could resume through the skipped one, and those two would be a quorum.
+func TestSkipWaitsForTheOnlyWitnessOfACleanStop(t *testing.T) {
+	t.Parallel()
+	w, all := serving(t, 3, 0)
+	witness, rest := all[0], all[1:]
+	kill(rest[1])
+	rest[0].stop()
+	old := rest[0].disk.copy()
+	w.cutBetween(witness, rest[0])
+	w.cutBetween(witness, rest[1])
+	start(rest...)
+	w.run(time.Second)
+	if err := rest[0].skip(witness.name); err != nil {
+		w.fail("%v", err)
+	}
+	if w.run(5 * time.Second); rest[0].engine.Status().Role != protocol.Waiting {
+		w.haltAndGoBack(witness, rest, old)
+	}
+	saysWhy := func(v *validator) bool { return strings.Contains(v.engine.View().Problem, "`belay recover`") }
+	if !slices.ContainsFunc(rest, saysWhy) {
+		w.fail("no voter says how to go on")
+	}
+	clear(w.cut)
+	w.awaitServing(all...)
+	w.wantAll(all...)
+}
+
+func TestABootstrapThatTooFewMayJoinBeginsAgain(t *testing.T) {
+	t.Parallel()
+	for _, isOneDead := range []bool{false, true} {
+		w, all := serving(t, 3, 0)
+		kill(all...)
+		start(all...)
+		first, rest := w.leader()
+		kill(rest...)
+		if isOneDead {
+			dead := rest[1].name
+			rest = rest[:1]
+			start(rest...)
+			w.wantWaiting(rest[0])
+			if !strings.Contains(first.engine.View().Problem, "`belay members skip "+dead+"`") || first.skip(dead) != nil {
+				w.fail("the operator is not told how to go on: %s", first.engine.View().Problem)
+			}
+		} else {
+			start(rest...)
+		}
+		w.wantAppendWithin(2*time.Second, rest[0])
+		w.wantAll(append(rest, first)...)
 	}
 }
 
