@@ -53,18 +53,22 @@ If there is an archive, it writes one small object there, and deletes it again.
 It exits 5 if a test failed. Warnings alone do not count.`,
 		Example: "  belay doctor --config cluster/validator-0/belay.yaml",
 	}
+	cmd.AddCommand(doctorAgentCommand())
 	out := newOutput(cmd)
 	return withConfig(cmd, func(cmd *cobra.Command, cfg *config.Config, _ []string) error {
-		findings := examine(cmd.Context(), probes(cfg))
-		var outcome exit
-		if slices.ContainsFunc(findings, func(f finding) bool { return f.Result == "failed" }) {
-			outcome = exitAttention
+		return out.findings(examine(cmd.Context(), probes(cfg)))
+	})
+}
+
+func (o *output) findings(findings []finding) error {
+	var outcome exit
+	if slices.ContainsFunc(findings, func(f finding) bool { return f.Result == "failed" }) {
+		outcome = exitAttention
+	}
+	return o.showThen(outcome, findings, func() {
+		for _, f := range findings {
+			o.row(f.Result, f.Subject, f.Detail)
 		}
-		return out.showThen(outcome, findings, func() {
-			for _, f := range findings {
-				out.row(f.Result, f.Subject, f.Detail)
-			}
-		})
 	})
 }
 
@@ -88,13 +92,19 @@ func examine(ctx context.Context, probes []probe) []finding {
 	return findings
 }
 
+func warningProbes(warnings []string) (all []probe) {
+	for _, text := range warnings {
+		warn := func(context.Context) (string, error) { return "", provision.Warnf("%s", text) }
+		all = append(all, probe{"configuration", warn})
+	}
+	return all
+}
+
 func probes(cfg *config.Config) (all []probe) {
 	add := func(subject string, run func(context.Context) (string, error)) {
 		all = append(all, probe{subject, run})
 	}
-	for _, text := range cfg.Warnings() {
-		add("configuration", func(context.Context) (string, error) { return "", provision.Warnf("%s", text) })
-	}
+	all = warningProbes(cfg.Warnings())
 	add("admin secret", func(context.Context) (string, error) { return probeSecret(cfg) })
 	add("data folder", func(context.Context) (string, error) { return cfg.DataDir, probeWritable(cfg.DataDir) })
 	if cfg.TLS != nil {

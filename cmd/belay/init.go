@@ -27,7 +27,7 @@ type initFlags struct {
 	cluster, dependencySet              string
 	inbox                               common.Address
 	settlement, chains, voters, readers []string
-	agents                              map[string]string
+	agents, engines                     map[string]string
 }
 
 func initCommand() *cobra.Command {
@@ -67,7 +67,9 @@ one from a second copy. Keep the rest, ca-key.pem above all, for later members.`
 	flags.StringSliceVar(&f.voters, "voter", []string{"127.0.0.1"}, "each voter's `HOST`: 1, 3 or 5 of them, which may repeat")
 	flags.StringSliceVar(&f.readers, "reader", nil, "each reader's `HOST`")
 	flags.StringToStringVar(&f.agents, "agent", nil, "where a chain's agent is to run, as `ID=HOST` or ID=HOST:PORT")
-	flags.Lookup("agent").DefValue = ""
+	flags.StringToStringVar(&f.engines, "engine", nil,
+		"the Engine API beside a chain's agent, as `ID=URL`, so that it can act for a stock sequencer")
+	flags.Lookup("agent").DefValue, flags.Lookup("engine").DefValue = "", ""
 	flags.StringVar(&f.cluster, "cluster", "", "the cluster's `NAME` (default: a random one)")
 	for _, name := range []string{"settlement", "chain"} {
 		_ = cmd.MarkFlagRequired(name)
@@ -107,11 +109,15 @@ func (f *initFlags) run(cmd *cobra.Command, dir string) error {
 		return err
 	}
 	references.Contract([]any{&network, agents})
+	engines, err := enginesByChain(&network, f.engines)
+	if err != nil {
+		return err
+	}
 	if err := provision.Cluster(dir, f.cluster, network, members, validator.Found); err != nil {
 		return err
 	}
 	for _, agent := range agents {
-		if err := agent.Write(dir); err != nil {
+		if err := writeAgent(agent, dir, engines[agent.Config.Chain]); err != nil {
 			return errors.Join(err, os.RemoveAll(dir))
 		}
 	}
@@ -124,7 +130,10 @@ func (f *initFlags) run(cmd *cobra.Command, dir string) error {
 		}
 		for _, agent := range agents {
 			host, _, _ := net.SplitHostPort(agent.Config.Validators.Listen)
-			out.row("  on "+host, "belay agent --config "+provision.AgentConfigPath(dir, agent.Config.Chain))
+			out.row("  on "+host, "belay agent --config "+agent.ConfigPath(dir))
+		}
+		if len(engines) > 0 {
+			out.line("\n%s", stockAgentAdvice)
 		}
 	})
 }

@@ -110,6 +110,11 @@ func (o *output) agents(status api.Status) {
 	if all > 0 {
 		o.line("Agents: %d of %d well, and %d can say that blocks were never sent", well, all, withWord)
 	}
+	for _, c := range status.Chains {
+		if c.Agent != nil && c.Agent.AgentParts != (api.AgentParts{}) {
+			o.line("  The agent of %s %s", status.Label(c.ChainID), agentPartsText(c.Agent.AgentParts))
+		}
+	}
 }
 
 func nodesText(source api.Source) string {

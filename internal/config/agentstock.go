@@ -112,3 +112,22 @@ func (p *problems) optionalURL(field, url string) {
 		p.nodeURL(field, url)
 	}
 }
+
+// Warnings names the settings that load, but leave a part of the agent less able than it could be.
+func (a *Agent) Warnings() (all []string) {
+	warn := func(condition bool, text string) {
+		if condition {
+			all = append(all, text)
+		}
+	}
+	warn(a.AsksBelay() && a.Belay.Key == "",
+		"without belay.key, the agent shares the public's capacity, and declares no links")
+	emptiesPool := a.Filter != nil && a.Filter.Beside == ""
+	warn(a.Seals() && !emptiesPool,
+		"the agent is not the pool's filter, so one bad message there empties every block until the pool drops it")
+	obeysOnOPStack := a.Obey != nil && !a.Engine.PlainGeth
+	warn(obeysOnOPStack && a.RollupNode == "", "without rollup_node, op-node may bring a replaced block back")
+	warn(obeysOnOPStack && a.Batcher != nil && a.Obey.Batcher == "",
+		"without obey.batcher, the agent leaves in place any block that the batcher may have had")
+	return all
+}

@@ -20,11 +20,22 @@ import (
 type Agent struct {
 	Config config.Agent
 	key    config.AgentKey
+	// replicaHost is set for an agent beside a replica. No validator calls that one, so it has no key.
+	replicaHost string
 }
 
 // AgentConfigPath returns where the configuration of a chain's agent is, in a cluster's folder.
 func AgentConfigPath(dir string, chain message.ChainID) string {
 	return filepath.Join(dir, "agent-"+chain.String(), "agent.yaml")
+}
+
+// ConfigPath returns where the agent's configuration is to be, in a cluster's folder.
+func (a *Agent) ConfigPath(dir string) string {
+	path := AgentConfigPath(dir, a.Config.Chain)
+	if a.replicaHost != "" {
+		return filepath.Join(filepath.Dir(path)+"-"+a.replicaHost, filepath.Base(path))
+	}
+	return path
 }
 
 // NewAgent makes a key for the agent of one of a network's chains, and notes the agent in that chain.
@@ -68,7 +79,7 @@ func joinAddress(host string, port int) string { return net.JoinHostPort(host, s
 
 // Write writes the agent's folder in a cluster's. It holds nothing of the cluster's own. After an error it leaves nothing.
 func (a *Agent) Write(clusterDir string) (err error) {
-	path := AgentConfigPath(clusterDir, a.Config.Chain)
+	path := a.ConfigPath(clusterDir)
 	dir := filepath.Dir(path)
 	text, err := a.Config.Marshal()
 	if err != nil {
@@ -82,5 +93,8 @@ func (a *Agent) Write(clusterDir string) (err error) {
 		return err
 	}
 	defer removeAfterError(dir, &err)
-	return errors.Join(durable.Create(loaded.KeyFile, []byte(hex.EncodeToString(a.key[:])+"\n")), durable.Create(path, text))
+	if loaded.Validators != nil {
+		err = durable.Create(loaded.KeyFile, []byte(hex.EncodeToString(a.key[:])+"\n"))
+	}
+	return errors.Join(err, durable.Create(path, text))
 }

@@ -15,6 +15,14 @@ var (
 	agentProblemsDesc = desc("belay_agent_problems", "How many things are wrong with a chain's agent.", "chain")
 	agentUnsentDesc   = desc("belay_agent_says_unsent", "1 if an agent's word on unsent blocks would be taken.", "chain")
 	agentHeldDesc     = desc("belay_agent_held_blocks", "Blocks that an agent keeps from its batcher.", "chain")
+
+	// These count from the agent's start.
+	agentRebuildsDesc  = desc("belay_agent_rebuilds", "Rebuilds that an agent made, or in a dry run would have.", "chain")
+	agentChecksDesc    = desc("belay_agent_pool_checks", "Checks by an agent's pool, by Belay's answer.", "chain", "answer")
+	agentFailsafeDesc  = desc("belay_agent_failsafe", "1 if an agent last told its pool that the failsafe is on.", "chain")
+	agentDisagreesDesc = desc("belay_agent_disagreements", "Checks that Belay answered unlike the other filter.", "chain", "belay")
+	agentSealsDesc     = desc("belay_agent_checked_blocks", "Blocks with messages that an agent checked.", "chain", "outcome")
+	agentDeclaredDesc  = desc("belay_agent_declared_blocks", "Blocks whose links an agent declared.", "chain")
 )
 
 // keepCheckingAgents asks each chain's agent how it is, and reads ahead from those that offer it, until ctx ends.
@@ -66,4 +74,19 @@ func (g gauges) agent(chain string, agent *api.AgentStatus) {
 	g.set(agentProblemsDesc, uint64(len(agent.Problems)), chain)
 	g.flag(agentUnsentDesc, agent.SaysUnsent, chain)
 	g.set(agentHeldDesc, uint64(agent.HeldBlocks), chain)
+	if obey := agent.Obey; obey != nil {
+		g.set(agentRebuildsDesc, uint64(obey.Rebuilds), chain)
+	}
+	if filter := agent.Filter; filter != nil {
+		g.set(agentChecksDesc, uint64(filter.Admitted), chain, "admitted")
+		g.set(agentChecksDesc, uint64(filter.Refused), chain, "refused")
+		g.flag(agentFailsafeDesc, filter.Failsafe, chain)
+		g.set(agentDisagreesDesc, uint64(filter.Stricter), chain, "stricter")
+		g.set(agentDisagreesDesc, uint64(filter.Looser), chain, "looser")
+	}
+	if engine := agent.Engine; engine != nil {
+		g.set(agentSealsDesc, uint64(engine.Passed), chain, "passed")
+		g.set(agentSealsDesc, uint64(engine.Emptied), chain, "emptied")
+		g.set(agentDeclaredDesc, uint64(engine.Declared), chain)
+	}
 }

@@ -1,0 +1,136 @@
+package engine
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/meridian-network/belay/api"
+)
+
+const (
+	// codeUnsupportedFork is the Engine API's error for a version of a method that does not fit the block's fork.
+	codeUnsupportedFork = -38005
+	// latestVersion is the highest engine_getPayload whose result engine_newPayloadV4 takes.
+	latestVersion = 5
+)
+
+// Attributes are a block's payload attributes. They stay JSON, so that a later fork's fields pass through.
+type Attributes map[string]json.RawMessage
+
+func (a Attributes) set(field string, value any) {
+	a[field], _ = json.Marshal(value) // Only plain values are given.
+}
+
+// Forced returns the transactions that must begin the block. The node takes any others from its pool.
+func (a Attributes) Forced() []hexutil.Bytes {
+	var forced []hexutil.Bytes
+	_ = json.Unmarshal(a["transactions"], &forced) // With no such field, none is forced.
+	return forced
+}
+
+// Recipe is all that it takes to build a block. Every node gets the same block from it.
+type Recipe struct {
+	// Choice has the block's parent as its head.
+	Choice     Forkchoice `json:"choice"`
+	Attributes Attributes `json:"attributes"`
+	// Version is the first version of engine_getPayload to try.
+	Version int `json:"version"`
+	// ExtraData is for plain go-ethereum only.
+	ExtraData hexutil.Bytes `json:"extraData,omitempty"`
+}
+
+// Payload is a block that a node has built, and has not yet imported.
+type Payload struct {
+	Block        api.Block
+	Timestamp    uint64
+	Transactions []hexutil.Bytes
+	// Envelope is the whole result of engine_getPayload.
+	Envelope json.RawMessage
+
+	version               int
+	execution, beaconRoot json.RawMessage
+	requests              []hexutil.Bytes
+}
+
+// ParsePayload reads a result of engine_getPayload.
+func ParsePayload(envelope json.RawMessage) (*Payload, error) {
+	var outer struct {
+		ExecutionPayload  json.RawMessage
+		ExecutionRequests []hexutil.Bytes
+	}
+	var inner struct {
+		BlockNumber, Timestamp hexutil.Uint64
+		BlockHash              common.Hash
+		Transactions           []hexutil.Bytes
+	}
+	err := json.Unmarshal(envelope, &outer)
+	if err == nil {
+		err = json.Unmarshal(outer.ExecutionPayload, &inner)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the node's reply is not a payload: %w", err)
+	}
+	return &Payload{
+		Block: api.Block{Number: uint64(inner.BlockNumber), Hash: inner.BlockHash}, Timestamp: uint64(inner.Timestamp),
+		Transactions: inner.Transactions, Envelope: envelope, execution: outer.ExecutionPayload,
+		requests: append([]hexutil.Bytes{}, outer.ExecutionRequests...), // The node refuses null.
+	}, nil
+}
+
+// Build builds a block with nothing from the pool. Some nodes move their head to its parent meanwhile.
+func (n *Node) Build(ctx context.Context, recipe Recipe) (*Payload, error) {
+	build := n.buildOnOPStack
+	if n.geth != nil {
+		build = n.buildOnGeth
+	}
+	envelope, err := build(ctx, recipe)
+	if err != nil {
+		return nil, err
+	}
+	payload, err := ParsePayload(envelope)
+	if err != nil {
+		return nil, err
+	}
+	if got, want := len(payload.Transactions), len(recipe.Attributes.Forced()); got != want {
+		return nil, fmt.Errorf("the node built a block of %d transactions, and was given %d; "+
+			"if it is go-ethereum, set engine.plain_geth", got, want)
+	}
+	payload.version, payload.beaconRoot = recipe.Version, recipe.Attributes["parentBeaconBlockRoot"]
+	return payload, nil
+}
+
+// buildOnOPStack gives the attributes along with the parent. Without them, reth would not go back to an ancestor.
+func (n *Node) buildOnOPStack(ctx context.Context, recipe Recipe) (envelope json.RawMessage, err error) {
+	attributes := maps.Clone(recipe.Attributes)
+	attributes.set("noTxPool", true)
+	id, err := n.choose(ctx, recipe.Choice, attributes)
+	if err != nil {
+		return nil, err
+	}
+	// A header does not show every fork, so the node says which version it wants.
+	for version := recipe.Version; ; version++ {
+		err := n.Ask(ctx, &envelope, fmt.Sprint("engine_getPayloadV", version), id)
+		refusal, refused := errors.AsType[rpc.Error](err)
+		wantsAnother := refused && refusal.ErrorCode() == codeUnsupportedFork
+		if !wantsAnother || version >= latestVersion {
+			return envelope, err
+		}
+	}
+}
+
+// buildOnGeth uses the one method by which go-ethereum leaves out its pool. That builds only on the head.
+func (n *Node) buildOnGeth(ctx context.Context, recipe Recipe) (envelope json.RawMessage, err error) {
+	if _, err := n.choose(ctx, recipe.Choice, nil); err != nil {
+		return nil, err
+	}
+	forced := append([]hexutil.Bytes{}, recipe.Attributes.Forced()...) // Null would mean the pool.
+	err = n.geth.Ask(ctx, &envelope, "testing_buildBlockV1", recipe.Choice.Head, recipe.Attributes, forced, recipe.ExtraData)
+	return envelope, err
+}

@@ -1,0 +1,143 @@
+// Package engine drives an execution node through the Engine API. It builds blocks that have only deposits, which
+// can consume no message, and makes them the node's head.
+package engine
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/agent/upstream"
+	"github.com/meridian-network/belay/internal/config"
+)
+
+// Node is an execution node. Its calls go to the Engine API's port, which serves the usual reads too.
+type Node struct {
+	*upstream.Client
+	// geth is the ordinary port of a plain go-ethereum node, and nil for an OP Stack node.
+	geth *upstream.Client
+}
+
+// Open returns the node of an agent whose configuration has an engine.
+func Open(cfg *config.Agent) (*Node, error) {
+	secret, err := client.ReadSecret(cfg.Engine.JWTSecretFile)
+	if err != nil {
+		return nil, fmt.Errorf("engine.jwt_secret_file: %w", err)
+	}
+	n := &Node{Client: upstream.New(cfg.Engine.URL, Authenticate(secret))}
+	if cfg.Engine.PlainGeth {
+		n.geth = upstream.New(cfg.Node)
+	}
+	return n, nil
+}
+
+// Authenticate makes a client sign its requests as the Engine API demands.
+func Authenticate(secret [32]byte) rpc.ClientOption {
+	return rpc.WithHTTPAuth(func(header http.Header) error {
+		claims := jwt.MapClaims{"iat": time.Now().Unix()}
+		token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(secret[:])
+		header.Set("Authorization", "Bearer "+token)
+		return err
+	})
+}
+
+// Close ends the node's connections.
+func (n *Node) Close() {
+	n.Client.Close()
+	n.geth.Close()
+}
+
+// Header is what the agent needs of a block.
+type Header struct {
+	Number, Timestamp, GasLimit hexutil.Uint64
+	Hash, ParentHash, MixHash   common.Hash
+	Miner                       common.Address
+	ExtraData                   hexutil.Bytes
+	// ParentBeaconBlockRoot is nil before Ecotone, and RequestsHash before Isthmus.
+	ParentBeaconBlockRoot, RequestsHash *common.Hash
+}
+
+// Block names the header's block.
+func (h *Header) Block() api.Block { return api.Block{Number: uint64(h.Number), Hash: h.Hash} }
+
+// Head returns the node's latest block.
+func (n *Node) Head(ctx context.Context) (head api.Block, err error) {
+	err = n.Ask(ctx, &head, "eth_getBlockByNumber", "latest", false)
+	if err == nil && head == (api.Block{}) {
+		err = fmt.Errorf("%s has no head just now", n.Name())
+	}
+	return head, err
+}
+
+// ByHash returns nil if the node lacks the block.
+func (n *Node) ByHash(ctx context.Context, hash common.Hash) (header *Header, err error) {
+	err = n.Ask(ctx, &header, "eth_getBlockByHash", hash, false)
+	return header, err
+}
+
+// OnBranch reports whether a block is the node's head, or an ancestor of it.
+func (n *Node) OnBranch(ctx context.Context, block api.Block) (bool, error) {
+	var found api.Block
+	err := n.Ask(ctx, &found, "eth_getBlockByNumber", hexutil.Uint64(block.Number), false)
+	return err == nil && found == block, err
+}
+
+// Forkchoice is the first parameter of engine_forkchoiceUpdated. A zero hash leaves that tag where it is.
+type Forkchoice struct {
+	Head      common.Hash `json:"headBlockHash"`
+	Safe      common.Hash `json:"safeBlockHash"`
+	Finalized common.Hash `json:"finalizedBlockHash"`
+}
+
+type payloadStatus struct{ Status, ValidationError string }
+
+func (s payloadStatus) err(method string) error {
+	if s.Status == "VALID" {
+		return nil
+	}
+	return fmt.Errorf("%s: the node says %s %s", method, s.Status, s.ValidationError)
+}
+
+// choose returns the ID of the payload that the node begins to build, if there are attributes.
+func (n *Node) choose(ctx context.Context, choice Forkchoice, attributes Attributes) (payloadID string, err error) {
+	const method = "engine_forkchoiceUpdatedV3"
+	var reply struct {
+		PayloadStatus payloadStatus
+		PayloadID     string
+	}
+	if err := n.Ask(ctx, &reply, method, choice, attributes); err != nil {
+		return "", err
+	}
+	return reply.PayloadID, reply.PayloadStatus.err(method)
+}
+
+// Adopt makes a payload the node's head, and makes sure of it: a node may say VALID, and stay where it was.
+func (n *Node) Adopt(ctx context.Context, payload *Payload) error {
+	method, params := "engine_newPayloadV3", []any{payload.execution, []common.Hash{}, payload.beaconRoot}
+	if payload.version > 3 {
+		method, params = "engine_newPayloadV4", append(params, payload.requests)
+	}
+	var status payloadStatus
+	if err := n.Ask(ctx, &status, method, params...); err != nil {
+		return err
+	}
+	if err := status.err(method); err != nil {
+		return err
+	}
+	if _, err := n.choose(ctx, Forkchoice{Head: payload.Block.Hash}, nil); err != nil {
+		return err
+	}
+	moved, err := n.OnBranch(ctx, payload.Block)
+	if err == nil && !moved {
+		err = fmt.Errorf("the node accepted %v, but its head did not move there", payload.Block)
+	}
+	return err
+}

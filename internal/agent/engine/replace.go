@@ -1,0 +1,77 @@
+package engine
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+)
+
+const depositType = 0x7e
+
+// From Holocene on, a header's extra data has the fee parameters that its attributes gave.
+//
+//	version (1) | eip1559Params (8) | minBaseFee (8, from Jovian on)
+const holoceneExtraBytes, jovianExtraBytes = 9, 17
+
+// ErrIrreplaceable is wrapped by the error for a block that has no replacement, however often that is tried.
+var ErrIrreplaceable = errors.New("it cannot be replaced")
+
+// IsDeposit reports whether an encoded transaction is one of the OP Stack's deposits.
+func IsDeposit(transaction hexutil.Bytes) bool {
+	return len(transaction) > 0 && transaction[0] == depositType
+}
+
+// Replacement returns the recipe of the block that takes an invalid one's place, on top of another. On the OP Stack
+// that is the block which its own rules prescribe: the same one, with only its deposits. It changes nothing.
+func (n *Node) Replacement(ctx context.Context, replaced, on *Header) (Recipe, error) {
+	if replaced.ParentBeaconBlockRoot == nil {
+		return Recipe{}, fmt.Errorf("%w, as it is from before Ecotone or Cancun", ErrIrreplaceable)
+	}
+	recipe := Recipe{Choice: Forkchoice{Head: on.Hash}, Attributes: Attributes{}, Version: 3}
+	if replaced.RequestsHash != nil {
+		recipe.Version = 4
+	}
+	// A posted block that the chain is sent back to may be later than the one that it leaves.
+	recipe.Attributes.set("timestamp", max(replaced.Timestamp, on.Timestamp+1))
+	recipe.Attributes.set("prevRandao", replaced.MixHash)
+	recipe.Attributes.set("suggestedFeeRecipient", replaced.Miner)
+	recipe.Attributes.set("withdrawals", []any{})
+	recipe.Attributes.set("parentBeaconBlockRoot", replaced.ParentBeaconBlockRoot)
+	if n.geth != nil {
+		recipe.ExtraData = replaced.Hash[:] // So the hash is new, even if the block was empty already.
+		return recipe, nil
+	}
+	if replaced.ParentHash != on.Hash {
+		return Recipe{}, fmt.Errorf("%w, as only derivation can bring the chain back to %v", ErrIrreplaceable, on.Block())
+	}
+	return recipe, n.addOPStackAttributes(ctx, recipe.Attributes, replaced)
+}
+
+func (n *Node) addOPStackAttributes(ctx context.Context, attributes Attributes, replaced *Header) error {
+	var bodies []*struct{ Transactions []hexutil.Bytes }
+	if err := n.Ask(ctx, &bodies, "engine_getPayloadBodiesByHashV1", []common.Hash{replaced.Hash}); err != nil {
+		return err
+	}
+	if len(bodies) != 1 || bodies[0] == nil {
+		return fmt.Errorf("the node does not serve the transactions of %v", replaced.Block())
+	}
+	all := bodies[0].Transactions
+	deposits := slices.DeleteFunc(slices.Clone(all), func(tx hexutil.Bytes) bool { return !IsDeposit(tx) })
+	if len(deposits) == len(all) {
+		return fmt.Errorf("%w, as it has only deposits, and so would be built again", ErrIrreplaceable)
+	}
+	attributes.set("transactions", deposits)
+	attributes.set("gasLimit", replaced.GasLimit)
+	if extra := replaced.ExtraData; len(extra) >= holoceneExtraBytes {
+		attributes.set("eip1559Params", extra[1:holoceneExtraBytes])
+	}
+	if extra := replaced.ExtraData; len(extra) >= jovianExtraBytes {
+		attributes.set("minBaseFee", binary.BigEndian.Uint64(extra[holoceneExtraBytes:]))
+	}
+	return nil
+}

@@ -1,0 +1,211 @@
+package filter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/base/latest"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/message"
+)
+
+const (
+	// raisedFor is how long the failsafe stays up once a poll has seen it. That poll may be an operator's, so the time
+	// spans two of op-reth's, which come each second.
+	raisedFor = 2500 * time.Millisecond
+	// maxPollWait bounds a poll's wait for Belay. A poll that fails leaves the pool with its last value.
+	maxPollWait = time.Second
+	// retryPace is the pause after Belay has given no answer.
+	retryPace = 50 * time.Millisecond
+	// unpolledAfter is how long a pool with messages may go without a poll before an operator is told.
+	unpolledAfter = time.Minute
+	// maxAdmissions bounds the memory while notices cannot be read.
+	maxAdmissions = 1 << 16
+)
+
+// failsafe decides when the pool must drop its cross-chain transactions.
+//
+// A review asks Belay for its halts and notices, and compares them with what was admitted. Each poll waits for a
+// review that began after it arrived. So a poll that follows a notice or a halt sees it, with no delay to tune.
+type failsafe struct {
+	chain     message.ChainID
+	blockTime time.Duration
+	// raisedFor and maxPollWait are those constants, except in tests.
+	raisedFor, maxPollWait time.Duration
+	belay                  *client.Client
+	logger                 *slog.Logger
+	prompt                 latest.Prompt
+	// reviewed is the last review that Belay answered, and failure is why the latest one failed, or nil.
+	reviewed latest.Value[review]
+	failure  latest.Value[error]
+	// halted is set while a halt covers every message to the chain. shown is the last poll's answer.
+	halted, shown atomic.Bool
+
+	mu sync.Mutex
+	// admitted lacks those that a review has in hand.
+	admitted admissions
+	// owed is set from a raise until the next poll. The failsafe is then up until raisedUntil.
+	owed        bool
+	raisedUntil time.Time
+	// wasLost is whether the last poll found Belay lost.
+	wasLost bool
+	// unpolledSince, unless zero, is the first admission since the last poll.
+	unpolledSince time.Time
+}
+
+type review struct{ began, ended time.Time }
+
+func newFailsafe(cfg *config.Agent, belay *client.Client, logger *slog.Logger) *failsafe {
+	return &failsafe{
+		chain: cfg.Chain, blockTime: cfg.BlockTime, raisedFor: raisedFor, maxPollWait: maxPollWait,
+		belay: belay, logger: logger, prompt: latest.NewPrompt(), admitted: admissions{},
+		owed: true, // Nobody knows what an earlier process admitted.
+	}
+}
+
+// admit must be called before the pool gets a valid answer.
+func (f *failsafe) admit(claims []message.Claim, answer api.Answer) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.admitted) >= maxAdmissions {
+		f.admitted, f.owed = admissions{}, true
+	}
+	for _, claim := range claims {
+		f.admitted.add(admission{claim.ChainID, answer.Level, uint64(answer.Notice)}, claim.BlockNumber)
+	}
+	if len(claims) > 0 && f.unpolledSince.IsZero() {
+		f.unpolledSince = time.Now()
+	}
+}
+
+func (f *failsafe) raise(why string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.owed {
+		f.logger.Warn("raising the pool's failsafe", "reason", why)
+	}
+	f.owed = true
+}
+
+func (f *failsafe) lost() bool { return time.Since(f.reviewed.Load().ended) >= f.blockTime }
+
+func (f *failsafe) unpolled() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return !f.unpolledSince.IsZero() && time.Since(f.unpolledSince) >= unpolledAfter
+}
+
+// poll answers admin_getFailsafeEnabled.
+func (f *failsafe) poll(ctx context.Context) bool {
+	arrived := time.Now()
+	untilLost := f.blockTime - arrived.Sub(f.reviewed.Load().ended)
+	ctx, cancel := context.WithTimeout(ctx, min(untilLost, f.maxPollWait))
+	defer cancel()
+	f.prompt.Send()
+	_, _ = f.reviewed.Await(ctx, func(r review) bool { return !r.began.Before(arrived) }) // lost judges a failure.
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	lost := f.lost()
+	if newlyLost := lost && !f.wasLost; f.owed || newlyLost {
+		f.raisedUntil = time.Now().Add(f.raisedFor)
+	}
+	raised := f.owed || lost || f.halted.Load() || time.Now().Before(f.raisedUntil)
+	f.owed, f.wasLost, f.unpolledSince = false, lost, time.Time{}
+	f.shown.Store(raised)
+	return raised
+}
+
+// run reviews at each poll, and four times in a block time, so that lost is true of the moment.
+func (f *failsafe) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		began := time.Now()
+		err := f.review(ctx)
+		if err != nil && f.failure.Load() == nil && ctx.Err() == nil {
+			f.logger.Warn("the filter cannot ask Belay, and will raise the failsafe after a block time", "error", err)
+		}
+		f.failure.Store(err)
+		if err != nil {
+			sleep.For(ctx, retryPace)
+			continue
+		}
+		f.reviewed.Store(review{began, time.Now()})
+		select {
+		case <-f.prompt:
+		case <-time.After(max(f.blockTime/4, retryPace)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// review takes the admissions in hand before it asks Belay, so that the gate is no older than any of them.
+func (f *failsafe) review(ctx context.Context) error {
+	f.mu.Lock()
+	taken := f.admitted
+	f.admitted = admissions{}
+	f.mu.Unlock()
+
+	gate, err := f.belay.Gate(ctx, f.chain)
+	var why string
+	if err == nil {
+		f.noteHalts(gate.Halts)
+		why, err = f.withdrawal(ctx, taken, gate)
+	}
+	if why != "" {
+		f.raise(why)
+		return nil
+	}
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for key, block := range taken {
+		if err == nil {
+			key.notice = uint64(gate.Notice)
+		}
+		f.admitted.add(key, block)
+	}
+	return err
+}
+
+func (f *failsafe) noteHalts(halts []api.Halt) {
+	halted := slices.ContainsFunc(halts, func(halt api.Halt) bool { return halt.CoversAllTo(f.chain) })
+	if wasHalted := f.halted.Swap(halted); halted && !wasHalted {
+		f.raise("the chain is halted")
+	}
+}
+
+// withdrawal says why some admission no longer holds. It is empty if all do, as of the gate.
+func (f *failsafe) withdrawal(ctx context.Context, taken admissions, gate api.Gate) (why string, err error) {
+	const noticesLost = "Belay no longer has the notices since a check"
+	if why := taken.barredBy(gate, f.chain); why != "" {
+		return why, nil
+	}
+	read, newest := taken.notices()
+	if newest > uint64(gate.Notice) {
+		return noticesLost, nil
+	}
+	for read < uint64(gate.Notice) {
+		notices, err := f.belay.Notices(ctx, read)
+		refusal, refused := errors.AsType[*api.Error](err)
+		if tooOld := refused && refusal.Code == api.CodeCursorTooOld; err != nil && !tooOld {
+			return "", err
+		}
+		if len(notices) == 0 {
+			return noticesLost, nil
+		}
+		if i := slices.IndexFunc(notices, taken.undoneBy); i >= 0 {
+			return fmt.Sprintf("notice %d undoes a message that was admitted", notices[i].Number), nil
+		}
+		read = uint64(notices[len(notices)-1].Number)
+	}
+	return "", nil
+}

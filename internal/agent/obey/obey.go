@@ -1,0 +1,176 @@
+// Package obey is the part of an agent that replaces its node's invalid blocks. It stops the chain's programs, builds
+// the replacement through the Engine API, and starts them again.
+//
+// It keeps no list of the steps that it has done, as any call may succeed after its caller has died or given up.
+// Each pass looks at the programs, and does what is still missing. It saves only what no program can tell it later.
+package obey
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/agent/engine"
+	"github.com/meridian-network/belay/internal/agent/upstream"
+	"github.com/meridian-network/belay/internal/agentlink"
+	"github.com/meridian-network/belay/internal/base/latest"
+	"github.com/meridian-network/belay/internal/config"
+)
+
+const (
+	// A pass begins at each notice. Otherwise it follows the last after idlePace, or after busyPace during a rebuild.
+	idlePace, busyPace = time.Second, 100 * time.Millisecond
+	// troubleAfter is how long passes must fail before an operator is told.
+	troubleAfter = 3 * time.Second
+)
+
+// Holdback is the agent's proxy for the batcher.
+type Holdback interface {
+	Withhold(number, timestamp uint64) (unsent bool)
+	StopWithholding()
+}
+
+// Obeyer makes one node obey Belay.
+type Obeyer struct {
+	config *config.AgentObey
+	logger *slog.Logger
+	orders orders
+	node   *engine.Node
+	// rollup, batcher and holdback are nil if the agent has none.
+	rollup, batcher *upstream.Client
+	holdback        Holdback
+	conductors      []*upstream.Client
+
+	// Only Run's goroutine uses these.
+	file *planFile
+	plan plan
+	wait batchWait
+	// resetAt is when the rollup node was last told to reset, or zero if the head has been moved since.
+	resetAt time.Time
+	// left is the last block that the agent chose not to replace, and leftFor says why. That is nil in a dry run.
+	left    api.Block
+	leftFor error
+
+	rebuilds atomic.Uint64
+	failure  atomic.Pointer[failure]
+}
+
+// failure is why the last pass did not finish, and since when none has.
+type failure struct {
+	err   error
+	since time.Time
+}
+
+// Open returns the obeyer of an agent whose configuration has one. It locks its folder until Run returns.
+func Open(
+	cfg *config.Agent, belay *client.Client, node *engine.Node, holdback Holdback, logger *slog.Logger,
+) (o *Obeyer, err error) {
+	o = &Obeyer{
+		config: cfg.Obey, logger: logger, orders: orders{chain: cfg.Chain, belay: belay, node: node}, node: node,
+		rollup: upstream.New(cfg.RollupNode), batcher: upstream.New(cfg.Obey.Batcher), holdback: holdback,
+	}
+	for _, url := range cfg.Obey.Conductors {
+		o.conductors = append(o.conductors, upstream.New(url))
+	}
+	o.file, o.plan, err = openPlan(cfg.DataDir)
+	return o, err
+}
+
+// Run obeys until ctx ends. If a rebuild is under way then, the next process finishes it.
+func (o *Obeyer) Run(ctx context.Context) {
+	defer o.close()
+	o.logger.Info("obeying Belay", "dry_run", o.config.DryRun)
+	prompt := latest.NewPrompt()
+	var prompting sync.WaitGroup
+	defer prompting.Wait()
+	prompting.Go(func() { o.orders.promptWhenOwed(ctx, prompt) })
+	for ctx.Err() == nil {
+		if err := o.pass(ctx); ctx.Err() == nil {
+			o.note(err)
+		}
+		pace := idlePace
+		if o.plan.begun() {
+			pace = busyPace
+		}
+		select {
+		case <-prompt:
+		case <-time.After(pace):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (o *Obeyer) close() {
+	o.file.close()
+	for _, program := range append([]*upstream.Client{o.rollup, o.batcher}, o.conductors...) {
+		program.Close()
+	}
+}
+
+// pass returns nil once the node is on no block that it must leave, and all that the agent stopped runs again.
+func (o *Obeyer) pass(ctx context.Context) error {
+	order, unknown := o.orders.current(ctx)
+	if unknown != nil {
+		// Once the node has left the block, starting the chain again must not wait for Belay.
+		if o.hasLeftBlock(ctx) {
+			return errors.Join(o.finish(ctx), unknown)
+		}
+		return unknown
+	}
+	if order == nil {
+		return o.finish(ctx)
+	}
+	if order.FirstReplaced != o.left {
+		err := o.carryOut(ctx, *order)
+		if errors.Is(err, engine.ErrIrreplaceable) {
+			o.left, o.leftFor = order.FirstReplaced, fmt.Errorf("block %v must go, but %w", order.FirstReplaced, err)
+		} else if err != nil {
+			return fmt.Errorf("replacing block %v: %w", order.FirstReplaced, err)
+		}
+	}
+	if order.FirstReplaced == o.left {
+		return errors.Join(o.leftFor, o.finish(ctx))
+	}
+	return o.finish(ctx)
+}
+
+func (o *Obeyer) hasLeftBlock(ctx context.Context) bool {
+	if o.plan.Recipe == nil {
+		return false
+	}
+	stays, err := o.node.OnBranch(ctx, o.plan.Order.FirstReplaced)
+	return err == nil && !stays
+}
+
+// note logs the outcome of a pass, if it is news.
+func (o *Obeyer) note(err error) {
+	last := o.failure.Load()
+	if err == nil {
+		o.failure.Store(nil)
+		return
+	}
+	next := failure{err, time.Now()}
+	if last != nil {
+		next.since = last.since
+	}
+	if last == nil || last.err.Error() != err.Error() {
+		o.logger.Warn("obeying is held up", "reason", err)
+	}
+	o.failure.Store(&next)
+}
+
+// Report adds this part to the agent's status. It never waits.
+func (o *Obeyer) Report(status *agentlink.Status) {
+	status.Parts.Obey = &api.AgentObey{DryRun: o.config.DryRun, Rebuilds: hexutil.Uint64(o.rebuilds.Load())}
+	if failed := o.failure.Load(); failed != nil && time.Since(failed.since) >= troubleAfter {
+		status.Troubles = append(status.Troubles, fmt.Sprintf("obeying is held up: %.300v", failed.err))
+	}
+}

@@ -1,0 +1,123 @@
+package obey
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/agent/engine"
+	"github.com/meridian-network/belay/internal/base/latest"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/message"
+)
+
+const (
+	// noticesAtStart is how many past notices a new process reads.
+	noticesAtStart = 256
+	// keptFalls is how many of the chain's falls the node is compared with.
+	keptFalls = 8
+)
+
+// order says which block a node must leave, and where it must build instead.
+type order struct {
+	FirstReplaced api.Block `json:"firstReplaced"`
+	RebuildOn     api.Block `json:"rebuildOn"`
+	// Agreed, unless zero, is the replacement that the chain's other nodes have already. No other will do.
+	Agreed common.Hash `json:"agreed,omitzero"`
+}
+
+// orders finds out what one node must do.
+//
+// The gate says what the chain owes, and that ends once enough nodes have obeyed. A node whose agent was slower is
+// still on the invalid block then. So the chain's last notices are kept too. They are only hints: the node leaves a
+// block that one names only if Belay still calls that block invalid.
+type orders struct {
+	chain message.ChainID
+	belay *client.Client
+	node  *engine.Node
+	// falls come from the notices up to read, oldest first.
+	falls []order
+	read  uint64
+}
+
+func (o *orders) promptWhenOwed(ctx context.Context, prompt latest.Prompt) {
+	for alive := true; alive; alive = sleep.For(ctx, idlePace) {
+		_ = o.belay.FollowRebuilds(ctx, o.chain, func(api.Rebuild) { prompt.Send() }) // A pass reports the same error.
+	}
+}
+
+// current returns nil if the node is on no block that it must leave.
+func (o *orders) current(ctx context.Context) (*order, error) {
+	gate, err := o.belay.Gate(ctx, o.chain)
+	if err != nil {
+		return nil, fmt.Errorf("asking Belay: %w", err)
+	}
+	if owed := gate.Rebuild; owed != nil {
+		if applies, err := o.node.OnBranch(ctx, owed.FirstReplaced); err != nil {
+			return nil, err
+		} else if applies {
+			return &order{FirstReplaced: owed.FirstReplaced, RebuildOn: owed.RebuildOn}, nil
+		}
+	}
+	if err := o.readUpTo(ctx, uint64(gate.Notice)); err != nil {
+		return nil, fmt.Errorf("reading Belay's notices: %w", err)
+	}
+	for _, fall := range o.falls {
+		if missed, err := o.missed(ctx, fall); missed != nil || err != nil {
+			return missed, err
+		}
+	}
+	return nil, nil
+}
+
+// missed returns an order if the chain has replaced an invalid block, and the node has not.
+func (o *orders) missed(ctx context.Context, fall order) (*order, error) {
+	if applies, err := o.node.OnBranch(ctx, fall.FirstReplaced); !applies {
+		return nil, err
+	}
+	old, err := o.belay.BlockByHash(ctx, o.chain, fall.FirstReplaced.Hash)
+	if old.Standing != api.InvalidBlock {
+		return nil, err
+	}
+	agreed, err := o.belay.BlockByNumber(ctx, o.chain, fall.RebuildOn.Number+1)
+	if agreed.Standing != api.Live || agreed.ParentHash != fall.RebuildOn.Hash {
+		return nil, err
+	}
+	fall.Agreed = agreed.Block.Hash
+	return &fall, nil
+}
+
+func (o *orders) readUpTo(ctx context.Context, newest uint64) error {
+	oldestWanted := newest - min(newest, noticesAtStart)
+	if o.read < oldestWanted || o.read > newest {
+		o.read = oldestWanted
+	}
+	for o.read < newest {
+		notices, err := o.belay.Notices(ctx, o.read)
+		if refusal, refused := errors.AsType[*api.Error](err); refused && refusal.Code == api.CodeCursorTooOld {
+			o.read++
+			continue
+		}
+		if len(notices) == 0 {
+			return err
+		}
+		for _, notice := range notices {
+			o.keep(notice)
+		}
+	}
+	return nil
+}
+
+func (o *orders) keep(notice api.Notice) {
+	o.read = uint64(notice.Number)
+	for _, fall := range notice.Chains {
+		if fall.ChainID == o.chain && fall.FirstReplaced != nil && fall.RebuildOn != nil {
+			o.falls = append(o.falls, order{FirstReplaced: *fall.FirstReplaced, RebuildOn: *fall.RebuildOn})
+		}
+	}
+	o.falls = o.falls[max(0, len(o.falls)-keptFalls):]
+}

@@ -1,0 +1,96 @@
+package obey
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+
+	"github.com/meridian-network/belay/internal/agent/engine"
+	"github.com/meridian-network/belay/internal/base/durable"
+	"github.com/meridian-network/belay/internal/base/format"
+)
+
+const planFormat = 1
+
+// plan is what the agent must remember of a rebuild that is under way. Each field is saved before the call that it
+// accounts for. So whatever the agent has stopped, the next process starts, and it starts nothing else.
+type plan struct {
+	// Conductors names those that the agent has paused. Sequencer and Batcher are set if it has stopped them.
+	Conductors []string `json:"conductors,omitempty"`
+	Sequencer  bool     `json:"sequencer,omitempty"`
+	Batcher    bool     `json:"batcher,omitempty"`
+	// The rest is set once the agent begins to move the head, as the node may then forget the old blocks.
+	Order   order          `json:"order,omitzero"`
+	Recipe  *engine.Recipe `json:"recipe,omitempty"`
+	OldHead uint64         `json:"oldHead,omitempty"`
+}
+
+func (p *plan) begun() bool {
+	return len(p.Conductors) > 0 || p.Sequencer || p.Batcher || p.Recipe != nil
+}
+
+// savedPlan is the content of the file.
+type savedPlan struct {
+	Format uint64 `json:"format"`
+	plan
+}
+
+type planFile struct {
+	// folder holds the lock.
+	folder *os.File
+	path   string
+}
+
+func openPlan(dataDir string) (*planFile, plan, error) {
+	folder, err := durable.LockFolder(filepath.Join(dataDir, "obey"), "agent")
+	if err != nil {
+		return nil, plan{}, err
+	}
+	f := &planFile{folder, filepath.Join(folder.Name(), "plan")}
+	saved, err := f.read()
+	if err != nil {
+		f.close()
+	}
+	return f, saved, err
+}
+
+func (f *planFile) read() (plan, error) {
+	text, err := os.ReadFile(f.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return plan{}, nil
+	} else if err != nil {
+		return plan{}, err
+	}
+	var saved savedPlan
+	err = json.Unmarshal(text, &saved)
+	if saved.Format > planFormat {
+		return plan{}, format.Later(f.path, saved.Format, planFormat)
+	}
+	if err != nil {
+		return plan{}, fmt.Errorf("%s is damaged: %w. Delete it, and start the chain's sequencer, batcher and "+
+			"conductors if they are stopped", f.path, err)
+	}
+	return saved.plan, nil
+}
+
+func (f *planFile) close() { f.folder.Close() }
+
+// amend changes the plan, once the change is on disk.
+func (o *Obeyer) amend(change func(*plan)) error {
+	next := o.plan
+	change(&next)
+	if reflect.DeepEqual(next, o.plan) {
+		return nil
+	}
+	err := durable.Replace(o.file.path, func(draft *os.File) error {
+		return json.NewEncoder(draft).Encode(savedPlan{planFormat, next})
+	})
+	if err == nil {
+		o.plan = next
+	}
+	return err
+}

@@ -1,0 +1,118 @@
+package obey
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/agent/engine"
+)
+
+// A stock rollup's consensus brings a posted block back, so the agent never replaces one.
+
+// maxDerivationLag is how many of settlement's blocks a rollup node may have yet to read, if it is not resetting.
+const maxDerivationLag = 32
+
+// reference is a block as op-node names it, with a plain number.
+type reference struct {
+	Number uint64
+	Hash   common.Hash
+}
+
+type syncStatus struct {
+	CurrentL1 reference `json:"current_l1"`
+	HeadL1    reference `json:"head_l1"`
+	Unsafe    reference `json:"unsafe_l2"`
+	Safe      reference `json:"safe_l2"`
+	// LocalSafe is the posted head. Under op-supernode, Safe can be hours behind it.
+	LocalSafe reference `json:"local_safe_l2"`
+}
+
+// caughtUp is false while the node resets. Its safe head then says nothing of what is unposted.
+func (s *syncStatus) caughtUp() bool {
+	hasHeads := s.Safe != (reference{}) && s.HeadL1 != (reference{})
+	return hasHeads && s.CurrentL1.Number+maxDerivationLag >= s.HeadL1.Number
+}
+
+func (o *Obeyer) syncStatus(ctx context.Context) (status syncStatus, err error) {
+	err = o.rollup.Ask(ctx, &status, "optimism_syncStatus")
+	return status, err
+}
+
+// safeTag returns the zero block if the node calls none safe. It says that with an error.
+func (o *Obeyer) safeTag(ctx context.Context) (safe api.Block, err error) {
+	err = o.node.Ask(ctx, &safe, "eth_getBlockByNumber", "safe", false)
+	if _, nodesOwn := errors.AsType[rpc.Error](err); nodesOwn {
+		return api.Block{}, nil
+	}
+	return safe, err
+}
+
+// refuseIfPosted fails if the node or its rollup node calls the order's block safe.
+func (o *Obeyer) refuseIfPosted(ctx context.Context, order order) error {
+	if o.config.Inbox {
+		return nil
+	}
+	safe, err := o.safeTag(ctx)
+	posted := safe.Number
+	if err == nil && o.rollup != nil {
+		var status syncStatus
+		status, err = o.syncStatus(ctx)
+		posted = max(posted, status.Safe.Number, status.LocalSafe.Number)
+	}
+	if posted >= order.FirstReplaced.Number {
+		return fmt.Errorf("%w, as it is posted", engine.ErrIrreplaceable)
+	}
+	return err
+}
+
+// batchWait is the wait for what a stopped batcher had sent. A new process begins it again.
+type batchWait struct {
+	stoppedAt time.Time
+	// landedBy, unless nil, is settlement's head once batch_wait had passed.
+	landedBy *reference
+}
+
+// awaitBatches is for a block that the batcher may have had. It returns nil once the safe head shows whether that
+// block is posted.
+func (o *Obeyer) awaitBatches(ctx context.Context) error {
+	// Of several sequencers, only the agent of the active one stops the batcher.
+	besideStandby := len(o.conductors) > 0 && !o.plan.Sequencer
+	stopsBatcher := o.batcher != nil && !besideStandby
+	if stopsBatcher && o.wait.stoppedAt.IsZero() {
+		if err := o.stopBatcher(ctx); err != nil {
+			return err
+		}
+		o.wait.stoppedAt = time.Now()
+	}
+	if o.config.Inbox {
+		return nil
+	}
+	if stopsBatcher && time.Since(o.wait.stoppedAt) < o.config.BatchWait {
+		return fmt.Errorf("waiting %v for what the batcher has sent to land", o.config.BatchWait)
+	}
+	if o.rollup == nil {
+		return nil
+	}
+	status, err := o.syncStatus(ctx)
+	switch {
+	case err != nil:
+		return err
+	case !status.caughtUp():
+		return errors.New("waiting for the rollup node to catch up with settlement")
+	case !stopsBatcher:
+		return nil
+	case o.wait.landedBy == nil:
+		o.wait.landedBy = &status.HeadL1
+	}
+	// current_l1 names the block that the node is reading, and the safe head may not have all of that one yet.
+	if status.CurrentL1.Number <= o.wait.landedBy.Number {
+		return fmt.Errorf("waiting for the rollup node to pass settlement's block %d", o.wait.landedBy.Number)
+	}
+	return nil
+}

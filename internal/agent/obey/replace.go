@@ -1,0 +1,141 @@
+package obey
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/internal/agent/engine"
+)
+
+// carryOut returns nil once the node is on the replacement. It stops nothing until it has all that it needs for that.
+func (o *Obeyer) carryOut(ctx context.Context, order order) error {
+	replaced, recipe, err := o.prepare(ctx, order)
+	if err != nil {
+		return err
+	}
+	if err := o.refuseIfPosted(ctx, order); err != nil {
+		return err
+	}
+	if o.config.DryRun {
+		o.logger.Warn("dry run: the agent would rebuild", "on", order.RebuildOn, "replacing", order.FirstReplaced)
+		o.left, o.leftFor = order.FirstReplaced, nil
+		o.rebuilds.Add(1)
+		return nil
+	}
+	unsent := o.holdback != nil && o.holdback.Withhold(order.FirstReplaced.Number, uint64(replaced.Timestamp))
+	if err := o.stopSequencer(ctx, unsent); err != nil {
+		return err
+	}
+	if !unsent {
+		if err := o.awaitBatches(ctx); err != nil {
+			return err
+		}
+	}
+	if err := o.refuseIfPosted(ctx, order); err != nil {
+		return err
+	}
+	head, err := o.node.Head(ctx)
+	if err != nil {
+		return err
+	}
+	err = o.amend(func(p *plan) { p.Order, p.Recipe, p.OldHead = order, &recipe, max(p.OldHead, head.Number) })
+	if err != nil {
+		return err
+	}
+	return o.replace(ctx)
+}
+
+// prepare reads the block to replace, and works out its replacement.
+func (o *Obeyer) prepare(ctx context.Context, order order) (replaced *engine.Header, recipe engine.Recipe, err error) {
+	if replaced, err = o.node.ByHash(ctx, order.FirstReplaced.Hash); err != nil {
+		return nil, recipe, err
+	}
+	on, err := o.node.ByHash(ctx, order.RebuildOn.Hash)
+	if err != nil {
+		return nil, recipe, err
+	}
+	if replaced == nil || on == nil {
+		return nil, recipe, fmt.Errorf("the node lacks that block, or has yet to import %v", order.RebuildOn)
+	}
+	if recipe, err = o.node.Replacement(ctx, replaced, on); err != nil {
+		return nil, recipe, err
+	}
+	// The node must not go on calling a block safe that it has left. Only a chain with an inbox leaves one.
+	safe, err := o.safeTag(ctx)
+	if safe.Number >= order.FirstReplaced.Number {
+		recipe.Choice.Safe = replaced.ParentHash
+	}
+	return replaced, recipe, err
+}
+
+// replace builds the plan's block, and makes it the head.
+func (o *Obeyer) replace(ctx context.Context) error {
+	order := o.plan.Order
+	payload, err := o.node.Build(ctx, *o.plan.Recipe)
+	if err != nil {
+		return err
+	}
+	if order.Agreed != (common.Hash{}) && payload.Block.Hash != order.Agreed {
+		if err := o.amend(func(p *plan) { p.Recipe = nil }); err != nil {
+			return err
+		}
+		return fmt.Errorf("%w, as the chain has gone on with %v, which the node must import", engine.ErrIrreplaceable, order.Agreed)
+	}
+	o.resetAt = time.Time{}
+	if err := o.node.Adopt(ctx, payload); err != nil {
+		return err
+	}
+	o.rebuilds.Add(1)
+	o.logger.Info(fmt.Sprint("rebuilt on ", order.RebuildOn), "replaced", order.FirstReplaced, "with", payload.Block)
+	return nil
+}
+
+// finish completes a replacement that was cut short, and starts whatever the agent has stopped.
+func (o *Obeyer) finish(ctx context.Context) error {
+	replaced, err := o.completeReplacement(ctx)
+	if err != nil {
+		return err
+	}
+	if replaced {
+		if err := o.resetRollupNode(ctx); err != nil {
+			return err
+		}
+	}
+	if o.holdback != nil {
+		o.holdback.StopWithholding()
+	}
+	if err := o.startSequencer(ctx); err != nil {
+		return err
+	}
+	if err := o.startBatcher(ctx); err != nil {
+		return err
+	}
+	if err := o.resumeConductors(ctx, replaced); err != nil {
+		return err
+	}
+	return o.amend(func(p *plan) { *p = plan{} })
+}
+
+// completeReplacement reports whether the node is on a new branch. It is not if the agent has given the order up.
+func (o *Obeyer) completeReplacement(ctx context.Context) (replaced bool, err error) {
+	if o.plan.Recipe == nil {
+		return false, nil
+	}
+	order := o.plan.Order
+	if stays, err := o.node.OnBranch(ctx, order.FirstReplaced); stays || err != nil {
+		return false, err
+	}
+	head, err := o.node.Head(ctx)
+	switch {
+	case err != nil:
+		return false, err
+	case head == order.RebuildOn:
+		return true, o.replace(ctx)
+	case head.Number < order.RebuildOn.Number: // A sequencer that started there would roll sound blocks back.
+		return false, fmt.Errorf("waiting for the node to catch up with %v", order.RebuildOn)
+	}
+	return true, nil
+}

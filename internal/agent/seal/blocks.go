@@ -1,0 +1,87 @@
+package seal
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"strconv"
+	"strings"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/agent/engine"
+)
+
+// noteForkchoice learns which block the node begins to build, and which it has published.
+func (g *Guard) noteForkchoice(c call, result json.RawMessage) {
+	var recipe engine.Recipe
+	c.param(0, &recipe.Choice)
+	c.param(1, &recipe.Attributes)
+	var begun struct{ PayloadID string }
+	if json.Unmarshal(result, &begun) == nil && begun.PayloadID != "" && recipe.Attributes != nil {
+		g.building.Add(begun.PayloadID, recipe)
+	}
+	if block, found := g.sealed.Get(recipe.Choice.Head); found {
+		g.sealed.Remove(block.Hash)
+		select {
+		case g.published <- block:
+		default: // The block still falls with its sources, once its receipts are read.
+		}
+	}
+}
+
+// recipeOf returns what the sequencer asked for, unless that was before the agent's start.
+func (g *Guard) recipeOf(getPayload call) (recipe engine.Recipe, known bool) {
+	var id string
+	getPayload.param(0, &id)
+	return g.building.Get(id)
+}
+
+// maySeal judges the block that a call of engine_getPayload gave.
+func (g *Guard) maySeal(ctx context.Context, c call, envelope json.RawMessage) bool {
+	payload, err := engine.ParsePayload(envelope)
+	if err == nil {
+		// The sequencer builds blocks from batches by the same calls. Their transactions are forced, and must pass.
+		recipe, _ := g.recipeOf(c)
+		err = g.check(ctx, payload, len(recipe.Attributes.Forced()))
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if err == nil {
+		g.emptiedInARow = 0
+		return true
+	}
+	g.emptiedInARow, g.emptiedFor = g.emptiedInARow+1, err
+	g.emptied.Add(1)
+	g.logger.Warn("the next block gets only its deposits", "reason", err)
+	g.evict("a block could not be sealed: " + err.Error())
+	return false
+}
+
+// withoutPool answers a call of engine_getPayload with the same block, less what came from the pool.
+func (g *Guard) withoutPool(ctx context.Context, c call) reply {
+	payload, err := g.buildAgain(ctx, c)
+	if err != nil {
+		refusal := &api.Error{Code: codeUnknownPayload, Message: "the block's messages may not be sealed, and " + err.Error()}
+		return reply{Version: "2.0", ID: c.ID, Error: refusal}
+	}
+	return reply{Version: "2.0", ID: c.ID, Result: payload.Envelope}
+}
+
+func (g *Guard) buildAgain(ctx context.Context, c call) (_ *engine.Payload, err error) {
+	recipe, known := g.recipeOf(c)
+	if !known {
+		return nil, errors.New("the agent did not see it begun")
+	}
+	if recipe.Version, err = strconv.Atoi(strings.TrimPrefix(c.Method, getPayloadPrefix)); err != nil {
+		return nil, err
+	}
+	head, err := g.node.Head(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if head.Hash != recipe.Choice.Head { // To build there again would move the head back.
+		return nil, errors.New("its parent is no longer the head")
+	}
+	recipe.Choice = engine.Forkchoice{Head: head.Hash} // The safe and the finalized head may have risen since.
+	return g.node.Build(ctx, recipe)
+}

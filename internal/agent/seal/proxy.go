@@ -1,0 +1,180 @@
+// Package seal is the part of an agent that stands on the Engine API, between a stock sequencer and its node.
+// It does what the client's BeforeSeal and DeclareLinks do for a sequencer that has code for Belay.
+//
+// When the sequencer fetches a block that the node has built, the agent checks that block's messages. If they may not
+// be sealed, the sequencer gets the same block with only its deposits. So the chain goes on, even while Belay is down.
+package seal
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/common/lru"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/agent/engine"
+	"github.com/meridian-network/belay/internal/agent/upstream"
+	"github.com/meridian-network/belay/internal/agentlink"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/message"
+)
+
+const (
+	forkchoicePrefix, getPayloadPrefix = "engine_forkchoiceUpdatedV", "engine_getPayloadV"
+	// codeUnknownPayload is the Engine API's error at which a sequencer begins its block anew.
+	codeUnknownPayload = -38001
+	// remembered bounds the blocks that are being built, and those whose links are yet to be declared.
+	remembered = 16
+	// troubleAfterEmptied is how many blocks in a row must lose their transactions before an operator is told.
+	troubleAfterEmptied = 10
+)
+
+// Guard serves the Engine API to one sequencer.
+type Guard struct {
+	chain     message.ChainID
+	blockTime time.Duration
+	minLevel  api.Level
+	hasKey    bool
+	belay     *client.Client
+	node      *engine.Node
+	logger    *slog.Logger
+	// evict makes the pool drop its cross-chain transactions, or else the next block would have them again.
+	evict func(why string)
+	// forward passes the sequencer's own token on, so only those whom the node lets in get anything done.
+	forward httputil.ReverseProxy
+
+	// building has a recipe for each payload ID, and sealed has the blocks that passed and are not yet the head.
+	building  *lru.Cache[string, engine.Recipe]
+	sealed    *lru.Cache[common.Hash, checkedBlock]
+	published chan checkedBlock
+
+	passed, emptied, declared atomic.Uint64
+	mu                        sync.Mutex
+	emptiedInARow             int
+	emptiedFor                error
+}
+
+// New returns the guard of an agent whose configuration has engine.listen.
+func New(cfg *config.Agent, belay *client.Client, node *engine.Node, evict func(string), logger *slog.Logger) (*Guard, error) {
+	target, err := url.Parse(cfg.Engine.URL)
+	if err != nil {
+		return nil, err
+	}
+	return &Guard{
+		chain: cfg.Chain, blockTime: cfg.BlockTime, minLevel: cfg.Engine.MinLevel, hasKey: cfg.Belay.Key != "",
+		belay: belay, node: node, logger: logger, evict: evict,
+		forward: httputil.ReverseProxy{
+			Rewrite: func(r *httputil.ProxyRequest) {
+				r.Out.URL, r.Out.Host = new(*target), ""
+				r.Out.Header.Set("Accept-Encoding", "identity")
+			},
+			ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		},
+		building: lru.NewCache[string, engine.Recipe](remembered), sealed: lru.NewCache[common.Hash, checkedBlock](remembered),
+		published: make(chan checkedBlock, remembered),
+	}, nil
+}
+
+// Report adds this part to the agent's status. It never waits.
+func (g *Guard) Report(status *agentlink.Status) {
+	status.Parts.Engine = &api.AgentEngine{
+		Passed: hexutil.Uint64(g.passed.Load()), Emptied: hexutil.Uint64(g.emptied.Load()),
+		Declared: hexutil.Uint64(g.declared.Load()),
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.emptiedInARow >= troubleAfterEmptied {
+		status.Troubles = append(status.Troubles, "its chain's blocks have only deposits: "+g.emptiedFor.Error())
+	}
+}
+
+type call struct {
+	ID     json.RawMessage   `json:"id"`
+	Method string            `json:"method"`
+	Params []json.RawMessage `json:"params"`
+}
+
+func (c call) guarded() bool {
+	return strings.HasPrefix(c.Method, forkchoicePrefix) || strings.HasPrefix(c.Method, getPayloadPrefix)
+}
+
+// param leaves into as it is if the call has no such parameter. The node has accepted the call, so it is well formed.
+func (c call) param(i int, into any) {
+	if i < len(c.Params) {
+		_ = json.Unmarshal(c.Params[i], into)
+	}
+}
+
+type reply struct {
+	Version string          `json:"jsonrpc"`
+	ID      json.RawMessage `json:"id"`
+	Result  json.RawMessage `json:"result,omitempty"`
+	Error   *api.Error      `json:"error,omitempty"`
+}
+
+// ServeHTTP passes a request to the node. It refuses any form in which a payload could get by unread.
+func (g *Guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Header.Get("Upgrade") != "" {
+		http.Error(w, "the agent serves the Engine API over HTTP only", http.StatusBadRequest)
+		return
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, upstream.MaxBytes))
+	var single call
+	var batch []call
+	if err == nil && json.Unmarshal(body, &single) != nil {
+		err = json.Unmarshal(body, &batch)
+	}
+	if err != nil || slices.ContainsFunc(batch, call.guarded) {
+		http.Error(w, "want JSON-RPC, with no engine_forkchoiceUpdated or engine_getPayload in a batch", http.StatusBadRequest)
+		return
+	}
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	forward := g.forward
+	if single.guarded() {
+		forward.ModifyResponse = func(response *http.Response) error { return g.intercept(r.Context(), single, response) }
+	}
+	forward.ServeHTTP(w, r)
+}
+
+// intercept reads the node's reply to a guarded call, and may put another in its place.
+func (g *Guard) intercept(ctx context.Context, c call, response *http.Response) error {
+	if response.StatusCode != http.StatusOK {
+		return nil
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, upstream.MaxBytes))
+	if err != nil {
+		return err
+	}
+	var got reply
+	if err := json.Unmarshal(body, &got); err != nil {
+		return err
+	}
+	switch {
+	case got.Error != nil:
+	case strings.HasPrefix(c.Method, forkchoicePrefix):
+		g.noteForkchoice(c, got.Result)
+	case !g.maySeal(ctx, c, got.Result):
+		if body, err = json.Marshal(g.withoutPool(ctx, c)); err != nil {
+			return err
+		}
+	}
+	response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	response.Header.Set("Content-Length", strconv.Itoa(len(body)))
+	return nil
+}

@@ -1,0 +1,85 @@
+package agenttest
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/test/optest"
+)
+
+// Belay is a validator that tells an agent what a test wants it to.
+type Belay struct {
+	*optest.Server
+	Client *client.Client
+
+	mu     sync.Mutex
+	script Script
+}
+
+// Script is what a [Belay] says, and what it has been told.
+type Script struct {
+	// Gate and Answer get the number of the last of Notices. Answer is for every check.
+	Gate    api.Gate
+	Answer  api.Answer
+	Notices []api.Notice
+	// Blocks has reports by the hash or the number, in hex.
+	Blocks   map[string]api.BlockReport
+	Checks   []api.Check
+	Declared []api.Declaration
+}
+
+// Notify adds a notice.
+func (s *Script) Notify(falls ...api.Fall) {
+	s.Notices = append(s.Notices, api.Notice{Number: hexutil.Uint64(len(s.Notices) + 1), Chains: falls})
+}
+
+// NewBelay starts a validator. At first it calls every message valid at cross-unsafe.
+func NewBelay(t testing.TB) *Belay {
+	t.Helper()
+	b := &Belay{script: Script{
+		Answer: api.Answer{Verdict: api.Valid, Level: api.CrossUnsafe}, Blocks: map[string]api.BlockReport{},
+	}}
+	b.Server = optest.Serve(t, b.handle)
+	var err error
+	if b.Client, err = client.New([]string{b.URL}, client.Options{JSON: true}); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(b.Client.Close)
+	return b
+}
+
+// With lets a test read or change the script.
+func (b *Belay) With(use func(*Script)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	use(&b.script)
+}
+
+func (b *Belay) handle(c optest.Call) (any, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	s := &b.script
+	notice := hexutil.Uint64(len(s.Notices))
+	switch c.Method {
+	case "belay_gate":
+		gate := s.Gate
+		gate.Notice, gate.SourcesNotice, gate.Halts = notice, notice, append([]api.Halt{}, gate.Halts...)
+		return gate, nil
+	case "belay_check":
+		s.Checks, s.Answer.Notice = append(s.Checks, optest.Param[api.Check](c, 0)), notice
+		return s.Answer, nil
+	case "belay_notices":
+		return slices.Clone(s.Notices[optest.Param[hexutil.Uint64](c, 0):]), nil
+	case "belay_block":
+		return s.Blocks[optest.Param[string](c, 1)], nil
+	case "belay_declareLinks":
+		s.Declared = append(s.Declared, optest.Param[api.Declaration](c, 1))
+		return nil, nil
+	}
+	return nil, optest.ErrNoMethod
+}
