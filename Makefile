@@ -13,6 +13,11 @@ build:
 demo: build
 	bin/meridian up
 
+# Three chains on go-ethereum, with no code for Belay, through finality, a rollback and a halt. The first run builds geth.
+.PHONY: demo-stock
+demo-stock:
+	go test -v -count 1 -timeout 30m -run '^TestStockRollups$$' ./test/e2e
+
 TEST_INPUTS := needs examples/viem/node_modules contracts/node_modules clients/typescript/dist
 # Kinds of test run side by side, if there are cores for that.
 SIDE_BY_SIDE = $(MAKE) --keep-going --output-sync=target --jobs=$(shell echo $$((($$(nproc) + 7) / 8)))

@@ -205,22 +205,25 @@ func (g *geth) seal(timestamp uint64, calls ...call) (b block) {
 		if len(receipt.Logs) == 0 {
 			continue
 		}
-		log := receipt.Logs[0]
-		position := message.Position{ChainID: g.id, BlockNumber: log.BlockNumber, Timestamp: timestamp, LogIndex: uint32(log.Index)}
-		var topics []byte
-		for _, topic := range log.Topics {
-			topics = append(topics, topic[:]...)
-		}
 		b.transactions = append(b.transactions, receipt.TxHash)
-		b.messages = append(b.messages, message.Message{
-			Identifier:  message.Identifier{Origin: log.Address, Position: position},
-			PayloadHash: crypto.Keccak256Hash(topics, log.Data),
-		})
+		b.messages = append(b.messages, g.messageOf(receipt.Logs[0], timestamp))
 	}
 	for _, replica := range g.replicas {
 		replica.take(g.wholeBlock(b.Number))
 	}
 	return b
+}
+
+func (g *geth) messageOf(log *types.Log, timestamp uint64) message.Message {
+	position := message.Position{ChainID: g.id, BlockNumber: log.BlockNumber, Timestamp: timestamp, LogIndex: uint32(log.Index)}
+	var topics []byte
+	for _, topic := range log.Topics {
+		topics = append(topics, topic[:]...)
+	}
+	return message.Message{
+		Identifier:  message.Identifier{Origin: log.Address, Position: position},
+		PayloadHash: crypto.Keccak256Hash(topics, log.Data),
+	}
 }
 
 // sign takes turns among three types of transaction, whose receipts are encoded differently.

@@ -41,7 +41,7 @@ func newNetwork(t *testing.T) *network { return newNetworkWith(t, deployInbox(90
 func newNetworkWith(t *testing.T, first ...call) *network {
 	n := &network{t: t, subnet: loopback.Subnet(t), dir: filepath.Join(t.TempDir(), "cluster"), now: uint64(time.Now().Unix()) - 1000}
 	n.meanwhile = func() {}
-	n.bin = meridiantest.Build(t, "./examples/rebuild")
+	n.bin = meridiantest.Build(t)
 	n.settlement = startGeth(t, 900, n.subnet+"100", "eth,debug")
 	n.settlement.finalize(n.seal(n.settlement, first...).Block)
 	n.one = startGeth(t, 901, n.subnet+"101", "eth,debug")
@@ -123,11 +123,18 @@ func (n *network) command(status int, says string, args ...any) {
 	})
 }
 
-// obey starts the example program that rebuilds a chain.
+// obey starts an agent that only rebuilds its chain.
 func (n *network) obey(chain *geth) daemon {
-	d := start(n.t, n.program("rebuild", "-belay", "http://"+n.validator(1)+",http://"+n.validator(2),
-		"-node", chain.httpURL(), "-engine", chain.engineURL(), "-jwt-secret", chain.secretFile))
-	d.says(n.t, "follows the notices")
+	file := filepath.Join(n.t.TempDir(), "agent.yaml")
+	must(n.t, os.WriteFile(file, fmt.Appendf(nil, `
+chain: %v
+node: %s
+belay: {urls: ["http://%s", "http://%s"]}
+engine: {url: %q, jwt_secret_file: %q, plain_geth: true}
+obey: {inbox: true}
+`, chain.id, chain.httpURL(), n.validator(1), n.validator(2), chain.engineURL(), chain.secretFile), 0o600))
+	d := start(n.t, n.program("belay", "agent", "--config", file))
+	d.says(n.t, "obeying Belay")
 	return d
 }
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/internal/base/format"
 	"github.com/meridian-network/belay/internal/config"
 )
@@ -87,5 +89,23 @@ func TestAFolderThatIsInUseOrOfALaterReleaseIsRefused(t *testing.T) {
 	r.must(os.WriteFile(r.file(), []byte(`{"format":2,"height":[]}`), 0o600))
 	if _, err := r.open(); !errors.Is(err, format.ErrLater) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestABlockThatIsBeingReplacedIsWithheldWhateverItsAge(t *testing.T) {
+	r := newRig(t)
+	blocks, batcher := r.build(3), opBatcher{rig: r}
+	r.pass(hold)
+	if !r.proxy.Withhold(blocks[1].Number, blocks[1].Time) {
+		t.Error("a block that nobody has asked for counts as sent")
+	}
+	batcher.wantThrough(blocks[0])
+	if r.load(blocks[1].Number) != (common.Hash{}) || r.proxy.released.raise(blocks[1].Number) == nil {
+		t.Error("a withheld block is released")
+	}
+	r.proxy.StopWithholding()
+	batcher.wantThrough(blocks[2])
+	if r.proxy.Withhold(blocks[1].Number, blocks[1].Time) {
+		t.Error("a block that the batcher has had counts as unsent")
 	}
 }

@@ -11,10 +11,10 @@ import (
 )
 
 // Chain one leaves two blocks whose batch then lands. It is sent back to the second, which is later than the block that it must leave.
-func TestTheRebuildExampleGoesBackToPostedBlocks(t *testing.T) {
+func TestAnAgentGoesBackToPostedBlocks(t *testing.T) {
 	n := startChains(t)
 	n.startValidators()
-	example := n.obey(n.one)
+	agent := n.obey(n.one)
 	first := n.one.seal(n.now+1, send(n.two, "first"))
 	second := n.one.seal(n.now+2, send(n.two, "second"))
 	n.now += 2
@@ -26,17 +26,17 @@ func TestTheRebuildExampleGoesBackToPostedBlocks(t *testing.T) {
 
 	n.seal(n.settlement, post(n.one, n.one.genesis, first, second))
 	n.notice(2)
-	for deadline := time.Now().Add(15 * time.Second); !strings.Contains(example.output(), "rebuilt on "+second.String()); time.Sleep(100 * time.Millisecond) {
+	for deadline := time.Now().Add(15 * time.Second); !strings.Contains(agent.output(), "rebuilt on "+second.String()); time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("the example has not rebuilt on %v. It said:\n%s", second.Block, example.output())
+			t.Fatalf("the agent has not rebuilt on %v. It said:\n%s", second.Block, agent.output())
 		}
 	}
 }
 
-func TestTheRebuildExampleLeavesNoSafeBlockOnTheBranchThatWent(t *testing.T) {
+func TestAnAgentLeavesNoSafeBlockOnTheBranchThatWent(t *testing.T) {
 	n := startChains(t)
 	n.startValidators()
-	example := n.obey(n.one)
+	agent := n.obey(n.one)
 	posted := n.seal(n.one, send(n.two, "posted"))
 	n.reaches(api.CrossUnsafe, posted.messages[0])
 	n.one.rewind(n.one.genesis)
@@ -48,7 +48,7 @@ func TestTheRebuildExampleLeavesNoSafeBlockOnTheBranchThatWent(t *testing.T) {
 
 	n.seal(n.settlement, post(n.one, n.one.genesis, posted))
 	n.notice(2)
-	example.says(t, "rebuilt on "+posted.String())
+	agent.says(t, "rebuilt on "+posted.String())
 	if safe := n.one.blockAt("safe"); safe != n.one.genesis {
 		t.Errorf("the node calls %v safe, and has left %v", safe, rival.Block)
 	}
