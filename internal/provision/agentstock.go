@@ -27,14 +27,16 @@ func (a *Agent) ActForSequencer(clusterDir, engineURL string) error {
 	if err != nil {
 		return err
 	}
-	cfg, chains := &a.Config, members[len(members)-1].Network.Chains
+	newest := members[len(members)-1]
+	cfg, chains := &a.Config, newest.Network.Chains
+	defer newest.References.Contract(&cfg.RollupNode) // Its URL may hold a secret.
 	i := slices.IndexFunc(chains, func(c config.Chain) bool { return c.ID == cfg.Chain })
 	if i < 0 {
 		return fmt.Errorf("the newest validator's file in %s has no chain %v", clusterDir, cfg.Chain)
 	}
 	cfg.Belay = new(config.AgentBelay)
 	for _, member := range members {
-		cfg.Belay.URLs = append(cfg.Belay.URLs, "http://"+member.Listen.RPC)
+		cfg.Belay.URLs = append(cfg.Belay.URLs, "http://"+member.PublicAddress())
 	}
 	slices.Sort(cfg.Belay.URLs)
 	cfg.Belay.URLs = slices.Compact(cfg.Belay.URLs)
@@ -61,10 +63,13 @@ func (a *Agent) ActForSequencer(clusterDir, engineURL string) error {
 	return nil
 }
 
-// rollupNodeBeside returns the one of a chain's op-nodes that shares a node's host, if the chain has any.
+// rollupNodeBeside returns the op-node that drives a node, if the chain has any. Among several it goes by the host.
 func rollupNodeBeside(chain config.Chain, node string) (string, error) {
 	if len(chain.RollupNodes) == 0 {
 		return "", nil
+	}
+	if len(chain.RollupNodes) == 1 && slices.Equal(chain.URLs(), []string{node}) {
+		return chain.RollupNodes[0], nil
 	}
 	elsewhere := func(rollup string) bool { return hostOf(rollup) != hostOf(node) }
 	if near := slices.DeleteFunc(slices.Clone(chain.RollupNodes), elsewhere); len(near) == 1 {

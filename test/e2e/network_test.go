@@ -60,8 +60,17 @@ func (n *network) startValidators() {
 	n.initAndServe("--settlement", n.settlement.wsURL(), "--chain", n.one.wsURL(), "--chain", n.two.wsURL(), "--chain", n.three.httpURL())
 }
 
-// initAndServe does as an operator would: init, doctor, serve.
+// initAndServe starts a cluster and its agents, and waits until all is well.
 func (n *network) initAndServe(nodes ...any) {
+	n.startCluster(nodes...)
+	n.startAgents()
+	for i := range 3 {
+		n.until(func() error { _, err := run(n.program("belay", "status", "--config", n.config(i))); return err })
+	}
+}
+
+// startCluster does as an operator would: init, doctor, serve.
+func (n *network) startCluster(nodes ...any) {
 	t := n.t
 	sure(run(n.program("belay", append([]any{"init", n.dir, "--inbox", batchInbox, "--voter", fmt.Sprintf("%[1]s1,%[1]s2,%[1]s3", n.subnet)}, nodes...)...)))
 	n.command(0, "the anchor matches", "doctor")
@@ -72,10 +81,6 @@ func (n *network) initAndServe(nodes ...any) {
 		urls = append(urls, "http://"+n.validator(i))
 	}
 	n.belay = n.client(urls...)
-	n.startAgents()
-	for i := range 3 {
-		n.until(func() error { _, err := run(n.program("belay", "status", "--config", n.config(i))); return err })
-	}
 }
 
 func (n *network) client(urls ...string) *client.Client {

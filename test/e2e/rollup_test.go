@@ -58,12 +58,12 @@ func (n *network) startAgent(r *rollup, folder string, edits ...string) {
 	start(n.t, n.program("belay", "agent", "--config", file)).says(n.t, "obeying Belay")
 }
 
-func (n *network) startSequencersAgent(r *rollup) {
+func (n *network) startSequencersAgent(r *rollup, edits ...string) {
 	key := sure(n.program("belay", "keys", "issue", fmt.Sprint("agent-", r.id), "--chain", r.id, "--config", n.config(0)).Output())
-	n.startAgent(r, fmt.Sprint("agent-", r.id),
-		"belay:", "rollup_node: "+r.node.URL+"\nbelay:\n  key: "+strings.TrimSpace(string(key)),
+	n.startAgent(r, fmt.Sprint("agent-", r.id), append(edits,
+		"belay:", "belay:\n  key: "+strings.TrimSpace(string(key)),
 		"sole_source: false", "sole_source: true\n  hold: 1ms",
-		"dry_run: true", "batch_wait: 100ms\n  batcher: "+r.batcher.URL)
+		"dry_run: true", "batch_wait: 100ms\n  batcher: "+r.batcher.URL)...)
 }
 
 // sealNext has the sequencer make its next block, unless it is stopped.

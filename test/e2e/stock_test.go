@@ -25,13 +25,14 @@ func TestStockRollups(t *testing.T) {
 		flags = append(flags, "--sequencer", r.wsURL(), "--derived", r.id, "--block-time", fmt.Sprint(r.id, "=2s"),
 			"--agent", fmt.Sprint(r.id, "=", r.host), "--engine", fmt.Sprint(r.id, "=", r.engineAPI))
 	}
-	n.initAndServe(append(flags, "--chain", replica.wsURL())...) // Both of chain 902's nodes must concur.
+	// Both nodes of 902 must concur, and Belay reads their safe tag. For the other chains it asks their op-nodes.
+	n.startCluster(append(flags, "--chain", replica.wsURL(), "--chain", one.node.URL, "--chain", three.node.URL)...)
 	sure(run(n.program("belay", "init", "agent", n.dir, replica.host, "--replica",
 		"--node", replica.wsURL(), "--engine", replica.engineAPI, "--rollup-node", replica.node.URL)))
 	n.startAgent(replica, "agent-902-"+replica.host)
-	for _, r := range all {
-		n.startSequencersAgent(r)
-	}
+	n.startSequencersAgent(one)
+	n.startSequencersAgent(two, "receipts: true", "receipts: true\nrollup_node: "+two.node.URL)
+	n.startSequencersAgent(three)
 	n.now = uint64(time.Now().Unix()) + 1 // An agent gives no word on blocks that are dated before its start.
 
 	relay := func(text string) (h hops) {
@@ -107,7 +108,9 @@ func TestStockRollups(t *testing.T) {
 		}
 		return nil
 	})
-	sure(run(n.program("belay", "resume", 1, "--config", n.config(0))))
+	var halts []api.Halt
+	n.until(func() (err error) { halts, err = n.belay.Halts(t.Context()); return err })
+	sure(run(n.program("belay", "resume", uint64(halts[0].Number), "--config", n.config(0))))
 	n.until(func() error {
 		n.transact(two, consume(m), m)
 		status, err := n.belay.Status(t.Context())

@@ -157,7 +157,7 @@ func (f *failsafe) review(ctx context.Context) error {
 	gate, err := f.belay.Gate(ctx, f.chain)
 	var why string
 	if err == nil {
-		f.noteHalts(gate.Halts)
+		f.noteHalt(whollyHalted(f.chain, gate))
 		why, err = f.withdrawal(ctx, taken, gate)
 	}
 	if why != "" {
@@ -176,8 +176,11 @@ func (f *failsafe) review(ctx context.Context) error {
 	return err
 }
 
-func (f *failsafe) noteHalts(halts []api.Halt) {
-	halted := slices.ContainsFunc(halts, func(halt api.Halt) bool { return halt.CoversAllTo(f.chain) })
+func whollyHalted(chain message.ChainID, gate api.Gate) bool {
+	return slices.ContainsFunc(gate.Halts, func(halt api.Halt) bool { return halt.CoversAllTo(chain) })
+}
+
+func (f *failsafe) noteHalt(halted bool) {
 	if wasHalted := f.halted.Swap(halted); halted && !wasHalted {
 		f.raise("the chain is halted")
 	}

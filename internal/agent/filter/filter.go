@@ -148,7 +148,7 @@ func (f *Filter) ask(ctx context.Context, entries []common.Hash, safety string, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, replyWithin)
 	defer cancel()
-	answer, err := f.belay.Check(ctx, api.Check{
+	answer, err := f.answer(ctx, api.Check{
 		AccessList: entries, MinLevel: level, WaitMS: hexutil.Uint64(maxHold.Milliseconds()),
 		Executing: api.Executing{ChainID: f.chain, Timestamp: *at.Timestamp, Timeout: at.Timeout},
 	})
@@ -156,9 +156,22 @@ func (f *Filter) ask(ctx context.Context, entries []common.Hash, safety string, 
 		return refusal{api.CodeRetry, "retry: Belay gave no answer: " + err.Error()}
 	}
 	if answer.Verdict != api.Valid {
-		answer.HaltedAltogether = answer.Reason == api.ReasonHalted && f.failsafe.halted.Load()
 		return refusal{int(opstack.Code(answer)), fmt.Sprintf("%s: %s", answer.Verdict, answer.Reason)}
 	}
 	f.failsafe.admit(claims, answer)
 	return nil
+}
+
+// answer asks Belay. An empty list is a probe, which belay_check does not take: it is valid unless the chain is halted.
+func (f *Filter) answer(ctx context.Context, check api.Check) (api.Answer, error) {
+	if len(check.AccessList) > 0 {
+		answer, err := f.belay.Check(ctx, check)
+		answer.HaltedAltogether = answer.Reason == api.ReasonHalted && f.failsafe.halted.Load()
+		return answer, err
+	}
+	gate, err := f.belay.Gate(ctx, f.chain)
+	if whollyHalted(f.chain, gate) {
+		return api.Answer{Verdict: api.Retry, Reason: api.ReasonHalted, HaltedAltogether: true}, nil
+	}
+	return api.Answer{Verdict: api.Valid}, err
 }
