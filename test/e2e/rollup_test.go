@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/meridian-network/belay/api"
@@ -76,6 +77,14 @@ func (r *rollup) sealNext(timestamp uint64) (optest.Sealed, bool) {
 	return sealed, err == nil
 }
 
+// signNaming signs the user's next transaction, with some entries for the inbox in its access list.
+func (g *geth) signNaming(c call, entries []common.Hash) *types.Transaction {
+	return types.MustSignNewTx(userKey, types.LatestSignerForChainID(new(big.Int).SetBytes(g.id[:])), &types.AccessListTx{
+		Nonce: sure(g.NonceAt(g.t.Context(), user, nil)), To: c.to, Data: c.input, Gas: 200_000, GasPrice: big.NewInt(100e9),
+		AccessList: types.AccessList{{Address: message.Inbox, StorageKeys: entries}},
+	})
+}
+
 // offer gives the pool a transaction. Its access list names the message that it consumes, if any.
 func (r *rollup) offer(now uint64, c call, consumed ...message.Message) (*types.Transaction, error) {
 	var claims []message.Claim
@@ -83,10 +92,7 @@ func (r *rollup) offer(now uint64, c call, consumed ...message.Message) (*types.
 		claims = append(claims, m.Claim())
 	}
 	entries := message.AccessList(claims...)
-	tx := types.MustSignNewTx(userKey, types.LatestSignerForChainID(new(big.Int).SetBytes(r.id[:])), &types.AccessListTx{
-		Nonce: sure(r.NonceAt(r.t.Context(), user, nil)), To: c.to, Data: c.input, Gas: 200_000, GasPrice: big.NewInt(100e9),
-		AccessList: types.AccessList{{Address: message.Inbox, StorageKeys: entries}},
-	})
+	tx := r.signNaming(c, entries)
 	return tx, r.pool.Offer(sure(tx.MarshalBinary()), entries, now)
 }
 

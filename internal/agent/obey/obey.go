@@ -30,6 +30,9 @@ const (
 	idlePace, busyPace = time.Second, 100 * time.Millisecond
 	// troubleAfter is how long passes must fail before an operator is told.
 	troubleAfter = 3 * time.Second
+	// giveUpAfter is how long, beyond batch_wait, the agent may hold the chain up without moving its head.
+	// It then lets the chain go on. Once the block is posted, the chain's own consensus replaces it.
+	giveUpAfter = 5 * time.Minute
 )
 
 // Holdback is the agent's proxy for the batcher.
@@ -53,6 +56,8 @@ type Obeyer struct {
 	file *planFile
 	plan plan
 	wait batchWait
+	// heldSince, unless zero, is since when the agent has held the chain up for a block that is still in place.
+	heldSince time.Time
 	// resetAt is when the rollup node was last told to reset, or zero if the head has been moved since.
 	resetAt time.Time
 	// left is the last block that the agent chose not to replace, and leftFor says why. That is nil in a dry run.
@@ -81,6 +86,9 @@ func Open(
 		o.conductors = append(o.conductors, upstream.New(url))
 	}
 	o.file, o.plan, err = openPlan(cfg.DataDir)
+	if o.plan.begun() {
+		o.heldSince = time.Now()
+	}
 	return o, err
 }
 
@@ -120,7 +128,7 @@ func (o *Obeyer) pass(ctx context.Context) error {
 	order, unknown := o.orders.current(ctx)
 	if unknown != nil {
 		// Once the node has left the block, starting the chain again must not wait for Belay.
-		if o.hasLeftBlock(ctx) {
+		if o.hasLeftBlock(ctx) || o.overdue() {
 			return errors.Join(o.finish(ctx), unknown)
 		}
 		return unknown
@@ -130,6 +138,9 @@ func (o *Obeyer) pass(ctx context.Context) error {
 	}
 	if order.FirstReplaced != o.left {
 		err := o.carryOut(ctx, *order)
+		if err != nil && o.overdue() {
+			err = fmt.Errorf("%w in time: %w", engine.ErrIrreplaceable, err)
+		}
 		if errors.Is(err, engine.ErrIrreplaceable) {
 			o.left, o.leftFor = order.FirstReplaced, fmt.Errorf("block %v must go, but %w", order.FirstReplaced, err)
 		} else if err != nil {
@@ -140,6 +151,10 @@ func (o *Obeyer) pass(ctx context.Context) error {
 		return errors.Join(o.leftFor, o.finish(ctx))
 	}
 	return o.finish(ctx)
+}
+
+func (o *Obeyer) overdue() bool {
+	return !o.heldSince.IsZero() && time.Since(o.heldSince) >= o.config.BatchWait+giveUpAfter
 }
 
 func (o *Obeyer) hasLeftBlock(ctx context.Context) bool {

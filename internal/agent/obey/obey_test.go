@@ -206,6 +206,22 @@ func TestANodeThatStaysPutIsFoundOutAndADryRunEndsTheStop(t *testing.T) {
 	r.wantRunningOn(r.oldHead.Block())
 }
 
+func TestNoFailureHoldsTheChainUpForEver(t *testing.T) {
+	for name, belay := range map[string]optest.Interceptor{"Belay is up": nil, "Belay is down": optest.Down} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, func(r *rig) { r.standsStill.Store(true) })
+			r.heldUpBy("to pass settlement's block")
+			r.belay.Intercept(belay)
+			r.restart()
+			r.obeyer.heldSince = r.obeyer.heldSince.Add(-giveUpAfter - time.Second)
+			if r.obeyer.pass(t.Context()) == nil {
+				t.Error("the agent reports no failure")
+			}
+			r.wantRunningOn(r.oldHead.Block())
+		})
+	}
+}
+
 func TestAnOrderThatIsTakenBackEndsTheStop(t *testing.T) {
 	r := newRig(t, func(r *rig) { r.config.Obey.BatchWait = time.Hour })
 	r.heldUpBy("what the batcher has sent")

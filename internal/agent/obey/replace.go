@@ -25,6 +25,9 @@ func (o *Obeyer) carryOut(ctx context.Context, order order) error {
 		o.rebuilds.Add(1)
 		return nil
 	}
+	if o.heldSince.IsZero() {
+		o.heldSince = time.Now()
+	}
 	unsent := o.holdback != nil && o.holdback.Withhold(order.FirstReplaced.Number, uint64(replaced.Timestamp))
 	if err := o.stopSequencer(ctx, unsent); err != nil {
 		return err
@@ -88,6 +91,7 @@ func (o *Obeyer) replace(ctx context.Context) error {
 	if err := o.node.Adopt(ctx, payload); err != nil {
 		return err
 	}
+	o.heldSince = time.Time{}
 	o.rebuilds.Add(1)
 	o.logger.Info(fmt.Sprint("rebuilt on ", order.RebuildOn), "replaced", order.FirstReplaced, "with", payload.Block)
 	return nil
@@ -116,6 +120,7 @@ func (o *Obeyer) finish(ctx context.Context) error {
 	if err := o.resumeConductors(ctx, replaced); err != nil {
 		return err
 	}
+	o.heldSince = time.Time{}
 	return o.amend(func(p *plan) { *p = plan{} })
 }
 
