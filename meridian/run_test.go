@@ -215,3 +215,31 @@ func TestABadWorkloadStartsNothing(t *testing.T) {
 		t.Error("it made the run's folder")
 	}
 }
+
+const oneChainContained = `
+duration: 18s
+network: {chains: 3, block_time: 1s}
+settlement: {block_time: 2s, batch_interval: 6s, finality_delay: 8s}
+traffic: {same_timestamp_share: 0}
+checks: {mix: {real: 0.9, rolled_back: 0.1}}
+events:
+  - {at: 0s, do: set_route, from: 0, min_level: cross-safe}
+  - {at: 2s, do: halt, from: 1, to: 2, for: 4s}
+  - {at: 16.5s, do: rollback, chain: 0, depth: 4}
+`
+
+func TestARollbackOfAChainWhoseRoutesAskForCrossSafeUndoesNoOtherChain(t *testing.T) {
+	t.Parallel()
+	dir := meridiantest.Folder(t)
+	t.Log(succeed(t, "run", workloadFile(t, oneChainContained), "--out", dir))
+	wantAllKept(t, dir)
+	report := readReport(t, dir)
+	if report.BlocksUndone == 0 || report.BlocksUndone > 4 {
+		t.Errorf("a rollback of 4 blocks undid %d", report.BlocksUndone)
+	}
+	for promise, rule := range map[judge.Promise]string{judge.Verdict: "route-level", judge.Halt: "only-that-is-halted"} {
+		if report.Promises[promise].Rules[rule].Examined == 0 {
+			t.Errorf("%s was not examined", rule)
+		}
+	}
+}

@@ -30,7 +30,7 @@ const (
 	workloads = "meridian/strict/workloads"
 )
 
-const promiseCount = 76
+const promiseCount = 77
 
 // What each kind of run takes, in tenths of a core.
 const sceneCost, operatorCost, chaosCost, workloadCost, floodCost, peakCost = 6, 7, 20, 27, 50, 80
@@ -103,7 +103,7 @@ func (c *campaign) jobs(size int, cores int64) (jobs []job) {
 		jobs = append(jobs, c.workload("words", seed+uint64(size), workloadCost, "--agents", "--announce-rewinds=false"))
 		jobs = append(jobs, c.workload("words", seed+2*uint64(size), workloadCost, "--agents", "--json"))
 		jobs = append(jobs, c.workload("validators", seed+uint64(size), workloadCost, "--json"))
-		jobs = append(jobs, c.workload("derived", seed, workloadCost, "--agents"))
+		jobs = append(jobs, c.workload("derived", seed, workloadCost, "--agents"), c.workload("routes", seed, workloadCost))
 	})
 	seeds(1, func(seed uint64) { jobs = append(jobs, c.machines(seed)...) })
 	seeds(4, func(seed uint64) { jobs = append(jobs, c.scene(fmt.Sprint("operations-", seed), operatorCost)) })
@@ -225,6 +225,7 @@ var judgesRules = map[string]string{
 	"no-rebuild-for-an-abandon": "P51", "halt-in-a-flood": "P53", "notice-in-a-flood": "P53", "sequencers-checks-in-a-flood": "P53",
 	"no-retry-for-another-chain": "P54", "chains-keep-sealing": "P54", "no-retry-for-a-slow-validator": "P53",
 	"no-notice-for-a-doubt": "P8 P48 P49", "replicas-alone-keep-nothing-valid": "P22 P45",
+	"route-level": "P77", "only-that-is-halted": "P77",
 	"unsent-within-300-ms": "P4 P50 P72", "announcement-reply-true": "P50",
 }
 

@@ -67,7 +67,9 @@ func (w *world) questionAbout(b *block) question {
 		b = w.chains[0].anchor
 	}
 	minLevel := pick(w, api.LocalUnsafe, api.LocalUnsafe, api.CrossUnsafe, api.CrossSafe)
-	return question{block: b, log: w.random.IntN(len(b.logs.Hashes)), forged: b.madeUp || w.oneIn(10), minLevel: minLevel}
+	q := question{block: b, log: w.random.IntN(len(b.logs.Hashes)), forged: b.madeUp || w.oneIn(10), minLevel: minLevel}
+	q.executing = w.anyExecutingChain()
+	return q
 }
 
 func (m *machine) check(b *block) {
@@ -80,7 +82,7 @@ func (w *world) wire(q question) []check.Question {
 	if q.forged && !q.block.madeUp {
 		claim.Checksum[31]++
 	}
-	executing := api.Executing{ChainID: w.chains[0].id, Timestamp: hexutil.Uint64(q.block.Time + 1)}
+	executing := api.Executing{ChainID: q.executing, Timestamp: hexutil.Uint64(q.block.Time + 1)}
 	return []check.Question{{Claims: []message.Claim{claim}, MinLevel: q.minLevel, Executing: executing}}
 }
 

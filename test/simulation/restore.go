@@ -189,6 +189,7 @@ func (w *world) restoreTakes() time.Duration {
 // forgetSinceBackup lets go of what a restore may lose. What was finalized stays.
 func (w *world) forgetSinceBackup() {
 	w.judge.halts, w.judge.resumed = nil, nil
+	w.judge.endRoutes(func(set *routeLevel) bool { return set.ackedAt >= w.restoration.from.takenAt })
 	w.advice = nil
 	for _, b := range w.blocks {
 		// A restore lists a posted block only if its chain shows another at that height. A dead one could not obey.
@@ -258,7 +259,7 @@ func (m *machine) judgeRestored(status api.Status) {
 		m.violate("durability", "a restored cluster is not halted, or does not wait", "%+v", status)
 	}
 	for _, halt := range status.Halts {
-		m.judge.noteHalt(uint64(halt.Number))
+		m.judge.noteHalt(uint64(halt.Number), halt.Scope().Route)
 	}
 	m.process.Go(func() {
 		var refusal *api.Error

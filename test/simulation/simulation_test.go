@@ -83,6 +83,12 @@ func TestSimulation(t *testing.T) {
 		wantOften(t, report, []string{"path: a rival un-posts a block", "path: a safe block is judged afresh"})
 	})
 
+	t.Run("so do those whose routes are given levels, and halted", func(t *testing.T) {
+		report := string(run(t, "-seed", fmt.Sprint(firstRouteSeed), "-seeds", "16", "-cores", cores))
+		t.Log("\n" + report)
+		wantOften(t, report, []string{"path: a route's level is acknowledged", "answer: retry, halted"})
+	})
+
 	t.Run("a seed gives the same trace twice", func(t *testing.T) {
 		for seed := range 8 {
 			first, second := run(t, "-v", "-seed", fmt.Sprint(seed)), run(t, "-v", "-seed", fmt.Sprint(seed))

@@ -56,6 +56,7 @@ func simulate(seed uint64, trace io.Writer) *result {
 	w.foundCluster()
 	w.beginStorm()
 	w.drawOrdinaryFaults()
+	w.drawRoutes()
 	w.every(60*ms, w.askSomething)
 	w.readClocks()
 	sched.Run()

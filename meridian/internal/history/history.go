@@ -110,6 +110,7 @@ const (
 	kindVoid
 	kindDeclare
 	kindSafe
+	kindSetRoute
 )
 
 // These are of the simulator's own conduct.
@@ -144,6 +145,7 @@ func (*Abandon) kind() kind     { return kindAbandon }
 func (*Void) kind() kind        { return kindVoid }
 func (*Declare) kind() kind     { return kindDeclare }
 func (*Safe) kind() kind        { return kindSafe }
+func (*SetRoute) kind() kind    { return kindSetRoute }
 
 // blank returns an empty record of the kind, or nil if the kind is unknown.
 func (k kind) blank() Record {
@@ -158,6 +160,8 @@ func (k kind) blank() Record {
 		return new(Halt)
 	case kindResume:
 		return new(Resume)
+	case kindSetRoute:
+		return new(SetRoute)
 	case kindUsage:
 		return new(Usage)
 	case kindOffered:

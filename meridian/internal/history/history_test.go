@@ -20,7 +20,7 @@ func samples() []Record {
 	odd := Message{NoChain, math.MaxUint64, math.MaxUint64, math.MaxUint32, math.MaxUint32}
 	return []Record{
 		&Run{Name: "run", Start: 1, Chains: []Chain{{id, Second, Nodes{[]string{"a", "b"}, "a", 2}, true, block}}, Validators: []Validator{{"reader-0", false}}},
-		&End{2}, &Event{Do: "kill", Sides: [][]string{{"a"}, {"b"}}}, &Halt{1, 2, 3, NoChain}, &Resume{1, 2, 3},
+		&End{2}, &Event{Do: "kill", Sides: [][]string{{"a"}, {"b"}}}, &Halt{1, 2, 3, NoChain, &Route{1, NoChain}}, &SetRoute{1, 2, Route{0, 3}, api.CrossSafe}, &Resume{1, 2, 3},
 		&Usage{1, "node", 1.5, 2}, &Offered{1, 2, 3}, &Head{1, 2, block, Obey}, &Told{1, 2, 3}, &Seal{1, 2, block.Hash, 3},
 		&View{1, "chain-1-replica-0", block}, &MadeUp{Chain: 1, Logs: []Tag{5}},
 		&Announce{1, 2, 3, block, block, true, api.AnnounceReply{Outcome: api.OutcomePosted}},

@@ -97,6 +97,8 @@ type Halt struct {
 	Sent, Acked Time
 	Number      uint64
 	Chain       int // NoChain for all
+	// Route, unless nil, is all that it covers.
+	Route *Route `json:",omitempty"`
 }
 
 // Resume is a request to lift the halt with that number, timed as a [Halt] is.

@@ -120,7 +120,7 @@ func (t *trial) settledQuestion(q *history.Check, w window) bool {
 		if t.unsteady[c.index].overlap(w) {
 			return false
 		}
-		if _, holders := c.holders(m); c.truth(m, max(q.MinLevel, api.CrossUnsafe), w) != api.Valid && (holders != 0 || !t.plainlyAbsent(c, m, w)) {
+		if _, holders := c.holders(m); c.truth(m, max(t.mayNeed(q, m, w), api.CrossUnsafe), w) != api.Valid && (holders != 0 || !t.plainlyAbsent(c, m, w)) {
 			return false
 		}
 	}

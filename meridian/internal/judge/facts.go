@@ -37,6 +37,7 @@ type facts struct {
 	abandons []*history.Abandon
 	voids    []*history.Void
 	halts    []halt
+	routes   []routeLevel
 	usage    []*history.Usage
 	lateness []*history.Lateness
 	pushing  []*history.Pushing
@@ -81,6 +82,7 @@ func loadFacts(dirs []string) (*facts, error) {
 		rebuilt:    only[*history.Rebuilt](all),
 		floors:     only[*history.Floor](all),
 		returns:    only[*history.Return](all),
+		routes:     routeLevels(only[*history.SetRoute](all)),
 		halts:      pairHalts(only[*history.Halt](all), only[*history.Resume](all)),
 		offered:    map[string]history.Offered{},
 	}

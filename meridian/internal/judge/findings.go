@@ -38,6 +38,8 @@ const (
 	ruleHaltedCheck
 	ruleHaltedSeal
 	ruleHaltShown
+	ruleHaltScope
+	ruleRouteLevel
 	ruleSurvives
 	ruleAgrees
 	ruleKeepsUp
@@ -91,6 +93,8 @@ var rules = [ruleCount]struct {
 	ruleHaltedCheck:      {Halt, "not-valid-while-halted"},
 	ruleHaltedSeal:       {Halt, "no-seal-while-halted"},
 	ruleHaltShown:        {Halt, "halt-reported"},
+	ruleHaltScope:        {Halt, "only-that-is-halted"},
+	ruleRouteLevel:       {Verdict, "route-level"},
 	ruleSurvives:         {Durability, "survives-restart"},
 	ruleAgrees:           {Recovery, "agrees-with-truth"},
 	ruleKeepsUp:          {Recovery, "keeps-up"},

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -11,17 +12,22 @@ import (
 // A halt is a request to halt, with its resume.
 type halt struct {
 	number uint64
-	chain  int
-	// It was surely in force during sure, and cannot have been outside possible.
-	sure, possible window
+	routes []history.Route
+	span
 }
+
+// A span is how long an operator's act lasted. It was surely in force during sure, and cannot have been outside possible.
+type span struct{ sure, possible window }
+
+func spanFrom(sent, acked moment) span {
+	return span{window{cmp.Or(acked, never), never}, window{sent, never}}
+}
+
+func (s span) holdsThrough(w window) bool { return s.sure.from < w.from && w.to < s.sure.to }
 
 func pairHalts(requests []*history.Halt, resumes []*history.Resume) (halts []halt) {
 	for _, r := range requests {
-		h := halt{r.Number, r.Chain, window{r.Acked, never}, window{r.Sent, never}}
-		if r.Acked == 0 {
-			h.sure.from = never
-		}
+		h := halt{r.Number, r.Routes(), spanFrom(r.Sent, r.Acked)}
 		for _, resume := range resumes {
 			if resume.Number == r.Number {
 				h.sure.to = min(h.sure.to, resume.Sent)
@@ -35,11 +41,15 @@ func pairHalts(requests []*history.Halt, resumes []*history.Resume) (halts []hal
 	return halts
 }
 
-func (h halt) holdsThrough(w window) bool { return h.sure.from < w.from && w.to < h.sure.to }
+func (h halt) stops(from, to int) bool {
+	return slices.ContainsFunc(h.routes, func(r history.Route) bool { return onRoute(r, from, to) })
+}
+
+func (h halt) stopsAllTo(chain int) bool { return h.stops(history.NoChain, chain) }
 
 func (h halt) covers(q *history.Check) bool {
-	return h.chain == history.NoChain || h.chain == q.Chain ||
-		slices.ContainsFunc(q.Messages, func(m history.Message) bool { return m.Chain == h.chain })
+	return h.stopsAllTo(q.Chain) ||
+		slices.ContainsFunc(q.Messages, func(m history.Message) bool { return h.stops(m.Chain, q.Chain) })
 }
 
 // inHalt reports whether a halt that covers the check may have been in force during w.
@@ -49,7 +59,13 @@ func (t *trial) inHalt(q *history.Check, w window) bool {
 
 func (t *trial) judgeHaltedCheck(found *findings, q *history.Check, a *history.Attempt, w window) {
 	for _, h := range t.halts {
-		if h.holdsThrough(w) && h.covers(q) {
+		switch {
+		case !h.holdsThrough(w):
+		case !t.inHalt(q, w):
+			if !found.holds(ruleHaltScope, a.Answer.Reason != api.ReasonHalted) {
+				found.explain(ruleHaltScope, a.Received, t.describe(q, a, 0), "halt %d covers only %+v", h.number, h.routes)
+			}
+		case h.covers(q):
 			t.judgeKept(found, ruleHaltedCheck, a.Answer.Verdict != api.Valid, window{h.sure.from, w.to}, func() (string, string) {
 				return t.describe(q, a, 0), fmt.Sprintf("halt %d was acknowledged at %s", h.number, t.clock(h.sure.from))
 			})
@@ -102,8 +118,8 @@ func (t *trial) judgeSeals(found *findings) {
 }
 
 func (h halt) coversBlock(b *block) bool {
-	if h.chain == history.NoChain || h.chain == b.chain.index {
+	if h.stopsAllTo(b.chain.index) {
 		return b.consumed > 0
 	}
-	return slices.ContainsFunc(b.needs, func(n need) bool { return n.chain.index == h.chain })
+	return slices.ContainsFunc(b.needs, func(n need) bool { return h.stops(n.chain.index, b.chain.index) })
 }

@@ -22,7 +22,7 @@ type pair struct {
 var allPairs = slices.Concat(
 	supportPairs, orderPairs, cascadePairs, containmentPairs, verdictPairs, haltPairs, recoveryPairs,
 	evidencePairs, behindPairs, clockPairs, returnPairs, conflictPairs, abandonPairs, sharedTimestampPairs, isolationPairs, doubtPairs,
-	chaosPairs, momentPairs, waitPairs, decreePairs, wordPairs, derivedPairs,
+	chaosPairs, momentPairs, waitPairs, decreePairs, wordPairs, derivedPairs, routePairs,
 )
 
 func TestPromises(t *testing.T) {

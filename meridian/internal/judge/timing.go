@@ -197,7 +197,7 @@ func (t *trial) definite(q *history.Check, w window) bool {
 	}
 	valid := true
 	for _, m := range q.Messages {
-		truth := t.chains[m.Chain].truth(m, q.MinLevel, w)
+		truth := t.chains[m.Chain].truth(m, t.mayNeed(q, m, w), w)
 		if truth == api.Invalid {
 			return true
 		}

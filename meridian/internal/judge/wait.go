@@ -52,7 +52,7 @@ func (t *trial) definiteAt(q *history.Check, w window) (valid, invalid moment) {
 		p, holders := c.holders(m)
 		rose, safe := never, false
 		for b := range p.blocks(holders) {
-			needed := b.validFrom(q.MinLevel, w.from)
+			needed := b.validFrom(t.mayNeed(q, m, window{w.from, w.from}), w.from)
 			rose = min(rose, b.roseAt(needed, w))
 			safe = safe || len(b.falls) == 0 && b.appeared <= w.from
 		}

@@ -159,7 +159,7 @@ func (r *run) effectOf(e workload.Event) effect {
 		workload.Kill: r.kill, workload.Pause: r.pause, workload.Partition: r.partition,
 		workload.SlowLink: r.slowLink, workload.Halt: r.halt, workload.Burst: r.burstChecks,
 		workload.Freeze: r.distort, workload.Lag: r.distort, workload.Lie: r.distort, workload.Reset: r.distort,
-		workload.Flood:   r.flood,
+		workload.Flood: r.flood, workload.SetRoute: r.setRoute,
 		workload.Abandon: r.abandon, workload.ForceAbandon: r.forceAbandon, workload.Void: r.void, workload.SlowCPU: r.slowCPU,
 		workload.FullDisk: r.fullDisk, workload.SlowDisk: r.slowDisk, workload.WrongClock: r.wrongClock, workload.LosePackets: r.losePackets,
 	}[e.Do]

@@ -23,6 +23,9 @@ func (r *run) halt(ctx context.Context, f *firing) (func() error, error) {
 	var number hexutil.Uint64
 	halt := history.Halt{Sent: history.Now(), Chain: history.NoChain}
 	request := api.HaltRequest{Reason: "the workload says so", By: operator, Key: fmt.Sprintf("%x", rand.Uint64())}
+	if recorded, route := r.routeOf(f.Event); route != (api.Route{}) {
+		halt.Route, request.From, request.To = &recorded, route.From, route.To
+	}
 	asked, err := r.insist(ctx, via, &number, "admin_halt", request)
 	if err == nil {
 		halt.Acked, halt.Number = history.Now(), uint64(number)

@@ -79,16 +79,13 @@ func (r *round) draw(ctx context.Context, quota int) (bundles []bundle) {
 // ripeBranches returns each source up to the last block whose messages are worth submitting.
 // It is nil for a chain that is no source, or has nothing to consume.
 func (r *round) ripeBranches(ctx context.Context) []*feed.Branch {
-	ceilings := r.ceilings(ctx)
+	r.learnCeilings(ctx)
 	branches := make([]*feed.Branch, len(r.sources))
 	for source, follower := range r.sources {
 		if follower == nil {
 			continue
 		}
-		branch := ripe(follower.Branch())
-		if ceilings != nil {
-			branch = branch.Through(ceilings[source])
-		}
+		branch := r.underCeiling(source, ripe(follower.Branch()))
 		if len(r.aged(branch, feed.Fresh)) > 0 {
 			branches[source] = branch
 		}
@@ -101,28 +98,6 @@ func ripe(branch *feed.Branch) *feed.Branch {
 		branch = branch.Through(branch.Head().Number - 1)
 	}
 	return branch
-}
-
-// ceilings returns each chain's head at the level that this one accepts, if that level takes
-// settlement to reach. Relayers would wait for it, rather than submit what must be refused.
-func (r *round) ceilings(ctx context.Context) []uint64 {
-	level := r.plan.Workload.AcceptAt(r.options.Index)
-	if level < api.CrossSafe {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, r.patience()/2)
-	defer cancel()
-	status, _ := r.belay.Status(ctx) // Without an answer, the anchors are all that is known to be safe.
-	ceilings := make([]uint64, len(r.plan.Chains))
-	for source, pace := range r.plan.Chains {
-		ceilings[source] = pace.Anchor
-		for _, c := range status.Chains {
-			if head := c.Heads.At(level); c.ChainID == pace.ID && head != nil {
-				ceilings[source] = head.Number
-			}
-		}
-	}
-	return ceilings
 }
 
 func (r *round) timeoutSeconds() uint64 {

@@ -92,12 +92,21 @@ func (c *checker) eventRules(e *Event) []eventRule {
 			e.Of = cmp.Or(e.Of, OfChecks)
 			oneOf(c, f, e.Of, OfChecks, OfMessages)
 		}},
+		{"from", func(f string) { c.routeEnd(f, e.From) }},
+		{"to", func(f string) { c.routeEnd(f, e.To) }},
+		{"min_level", func(f string) { c.require(e.MinLevel != 0, f, "needs a level") }},
 		{"via", func(f string) {
 			if e.Via != "" {
 				c.node(f, e.Via)
 				c.require(e.Via.IsValidator(), f, "%s is not a validator", e.Via)
 			}
 		}},
+	}
+}
+
+func (c *checker) routeEnd(field string, chain *int) {
+	if chain != nil {
+		c.chain(field, *chain)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/meridian-network/belay/api"
 )
 
 // Action is what an event does.
@@ -27,6 +29,7 @@ const (
 	SlowLink          Action = "slow_link"
 	Burst             Action = "burst"
 	Halt              Action = "halt"
+	SetRoute          Action = "set_route"
 	Freeze            Action = "freeze"
 	Lag               Action = "lag"
 	Lie               Action = "lie"
@@ -122,8 +125,12 @@ type Event struct {
 	Factor float64 `yaml:"factor,omitempty"`
 	Of     string  `yaml:"of,omitempty"`
 	With   string  `yaml:"with,omitempty"`
-	// Via is the validator asked to halt. If empty, any that answers will do.
+	// Via is the validator asked to halt, or to set a route. If empty, any that answers will do.
 	Via Node `yaml:"via,omitempty"`
+	// From and To are the ends of a route. One that is nil means every chain.
+	From     *int      `yaml:"from,omitempty"`
+	To       *int      `yaml:"to,omitempty"`
+	MinLevel api.Level `yaml:"min_level,omitempty" json:",omitzero"`
 }
 
 // fields lists, for each action, the fields that it needs and those that it may have,
@@ -142,7 +149,8 @@ var fields = map[Action]struct{ needs, may []string }{
 	Partition:         {[]string{"sides", "for"}, []string{"one_way"}},
 	SlowLink:          {[]string{"node", "delay", "for"}, nil},
 	Burst:             {[]string{"factor", "for"}, []string{"of"}},
-	Halt:              {[]string{"for"}, []string{"via"}},
+	Halt:              {[]string{"for"}, []string{"via", "from", "to"}},
+	SetRoute:          {[]string{"min_level"}, []string{"via", "from", "to"}},
 	Freeze:            {[]string{"node", "for"}, nil},
 	Lag:               {[]string{"node", "delay", "for"}, nil},
 	Lie:               {[]string{"node", "how", "for"}, nil},
@@ -180,6 +188,7 @@ func (e Event) String() string {
 		{"circular", e.Circular}, {"node", e.Node}, {"disk", e.Disk}, {"sides", list(sides)},
 		{"one_way", e.OneWay}, {"delay", e.Delay}, {"how", e.How}, {"with", e.With}, {"factor", e.Factor},
 		{"of", e.Of}, {"via", e.Via}, {"per_second", e.PerSecond}, {"by", e.By}, {"share", e.Share}, {"for", e.For},
+		{"from", endText(e.From)}, {"to", endText(e.To)}, {"min_level", e.MinLevel},
 	} {
 		if text := fmt.Sprint(f.value); e.has(f.name) && text != "" {
 			parts = append(parts, f.name+": "+text)
@@ -192,6 +201,13 @@ func (e Event) String() string {
 		parts = append(parts, fmt.Sprintf("behind: %d, catch_up: %s", e.Behind, e.CatchUp))
 	}
 	return strings.Join(parts, ", ")
+}
+
+func endText(chain *int) string {
+	if chain == nil {
+		return ""
+	}
+	return fmt.Sprint(*chain)
 }
 
 // MarshalYAML writes the event on one line, with just the fields of its action.

@@ -130,11 +130,10 @@ func (c *checker) note(field string, at *token.Token) {
 
 var (
 	durationField = regexp.MustCompile(`(^|\.)(duration|at|for|every|span|lag|catch_up|abandon_after|\w*delay|\w+_(time|window|interval)|block_time_overrides\.\w+)$`)
-	actionField   = regexp.MustCompile(`(^|\.)do$`)
-	levelField    = regexp.MustCompile(`^traffic\.accept_at(_overrides\.\w+)?$`)
+	levelField    = regexp.MustCompile(`^(traffic\.accept_at(_overrides\.\w+)?|(events\[\d+\]\.)?min_level)$`)
 )
 
-// scalar tries durations, levels and actions ahead of the decoder, whose errors for them carry no position.
+// scalar tries durations and levels ahead of the decoder, whose errors for them carry no position.
 func (c *checker) scalar(field, text string) {
 	switch {
 	case durationField.MatchString(field):
@@ -143,8 +142,6 @@ func (c *checker) scalar(field, text string) {
 	case levelField.MatchString(field):
 		err := new(api.Level).UnmarshalText([]byte(text))
 		c.require(err == nil, field, "%q is not local-unsafe, cross-unsafe, cross-safe or finalized", text)
-	case actionField.MatchString(field):
-		c.require(text != "set_route", field, "Belay has no routes yet, so set_route cannot run")
 	}
 }
 
