@@ -3,6 +3,8 @@ package api
 import (
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/meridian-network/belay/message"
 )
 
@@ -15,6 +17,8 @@ type Trouble struct {
 	ChainID message.ChainID `json:"chainID,omitzero"`
 	// Name is the node or the validator at fault, if it is one of those.
 	Name string `json:"name,omitempty"`
+	// Halt is the number of the halt that it is about, if any.
+	Halt hexutil.Uint64 `json:"halt,omitzero"`
 	// Since is when this validator first saw it, which is never before the validator started.
 	Since time.Time `json:"since"`
 	Text  string    `json:"text"`
@@ -34,6 +38,10 @@ const (
 	TroubleAbandoned      TroubleKind = "abandoned"
 	TroubleValidatorDown  TroubleKind = "validator-down"
 	TroubleArchiveFailing TroubleKind = "archive-failing"
+	// TroubleIgnoresHalt: the chain has consumed messages while a halt forbade it.
+	TroubleIgnoresHalt TroubleKind = "ignores-halt"
+	// TroubleValidatorSlow: the other validators have done that one's share for over a minute.
+	TroubleValidatorSlow TroubleKind = "validator-slow"
 	// TroubleListedInVain: the validator's configuration lists a voter that is none.
 	TroubleListedInVain TroubleKind = "listed-in-vain"
 	// TroubleRestored: the cluster waits for admin_confirmChains, or for an operator to void one of two posted blocks.
@@ -50,4 +58,15 @@ const (
 	TroubleNotFinalizing TroubleKind = "not-finalizing"
 	// TroubleUnconfirmed: the validator cannot vouch for a head, and knows no better reason.
 	TroubleUnconfirmed TroubleKind = "unconfirmed"
+)
+
+// The kinds of trouble that a validator finds with itself. With any of the first five, it is not ready.
+const (
+	TroubleNoQuorum            TroubleKind = "no-quorum"
+	TroubleDiverged            TroubleKind = "diverged"
+	TroubleTakenOver           TroubleKind = "taken-over"
+	TroubleDiskFull            TroubleKind = "disk-full"
+	TroubleCopying             TroubleKind = "copying"
+	TroubleLogCopyFailing      TroubleKind = "log-copy-failing"
+	TroubleCertificateExpiring TroubleKind = "certificate-expiring"
 )

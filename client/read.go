@@ -20,6 +20,11 @@ func (c *Client) Status(ctx context.Context) (api.Status, error) {
 	return read[api.Status](ctx, c, "belay_status")
 }
 
+// LastKnown returns what the validator that answers last knew, and what is wrong. It needs no quorum, and is only for people.
+func (c *Client) LastKnown(ctx context.Context) (api.LastKnown, error) {
+	return read[api.LastKnown](ctx, c, "belay_lastKnown")
+}
+
 // Gate returns what a sequencer must know before it seals. [Client.BeforeSeal] interprets it.
 func (c *Client) Gate(ctx context.Context, chain message.ChainID, sources ...message.ChainID) (api.Gate, error) {
 	params := []any{chain}

@@ -1,69 +1,84 @@
 # Prometheus rules for validators scraped as the job "belay". With several clusters, give
 # each target a "cluster" label. docs/runbook.md has an entry for each alert.
+# belay_trouble is the list that `belay status` shows. Each validator that follows the chains has one belay_applied_index.
 groups:
   - name: belay-network
     rules:
       - alert: BelayHalted
-        expr: max by (cluster) (belay_halts_in_force) > 0
+        expr: max by (cluster) (belay_trouble{kind="halted"})
         labels: { severity: page }
         annotations:
           summary: "A halt is in force, and only an operator can lift it."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayhalted
       - alert: BelayChainIgnoresHalt
-        expr: max by (cluster, chain) (belay_consumed_while_halted) > 0
+        expr: max by (cluster, chain, chain_name) (belay_trouble{kind="ignores-halt"})
         labels: { severity: page }
         annotations:
-          summary: "Chain {{ $labels.chain }} has consumed {{ $value }} messages against a halt."
+          summary: "Chain {{ or $labels.chain_name $labels.chain }} has consumed messages against a halt."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaychainignoreshalt
       - alert: BelayRebuildOwed
-        expr: min by (cluster, chain) (belay_rebuild_owed) == 1
+        expr: >
+          count by (cluster, chain, chain_name) (belay_trouble{kind="rebuild-owed"})
+          >= on (cluster) group_left count by (cluster) (belay_applied_index)
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "Chain {{ $labels.chain }} has not obeyed a notice."
+          summary: "Chain {{ or $labels.chain_name $labels.chain }} has not obeyed a notice."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayrebuildowed
       - alert: BelayInvalidBlock
         expr: max by (cluster, cause) (increase(belay_notices_total{cause=~"invalid-message|cycle|settlement-conflict"}[10m])) > 0
         labels: { severity: ticket }
         annotations:
           summary: "A sequencer published a block that cannot stand: {{ $labels.cause }}."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayinvalidblock
       - alert: BelayChainSilent
-        expr: min by (cluster, chain) (belay_chain_silent) == 1 unless max by (cluster, chain) (belay_chain_abandoned) == 1
+        expr: >
+          count by (cluster, chain, chain_name) (belay_trouble{kind="silent"})
+          >= on (cluster) group_left count by (cluster) (belay_applied_index)
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "No validator hears chain {{ $labels.chain }}."
+          summary: "No validator hears chain {{ or $labels.chain_name $labels.chain }}."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaychainsilent
       - alert: BelayChainAbandoned
-        expr: max by (cluster, chain) (belay_chain_abandoned) == 1
+        expr: max by (cluster, chain, chain_name) (belay_trouble{kind="abandoned"})
         labels: { severity: ticket }
         annotations:
-          summary: "Chain {{ $labels.chain }} was abandoned, and has not returned."
+          summary: "Chain {{ or $labels.chain_name $labels.chain }} was abandoned, and has not returned."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaychainabandoned
       - alert: BelayCannotFollow
         expr: >
-          max by (cluster, chain, kind) (belay_chain_problem{kind!="silent"}) == 1
-          unless on (cluster, chain) belay_chain_abandoned == 1
+          max by (cluster, chain, chain_name, kind)
+          (belay_trouble{kind=~"no-agreement|unrecordable|unreadable|oversize|backlog|awaits-settlement|in-doubt|unread-rival|no-safe-head|safe-invalid"})
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "Belay cannot follow chain {{ $labels.chain }}: {{ $labels.kind }}."
+          summary: "Belay cannot follow chain {{ or $labels.chain_name $labels.chain }}: {{ $labels.kind }}."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaycannotfollow
       - alert: BelayCrossUnsafeStalled
-        expr: max by (cluster, chain) (belay_chain_overdue{kind="stalled"}) == 1
+        expr: max by (cluster, chain, chain_name) (belay_trouble{kind="stalled"})
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "Blocks do not become cross-unsafe, for want of a block of chain {{ $labels.chain }}."
+          summary: "Blocks do not become cross-unsafe, for want of a block of chain {{ or $labels.chain_name $labels.chain }}."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaycrossunsafestalled
       - alert: BelayFinalityStalled
-        expr: max by (cluster, chain, kind) (belay_chain_overdue{kind=~"not-posting|not-finalizing"}) == 1
+        expr: max by (cluster, chain, chain_name, kind) (belay_trouble{kind=~"not-posting|not-finalizing"})
         for: 1m
         labels: { severity: ticket }
         annotations:
-          summary: "Finality has stopped, because chain {{ $labels.chain }} is {{ $labels.kind }}."
+          summary: "Finality has stopped, because chain {{ or $labels.chain_name $labels.chain }} is {{ $labels.kind }}."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayfinalitystalled
 
   - name: belay-nodes
     rules:
       - alert: BelayNodeDissents
-        expr: max by (cluster, chain, node) (belay_node_state{state="dissenting"}) == 1
+        expr: max by (cluster, chain, chain_name, name) (belay_trouble{kind="dissenting"})
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "Node {{ $labels.node }} of chain {{ $labels.chain }} shows another branch than the others, or false data."
+          summary: "Node {{ $labels.name }} of chain {{ or $labels.chain_name $labels.chain }} shows another branch than the others, or false data."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaynodedissents
       - alert: BelayNoNodeToSpare
         # A chain that was given no more nodes than must agree never had one to spare, and `belay doctor` says so.
         expr: >
@@ -72,7 +87,8 @@ groups:
         for: 2m
         labels: { severity: ticket }
         annotations:
-          summary: "If one more node of chain {{ $labels.chain }} fails, {{ $labels.instance }} cannot follow it."
+          summary: "If one more node of chain {{ or $labels.chain_name $labels.chain }} fails, {{ $labels.instance }} cannot follow it."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaynonodetospare
 
   - name: belay-validators
     rules:
@@ -82,75 +98,114 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "No validator can answer, so no chain can consume messages."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayunavailable
       - alert: BelayValidatorDown
         expr: up{job="belay"} == 0 or belay_ready == 0
         for: 2m
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} is down, or cut off from the quorum."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayvalidatordown
       - alert: BelayValidatorSlow
-        expr: max by (member) (avg_over_time(belay_member_slow[2m])) > 0.5
+        expr: max by (cluster, name) (belay_trouble{kind="validator-slow"})
         for: 1m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.member }} is slow, and the other validators are doing its share."
+          summary: "{{ $labels.name }} is slow, and the other validators are doing its share."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayvalidatorslow
       - alert: BelayReadingsDiffer
         expr: increase(belay_digest_mismatches_total[1h]) > 0
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} found that two readings of one block differ: some validator computes wrongly."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayreadingsdiffer
       - alert: BelayDiverged
-        expr: belay_diverged == 1
+        expr: belay_trouble{kind="diverged"}
         labels: { severity: page }
         annotations:
           summary: "The state of {{ $labels.instance }} differs from its peers'."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaydiverged
       - alert: BelayMethodPanicked
         expr: belay_rpc_panics_total > 0
         labels: { severity: ticket }
         annotations:
           summary: "A call of {{ $labels.method }} on {{ $labels.instance }} met a bug."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaymethodpanicked
       - alert: BelayEndpointSilent
-        expr: belay_chain_silent == 1 and on (cluster, chain) min by (cluster, chain) (belay_chain_silent) == 0
+        expr: >
+          belay_trouble{kind="silent"} and on (cluster, chain)
+          count by (cluster, chain) (belay_trouble{kind="silent"}) < on (cluster) group_left count by (cluster) (belay_applied_index)
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} cannot hear chain {{ $labels.chain }}, though another validator can."
+          summary: "{{ $labels.instance }} cannot hear chain {{ or $labels.chain_name $labels.chain }}, though another validator can."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayendpointsilent
       - alert: BelayChecksSlow
         expr: histogram_quantile(0.99, rate(belay_check_duration_seconds_bucket[2m])) > 0.05
         for: 5m
         labels: { severity: ticket }
         annotations:
           summary: "The p99 of checks on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaychecksslow
       - alert: BelayOverloaded
         expr: rate(belay_rpc_refused_total[2m]) > 0
         for: 5m
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} is refusing work at its limit of {{ $labels.limit }}."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayoverloaded
       - alert: BelayArchiveFailing
-        expr: increase(belay_archive_failures_total[5m]) > 0 or belay_log_copy_failing == 1
+        expr: increase(belay_archive_failures_total[5m]) > 0 or belay_trouble{kind=~"archive-failing|log-copy-failing"}
         for: 15m
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} cannot use the archive's store."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayarchivefailing
       - alert: BelayArchiveDamaged
         expr: increase(belay_archive_damaged_total[10m]) > 0
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} found an object in the archive damaged or gone."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayarchivedamaged
       - alert: BelayIndexDiskFailing
         expr: increase(belay_index_unwritten_total[10m]) > 0 or increase(belay_index_damaged_total[10m]) > 0
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} cannot write its log index, or read it back."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayindexdiskfailing
       - alert: BelayIndexOverBudget
         expr: belay_index_over_budget_bytes > 0
         for: 15m
         labels: { severity: ticket }
         annotations:
           summary: "The log index of {{ $labels.instance }} exceeds its budget."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayindexoverbudget
       - alert: BelayCertificateExpiring
-        expr: belay_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        expr: belay_trouble{kind="certificate-expiring"}
         labels: { severity: ticket }
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaycertificateexpiring
+
+  # Each trouble that has no alert of its own raises one of these.
+  - name: belay-other-troubles
+    rules:
+      - alert: BelayTrouble
+        expr: >
+          max by (cluster, chain, chain_name, kind) (belay_trouble{warning="false",
+          kind!~"halted|ignores-halt|rebuild-owed|silent|stalled|not-posting|not-finalizing|diverged|no-quorum",
+          kind!~"no-agreement|unrecordable|unreadable|oversize|backlog|awaits-settlement|in-doubt|unread-rival|no-safe-head|safe-invalid"})
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Something is held up: {{ $labels.kind }} {{ or $labels.chain_name $labels.chain }}."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaytrouble
+      - alert: BelayWarning
+        expr: >
+          max by (cluster, chain, chain_name, kind, name) (belay_trouble{warning="true",
+          kind!~"abandoned|dissenting|validator-down|validator-slow|archive-failing|log-copy-failing|certificate-expiring"})
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Something needs attention: {{ $labels.kind }} {{ $labels.name }} {{ or $labels.chain_name $labels.chain }}."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaywarning

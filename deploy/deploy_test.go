@@ -20,7 +20,10 @@ import (
 	"github.com/meridian-network/belay/test/loopback"
 )
 
-type query struct{ Alert, Expr string }
+type query struct {
+Alert, Expr string
+Annotations map[string]string
+}
 
 func must(t *testing.T, err error) {
 	t.Helper()
@@ -65,6 +68,9 @@ func TestTheRunbookHasEachAlert(t *testing.T) {
 	var want, got []string
 	for _, rule := range alerts(t) {
 		want = append(want, rule.Alert)
+		if link := rule.Annotations["runbook_url"]; !strings.HasSuffix(link, "/docs/runbook.md#"+strings.ToLower(rule.Alert)) {
+			t.Errorf("%s links to %q", rule.Alert, link)
+		}
 	}
 	for _, heading := range regexp.MustCompile(`(?m)^### (\w+)$`).FindAllSubmatch(read(t, "../docs/runbook.md"), -1) {
 		got = append(got, string(heading[1]))
@@ -81,7 +87,9 @@ func TestPrometheusWatchesARealCluster(t *testing.T) {
 	metric := regexp.MustCompile(`\b(belay|go|process)_\w+`)
 	for _, rule := range alerts(t) {
 		for _, name := range metric.FindAllString(rule.Expr, -1) {
-			p.await(name)
+			if name != "belay_trouble" { // It has no series until the halt below.
+				p.await(name)
+			}
 		}
 	}
 	variables := strings.NewReplacer("$instance", ".*", "$__rate_interval", "5s")

@@ -99,19 +99,21 @@ func haltsCommand() *cobra.Command {
 	}, func(ctx context.Context, c *client.Client, r *remote, _ []string) error {
 		halts, err := c.Halts(ctx)
 		if err != nil {
-			return err
+			return r.showStale(ctx, c, err, func(known api.LastKnown) { r.halts(known.Halts) })
 		}
-		return r.show(halts, func() {
-			r.row("HALT", "OF", "BEGUN", "RESUMED")
-			for _, halt := range halts {
-				resumed := "IN FORCE"
-				if halt.Resumed != nil {
-					resumed = actText(*halt.Resumed)
-				}
-				r.row(uint64(halt.Number), scopeText(halt.Scope()), actText(halt.Act), resumed)
-			}
-		})
+		return r.show(halts, func() { r.halts(halts) })
 	})
+}
+
+func (o *output) halts(halts []api.Halt) {
+	o.row("HALT", "OF", "BEGUN", "RESUMED")
+	for _, halt := range halts {
+		resumed := "IN FORCE"
+		if halt.Resumed != nil {
+			resumed = actText(*halt.Resumed)
+		}
+		o.row(uint64(halt.Number), scopeText(halt.Scope()), actText(halt.Act), resumed)
+	}
 }
 
 func scopeText(scope api.HaltScope) string {

@@ -27,7 +27,7 @@ It exits 5 unless every node is healthy.`,
 	}, func(ctx context.Context, c *client.Client, r *remote, _ []string) error {
 		status, err := c.Status(ctx)
 		if err != nil {
-			return err
+			return r.showStale(ctx, c, err, func(known api.LastKnown) { r.nodes(sourcesOf(known.Status)) })
 		}
 		sources := sourcesOf(status)
 		var outcome exit

@@ -33,7 +33,7 @@ func noticesCommand() *cobra.Command {
 		}
 		status, err := c.Status(ctx)
 		if err != nil {
-			return err
+			return r.showStale(ctx, c, err, r.staleNotices)
 		}
 		if !hasCursor {
 			after = cursorBefore(status, recentNotices)
@@ -124,18 +124,26 @@ func (o *output) followNotices(ctx context.Context, c *client.Client, after uint
 }
 
 func (o *output) notice(notice api.Notice) error {
-	return o.show(notice, func() {
-		o.line("Notice %d: %s at %s", notice.Number, notice.Cause, chainBlockText(notice.Fault))
-		if !notice.Time.IsZero() {
-			o.line("Issued %s.", timeText(notice.Time))
-		}
-		if notice.BeforeRestore {
-			o.line("From before the restore: it is history, and no order. `belay status` shows any rebuild that is owed now.")
-		}
-		o.ring(notice.Ring)
-		o.falls(notice.Chains)
-		o.line("")
-	})
+	return o.show(notice, func() { o.describeNotice(notice) })
+}
+
+func (o *output) staleNotices(known api.LastKnown) {
+	for _, notice := range known.Notices {
+		o.describeNotice(notice)
+	}
+}
+
+func (o *output) describeNotice(notice api.Notice) {
+	o.line("Notice %d: %s at %s", notice.Number, notice.Cause, chainBlockText(notice.Fault))
+	if !notice.Time.IsZero() {
+		o.line("Issued %s.", timeText(notice.Time))
+	}
+	if notice.BeforeRestore {
+		o.line("From before the restore: it is history, and no order. `belay status` shows any rebuild that is owed now.")
+	}
+	o.ring(notice.Ring)
+	o.falls(notice.Chains)
+	o.line("")
 }
 
 // ring shows a cycle, in which each block waits for the next, and the last for the first.

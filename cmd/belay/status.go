@@ -25,17 +25,13 @@ func statusCommand() *cobra.Command {
 		Long: `Say what is wrong, if anything, and show each chain's head at each level.
 A dash is a head that the validator cannot vouch for.
 
-It exits 0 only if all is well, 5 if anything is wrong, and 4 if the validator has no quorum.`,
+It exits 0 only if all is well, 5 if anything is wrong, and 4 if the validator has no quorum.
+It then says which voter to start, and shows the last state that it knew, marked as stale.`,
 		Example: "  belay status\n  belay status --rpc http://10.0.0.1:9650,http://10.0.0.2:9650 --json",
 	}, func(ctx context.Context, c *client.Client, r *remote, _ []string) error {
 		status, err := c.Status(ctx)
-		if isRetry(err) && !r.asJSON {
-			if node, nodeErr := c.Node(ctx); nodeErr == nil {
-				return cmp.Or(r.show(nil, func() { r.members(node); r.line("") }), err)
-			}
-		}
 		if err != nil {
-			return err
+			return r.staleStatus(ctx, c, err)
 		}
 		var outcome exit
 		if len(status.Diagnosis) > 0 {
@@ -49,6 +45,18 @@ It exits 0 only if all is well, 5 if anything is wrong, and 4 if the validator h
 			}
 		})
 	})
+}
+
+func (o *output) staleStatus(ctx context.Context, c *client.Client, failure error) error {
+	failure = o.showStale(ctx, c, failure, func(known api.LastKnown) { o.heads(known.Status) })
+	if !isRetry(failure) || o.asJSON {
+		return failure
+	}
+	node, err := c.Node(ctx)
+	if err != nil {
+		return failure
+	}
+	return cmp.Or(o.show(nil, func() { o.members(node); o.line("") }), failure)
 }
 
 func (o *output) diagnosis(status api.Status) {
@@ -136,13 +144,15 @@ func chainState(status api.Status, c api.ChainStatus) string {
 
 // troubleWords names each kind of trouble that a chain has.
 func troubleWords(status api.Status, id message.ChainID) (words []string) {
+	coversIt := func(halt api.Halt) bool { return halt.CoversAllTo(id) }
+	halted := id != status.Settlement.ChainID && slices.ContainsFunc(status.Halts, coversIt)
 	for _, t := range status.Diagnosis {
 		word := string(t.Kind)
 		if t.Name != "" {
 			word = "node " + word
 		}
-		everyChain := t.Kind == api.TroubleHalted && t.ChainID == message.ChainID{} && id != status.Settlement.ChainID
-		if (t.ChainID == id || everyChain) && !slices.Contains(words, word) {
+		haltsIt := t.Kind == api.TroubleHalted && halted
+		if (t.ChainID == id || haltsIt) && !slices.Contains(words, word) {
 			words = append(words, word)
 		}
 	}

@@ -21,13 +21,13 @@ tests:
   - name: v2 stays slow, and v1 is slow once
     interval: 1m
     input_series:
-      - { series: 'belay_member_slow{instance="a", member="v1"}', values: 0 0 0 1 0 0 }
-      - { series: 'belay_member_slow{instance="a", member="v2"}', values: 1x5 }
-      - { series: 'belay_member_slow{instance="b", member="v2"}', values: 1x5 }
+      - { series: 'belay_trouble{instance="a", name="v1", kind="validator-slow", warning="true"}', values: _x3 1 stale }
+      - { series: 'belay_trouble{instance="a", name="v2", kind="validator-slow", warning="true"}', values: 1x5 }
+      - { series: 'belay_trouble{instance="b", name="v2", kind="validator-slow", warning="true"}', values: 1x5 }
     promql_expr_test:
-      - expr: count by (member) (ALERTS{alertstate="firing", alertname="BelayValidatorSlow"})
+      - expr: count by (name) (ALERTS{alertstate="firing", alertname="BelayValidatorSlow"})
         eval_time: 4m
-        exp_samples: [{ labels: '{member="v2"}', value: 1 }]
+        exp_samples: [{ labels: '{name="v2"}', value: 1 }]
 
   - name: every validator is down
     interval: 1m
@@ -41,10 +41,11 @@ tests:
   - name: chain 1 is silent to all, and chain 2 to one
     interval: 1m
     input_series:
-      - { series: 'belay_chain_silent{instance="a", chain="1"}', values: 1x6 }
-      - { series: 'belay_chain_silent{instance="b", chain="1"}', values: 1x6 }
-      - { series: 'belay_chain_silent{instance="a", chain="2"}', values: 1x6 }
-      - { series: 'belay_chain_silent{instance="b", chain="2"}', values: 0x6 }
+      - { series: 'belay_applied_index{instance="a"}', values: 9x6 }
+      - { series: 'belay_applied_index{instance="b"}', values: 9x6 }
+      - { series: 'belay_trouble{instance="a", chain="1", kind="silent", warning="false"}', values: 1x6 }
+      - { series: 'belay_trouble{instance="b", chain="1", kind="silent", warning="false"}', values: 1x6 }
+      - { series: 'belay_trouble{instance="a", chain="2", kind="silent", warning="false"}', values: 1x6 }
     promql_expr_test:
       - expr: count by (alertname, chain) (ALERTS{alertstate="firing"})
         eval_time: 6m
@@ -55,11 +56,10 @@ tests:
   - name: chain 1 is stuck at local-unsafe, chain 2 only for a moment, and chain 3 has stopped posting
     interval: 15s
     input_series:
-      - { series: 'belay_chain_overdue{chain="1", kind="stalled"}', values: 0 1x9 }
-      - { series: 'belay_chain_overdue{chain="2", kind="stalled"}', values: 0 1 0x8 }
-      - { series: 'belay_chain_overdue{chain="2", kind="not-posting"}', values: 0x10 }
-      - { series: 'belay_chain_overdue{chain="3", kind="not-posting"}', values: 0 1x9 }
-      - { series: 'belay_chain_overdue{chain="settlement", kind="not-finalizing"}', values: 0 1x9 }
+      - { series: 'belay_trouble{chain="1", kind="stalled", warning="false"}', values: _ 1x9 }
+      - { series: 'belay_trouble{chain="2", kind="stalled", warning="false"}', values: _ 1 stale }
+      - { series: 'belay_trouble{chain="3", kind="not-posting", warning="false"}', values: _ 1x9 }
+      - { series: 'belay_trouble{chain="settlement", kind="not-finalizing", warning="false"}', values: _ 1x9 }
     promql_expr_test:
       - expr: count by (alertname, chain) (ALERTS{alertstate="firing"})
         eval_time: 2m
@@ -71,11 +71,10 @@ tests:
   - name: chain 1 has an oversize block, and chain 2 is silent until it is abandoned
     interval: 1m
     input_series:
-      - { series: 'belay_chain_problem{instance="a", chain="1", kind="oversize"}', values: 1x6 }
-      - { series: 'belay_chain_problem{instance="b", chain="1", kind="oversize"}', values: 0x6 }
-      - { series: 'belay_chain_problem{instance="a", chain="2", kind="silent"}', values: 1x6 }
-      - { series: 'belay_chain_silent{instance="a", chain="2"}', values: 1x6 }
-      - { series: 'belay_chain_abandoned{instance="a", chain="2"}', values: 0x2 1x3 }
+      - { series: 'belay_applied_index{instance="a"}', values: 9x6 }
+      - { series: 'belay_trouble{instance="a", chain="1", kind="oversize", warning="false"}', values: 1x6 }
+      - { series: 'belay_trouble{instance="a", chain="2", kind="silent", warning="false"}', values: 1x2 stale }
+      - { series: 'belay_trouble{instance="a", chain="2", kind="abandoned", warning="true"}', values: _x3 1x3 }
     promql_expr_test:
       - expr: count by (alertname, chain, kind) (ALERTS{alertstate="firing"})
         eval_time: 2m
@@ -93,7 +92,7 @@ tests:
       - { series: 'belay_node_state{instance="a", chain="1", node="x", state="healthy"}', values: 1x6 }
       - { series: 'belay_node_state{instance="a", chain="1", node="y", state="healthy"}', values: 1x6 }
       - { series: 'belay_node_state{instance="a", chain="1", node="z", state="healthy"}', values: 1 0x5 }
-      - { series: 'belay_node_state{instance="a", chain="1", node="z", state="dissenting"}', values: 0 1x5 }
+      - { series: 'belay_trouble{instance="a", chain="1", name="z", kind="dissenting", warning="true"}', values: _ 1x5 }
       - { series: 'belay_nodes_must_agree{instance="a", chain="2"}', values: 1x6 }
       - { series: 'belay_node_state{instance="a", chain="2", node="x", state="healthy"}', values: 1x6 }
       - { series: 'belay_nodes_must_agree{instance="a", chain="3"}', values: 2x6 }
@@ -101,18 +100,28 @@ tests:
       - { series: 'belay_node_state{instance="a", chain="3", node="y", state="healthy"}', values: 1x6 }
       - { series: 'belay_node_state{instance="a", chain="3", node="z", state="healthy"}', values: 1x6 }
     promql_expr_test:
-      - expr: count by (alertname, chain, node) (ALERTS{alertstate="firing"})
+      - expr: count by (alertname, chain, name) (ALERTS{alertstate="firing"})
         eval_time: 4m
         exp_samples:
-          - { labels: '{alertname="BelayNodeDissents", chain="1", node="z"}', value: 1 }
+          - { labels: '{alertname="BelayNodeDissents", chain="1", name="z"}', value: 1 }
           - { labels: '{alertname="BelayNoNodeToSpare", chain="1"}', value: 1 }
 
-  - name: a's certificate has 29 days left, b's has 31, and c has none
+  - name: troubles that have no alert of their own
     interval: 1m
     input_series:
-      - { series: 'belay_certificate_expiry_timestamp_seconds{instance="a"}', values: 2505600x2 }
-      - { series: 'belay_certificate_expiry_timestamp_seconds{instance="b"}', values: 2678400x2 }
-      - { series: 'belay_certificate_expiry_timestamp_seconds{instance="c"}', values: Inf Inf Inf }
+      - { series: 'belay_trouble{instance="a", kind="restored", warning="false"}', values: 1x20 }
+      - { series: 'belay_trouble{instance="a", kind="frozen", warning="true"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname, kind) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - { labels: '{alertname="BelayTrouble", kind="restored"}', value: 1 }
+          - { labels: '{alertname="BelayWarning", kind="frozen"}', value: 1 }
+
+  - name: a's certificate is about to expire
+    interval: 1m
+    input_series:
+      - { series: 'belay_trouble{instance="a", kind="certificate-expiring", warning="true"}', values: 1x2 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 2m

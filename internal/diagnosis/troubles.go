@@ -13,7 +13,7 @@ import (
 )
 
 // troubles lists all that is wrong. Each chain's come in order, from the likeliest cause of the others.
-func (h *History) troubles(status api.Status) (all []api.Trouble) {
+func (h *History) troubles(status api.Status, present []api.Trouble) (all []api.Trouble) {
 	name := namesIn(status)
 	if status.AwaitsConfirmation {
 		all = append(all, api.Trouble{
@@ -56,6 +56,12 @@ func (h *History) troubles(status api.Status) (all []api.Trouble) {
 	if !slices.ContainsFunc(all, func(t api.Trouble) bool { return !t.Warning && t.Kind != api.TroubleHalted }) {
 		all = append(all, unconfirmed(name, status)...)
 	}
+	return append(all, without(h.ofValidators(present), all)...) // A peer may accuse a node that is listed already.
+}
+
+// ofValidators adds to some troubles those that need no agreed state.
+func (h *History) ofValidators(present []api.Trouble) []api.Trouble {
+	all := slices.Clone(present)
 	for _, member := range h.self.Members {
 		if !member.Alive {
 			all = append(all, validatorDown(member))
@@ -95,38 +101,33 @@ func sentence(format string, args ...any) string {
 func halted(name names, halt api.Halt) api.Trouble {
 	scope := halt.Scope().Describe(name)
 	return api.Trouble{
-		Kind: api.TroubleHalted, ChainID: halt.ChainID, Since: halt.At,
+		Kind: api.TroubleHalted, ChainID: halt.ChainID, Halt: halt.Number, Since: halt.At,
 		Text:   sentence("halt %d is in force, so no message %s is valid. %s began it: %q", halt.Number, scope, cmp.Or(halt.By, "Someone"), halt.Reason),
 		Advice: sentence("once its cause is gone, `belay resume %d`", halt.Number),
 	}
 }
 
-// NoteIgnoredHalt adds to a diagnosis that a chain has consumed some messages, if any, while a halt forbade it.
-func NoteIgnoredHalt(status *api.Status, id message.ChainID, messages uint64) {
-	k := slices.IndexFunc(status.Diagnosis, func(t api.Trouble) bool {
-		return t.Kind == api.TroubleHalted && (t.ChainID == id || t.ChainID == message.ChainID{})
-	})
-	if k >= 0 && messages > 0 {
-		t, chain := &status.Diagnosis[k], namesIn(*status)(id)
-		t.Text += " " + sentence("%s ignores it, and has consumed %s since", chain, count(messages, "message"))
-		t.Advice = sentence("have the operator of %s stop its sequencer", chain) + " " + t.Advice
+// IgnoresHalt is the trouble of a chain that has consumed some messages while a halt forbade it.
+func IgnoresHalt(status api.Status, id message.ChainID, halt api.Halt, messages uint64) api.Trouble {
+	chain := namesIn(status)(id)
+	return api.Trouble{
+		Kind: api.TroubleIgnoresHalt, ChainID: id, Halt: halt.Number,
+		Text: sentence("halt %d is in force", halt.Number) + " " +
+			sentence("%s ignores it, and has consumed %s since", chain, count(messages, "message")),
+		Advice: sentence("have the operator of %s stop its sequencer", chain),
 	}
 }
 
-// NoteLie adds to a diagnosis that another validator has caught a node serving false data, unless it accuses that node already.
-func NoteLie(status *api.Status, witness string, id message.ChainID, node string, now time.Time) {
-	const kind = api.TroubleKind(api.NodeDissenting)
+// Lie is the trouble of a node that another validator has caught serving false data.
+func Lie(status api.Status, witness string, id message.ChainID, node string) api.Trouble {
 	if !plainName.MatchString(node) {
 		node = "(unprintable)"
 	}
-	if slices.ContainsFunc(status.Diagnosis, func(t api.Trouble) bool { return t.Kind == kind && t.ChainID == id && t.Name == node }) {
-		return
-	}
-	status.Diagnosis = append(status.Diagnosis, api.Trouble{
-		Kind: kind, Warning: true, ChainID: id, Name: node, Since: now.UTC().Truncate(time.Second),
-		Text:   sentence("node %s of %s dissents: it has served false data to the validator %s", node, namesIn(*status)(id), witness),
+	return api.Trouble{
+		Kind: api.TroubleKind(api.NodeDissenting), Warning: true, ChainID: id, Name: node,
+		Text:   sentence("node %s of %s dissents: it has served false data to the validator %s", node, namesIn(status)(id), witness),
 		Advice: sentence("it may have been broken into. See `belay nodes` at %s, and repair or replace it", witness),
-	})
+	}
 }
 
 // plainName matches a host and port. A peer's word goes to an operator's terminal, and must not write advice of its own there.

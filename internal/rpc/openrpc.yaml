@@ -94,6 +94,19 @@ methods:
     summary: Each chain's head at each level. A head that cannot be vouched for is null.
     params: []
     result: { name: status, schema: { $ref: "#/components/schemas/Status" } }
+  - name: belay_lastKnown
+    summary: The last state that a quorum confirmed, and what is wrong now. It needs no quorum, and promises nothing.
+    params: []
+    result:
+      name: known
+      schema:
+        type: object
+        properties:
+          stale: { const: true }
+          asOf: { type: string, format: date-time, description: Absent if the validator has no state to show. }
+          status: { $ref: "#/components/schemas/Status" }
+          halts: { $ref: "#/components/schemas/Halts" }
+          notices: { type: array, items: { $ref: "#/components/schemas/Notice" } }
   - name: belay_block
     summary: A block's level and what it waits for, or why it is invalid. The chain may be settlement.
     paramStructure: by-position
@@ -818,6 +831,7 @@ components:
               warning: { type: boolean, description: Nothing is held up yet. }
               chainID: { $ref: "#/components/schemas/ChainID" }
               name: { type: string, description: The node or the validator at fault. }
+              halt: { $ref: "#/components/schemas/Quantity" }
               since: { type: string, format: date-time }
               text: { type: string }
               holdsUp: { type: array, items: { $ref: "#/components/schemas/ChainID" } }

@@ -2,7 +2,10 @@ package validator
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
@@ -16,27 +19,51 @@ import (
 const surveyInterval = time.Second
 
 // keepHistory surveys the network until ctx ends, so that a status can say how long things have been as they are.
+// It logs each trouble as that begins and ends.
 func (v *Validator) keepHistory(ctx context.Context) {
+	var last api.Status
 	for ctx.Err() == nil {
-		if survey, ok := v.survey(); ok {
-			survey.Reported = v.reporters.troubles()
-			v.history.Store(v.history.Load().Observe(time.Now(), survey))
+		state, survey := v.survey()
+		survey.Reported, survey.Present = v.reporters.troubles(), v.presentTroubles(state, survey.Status)
+		observe := v.history.Load().Observe
+		if state == nil {
+			observe = v.history.Load().ObserveValidators
 		}
+		v.history.Store(observe(time.Now(), survey))
+		v.lastConfirmed() // The quorum may be lost just after a record is applied, and then confirms no state at all.
+
+		status := survey.Status
+		v.diagnose(state, &status)
+		status.Diagnosis = slices.DeleteFunc(status.Diagnosis, mayBeAFailover)
+		v.logTroubles(ctx, last, status)
+		last = status
 		sleep.For(ctx, surveyInterval)
 	}
 }
 
+// mayBeAFailover keeps each start and election out of the log. By the end of that time, the advice names the voters to start.
+func mayBeAFailover(t api.Trouble) bool {
+	const failoverTime = 5 * time.Second
+	return (t.Kind == api.TroubleNoQuorum || t.Kind == api.TroubleValidatorDown) && time.Since(t.Since) < failoverTime
+}
+
 // survey returns what this validator knows, without asking a quorum. It is for people and metrics, and promises nothing.
-func (v *Validator) survey() (survey diagnosis.Survey, ok bool) {
-	f := v.following.Load()
-	if f == nil {
-		return survey, false
+// Until the validator follows the chains, the state is nil, and the survey has no status.
+func (v *Validator) survey() (*safety.State, diagnosis.Survey) {
+	if v.following.Load() == nil {
+		return nil, diagnosis.Survey{Self: v.Node()}
 	}
-	chains := f.chains()
 	state := v.replica.Load().State
+	return state, v.surveyOf(state)
+}
+
+func (v *Validator) surveyOf(state *safety.State) (survey diagnosis.Survey) {
+	f := v.following.Load()
+	chains := f.chains()
+	chains = chains[:min(len(chains), len(state.Network().Chains))]
 	head, finalized, _ := state.SettlementHeads()
 	status := api.Status{
-		Halts: state.HaltsInForce(), AwaitsConfirmation: state.Confirmation() != nil,
+		Halts: state.HaltsInForce(), AwaitsConfirmation: state.Confirmation() != nil, Notice: hexutil.Uint64(state.LatestNotice()),
 		Settlement: api.SettlementStatus{ChainID: state.Network().Settlement.ID, Head: &head, Finalized: &finalized},
 	}
 	for i := range chains {
@@ -60,26 +87,12 @@ func (v *Validator) survey() (survey diagnosis.Survey, ok bool) {
 	}
 	survey.Holds = func() []*diagnosis.Hold {
 		// Without a quorum nothing rises, and no chain is to blame.
-		if v.problem() != "" {
+		if _, why := v.problem(); why != "" {
 			return make([]*diagnosis.Hold, len(chains))
 		}
 		return diagnosis.Trace(state, f, status, time.Now())
 	}
-	return survey, true
-}
-
-// diagnose adds the chains' names to a status, and what is wrong.
-func (v *Validator) diagnose(state *safety.State, status *api.Status) {
-	v.nameChains(status)
-	v.history.Load().Explain(time.Now(), status)
-	for i, c := range status.Chains {
-		diagnosis.NoteIgnoredHalt(status, c.ChainID, consumedWhileHalted(state, i))
-	}
-	for _, witness := range v.health.Witnesses() {
-		for _, lie := range witness.Lies {
-			diagnosis.NoteLie(status, witness.Name, lie.Chain, lie.Node, time.Now())
-		}
-	}
+	return survey
 }
 
 func (v *Validator) nameChains(status *api.Status) {

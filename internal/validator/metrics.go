@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -87,11 +86,12 @@ func (v stateCollector) Collect(out chan<- prometheus.Metric) {
 		expiry = float64(at.Unix())
 	}
 	out <- prometheus.MustNewConstMetric(expiryDesc, prometheus.GaugeValue, expiry)
-	survey, following := v.survey()
-	if !following {
+	state, survey := v.survey()
+	v.diagnose(state, &survey.Status)
+	g.troubles(survey.Status)
+	if state == nil {
 		return
 	}
-	v.history.Load().Explain(time.Now(), &survey.Status)
 	g.network(survey.Status)
 	snapshot := v.replica.Load()
 	g.routes(survey.Status.Chains, v.RoutesIn(context.Background(), snapshot.State, nil))
@@ -101,7 +101,8 @@ func (v stateCollector) Collect(out chan<- prometheus.Metric) {
 		for _, level := range api.Levels {
 			g.set(headDesc, chain.Heads.At(level).Number, chain.ChainID.String(), level.String())
 		}
-		g.set(defiantDesc, consumedWhileHalted(snapshot.State, i), chain.ChainID.String())
+		_, messages := consumedWhileHalted(snapshot.State, i)
+		g.set(defiantDesc, messages, chain.ChainID.String())
 	}
 }
 
@@ -109,12 +110,12 @@ func (v stateCollector) Collect(out chan<- prometheus.Metric) {
 // block time after it began, and a little for the clocks. The state does not say
 // where a block's messages came from, so another chain's halt is not held against it.
 // A halt that a backup held may have been resumed in the log that was lost, so it counts only from the restore.
-func consumedWhileHalted(state *safety.State, chain int) (messages uint64) {
+func consumedWhileHalted(state *safety.State, chain int) (_ api.Halt, messages uint64) {
 	const slackSeconds = 2
 	c, inForce := state.Chain(chain), state.HaltsInForce()
 	k := slices.IndexFunc(inForce, func(h api.Halt) bool { return h.CoversAllTo(c.ID()) })
 	if k < 0 {
-		return 0
+		return api.Halt{}, 0
 	}
 	began := uint64(max(inForce[k].At.Unix(), state.RestoredAt().Unix())) + slackSeconds
 	for n := c.Top(); n > c.Height(api.Finalized); n-- {
@@ -122,5 +123,5 @@ func consumedWhileHalted(state *safety.State, chain int) (messages uint64) {
 			messages += c.At(n).Messages
 		}
 	}
-	return messages
+	return inForce[k], messages
 }

@@ -39,12 +39,7 @@ func (g gauges) flag(desc *prometheus.Desc, set bool, labels ...string) {
 
 // network reports how well each chain is followed. A retired chain is left out, so that it raises no alert.
 func (g gauges) network(status api.Status) {
-	label := func(id message.ChainID) string {
-		if id == status.Settlement.ChainID {
-			return "settlement"
-		}
-		return id.String()
-	}
+	label := func(id message.ChainID) string { return chainLabel(status, id) }
 	overdue := func(id message.ChainID, kinds ...api.TroubleKind) {
 		for _, kind := range kinds {
 			found := slices.ContainsFunc(status.Diagnosis, func(t api.Trouble) bool { return t.ChainID == id && t.Kind == kind })

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"encoding/hex"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -195,7 +196,7 @@ func TestDiagnosis_ARestoredClusterAccusesNoChainOfIgnoringAHaltThatMayHaveBeenO
 	}
 	accusation := func(of *block) string {
 		v.shows("cross-unsafe", of)
-		text := v.status().Diagnosis[0].Text
+		text := fmt.Sprint(v.status().Diagnosis)
 		_, accusation, _ := strings.Cut(text, "ignores it")
 		return accusation
 	}

@@ -3,11 +3,7 @@ package protocol
 import (
 	"slices"
 	"strings"
-	"time"
 )
-
-// A validator logs that it has no quorum after warnAfter, and again at every warnEvery.
-const warnAfter, warnEvery = 10 * time.Second, time.Minute
 
 // advice tells an operator how to end a wait for absent voters. It is empty unless there is such a wait.
 func (e *Engine) advice() string {
@@ -29,11 +25,4 @@ func (e *Engine) advice() string {
 			"which may lose halts and notices if another voter's disk has been emptied or put back"
 	}
 	return start + ". If they are lost for good, stop this voter and run `belay recover`, which loses what only they held"
-}
-
-func (e *Engine) warnOfNoQuorum() {
-	if e.now.Sub(e.ledAt) >= warnAfter && e.now.Sub(e.warnedAt) >= warnEvery {
-		e.warnedAt = e.now
-		e.cfg.Logger.Warn("agreed log: there is no quorum", "problem", e.View().Problem)
-	}
 }

@@ -54,9 +54,8 @@ func TestVotersWithNoQuorumSayWhatEndsTheWait(t *testing.T) {
 	w.run(15 * time.Second)
 	for _, one := range v[1:] {
 		problem := one.engine.View().Problem
-		logged := strings.Count(strings.Join(w.trace, "\n"), one.name+": there is no quorum")
-		if !strings.Contains(problem, "Start or reconnect v0") || !strings.Contains(problem, "`belay members skip v0`") || logged != 1 {
-			w.fail("%s says %q, and has logged that %d times", one.name, problem, logged)
+		if !strings.Contains(problem, "Start or reconnect v0") || !strings.Contains(problem, "`belay members skip v0`") {
+			w.fail("%s says %q", one.name, problem)
 		}
 	}
 }

@@ -93,6 +93,12 @@ func (s *script) Status() (api.Status, error) {
 	return status, s.refusal
 }
 
+func (s *script) LastKnown() api.LastKnown {
+	status, _ := s.Status()
+	status.Diagnosis = []api.Trouble{diagnosis.Unready(api.TroubleNoQuorum, "none answers. Start validator-2")}
+	return api.LastKnown{Stale: true, AsOf: time.Now(), Status: status, Halts: status.Halts, Notices: append([]api.Notice{}, s.Notices(0)...)}
+}
+
 func (s *script) Notices(after hexutil.Uint64) []api.Notice {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -178,6 +184,9 @@ func TestPageSaysWhatItCannotVouchFor(t *testing.T) {
 	s.change(func() { s.refusal = &api.Error{Code: api.CodeRetry, Message: "no quorum"} })
 	p.until(`text(".cut-off").includes("cannot vouch") && document.title.startsWith("CUT OFF") && all("body.stale").length`)
 	p.until(`!text("#members").includes("down") && all(".cut-off a[href='http://v1.example:9650/']").length`)
+	p.do(chromedp.Reload())
+	p.until(`text("#diagnosis").includes("Start validator-2") && text(".cut-off").includes("is stale")`)
+	p.until(`text("#halts").includes("in force") && all("[data-chain]").length`)
 	p.screenshot("cut-off")
 	s.change(func() { s.refusal = nil })
 	p.until(`!all(".cut-off, body.stale").length`)

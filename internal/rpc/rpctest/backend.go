@@ -191,6 +191,12 @@ func (b *Backend) Status(ctx context.Context) (api.Status, error) {
 	}, err
 }
 
+// LastKnown implements [rpc.Backend].
+func (b *Backend) LastKnown(ctx context.Context) (api.LastKnown, error) {
+	status, err := b.Status(ctx)
+	return api.LastKnown{Stale: true, AsOf: time.Unix(1, 0).UTC(), Status: status, Halts: status.Halts, Notices: []api.Notice{}}, err
+}
+
 // Gate implements [rpc.Backend].
 func (b *Backend) Gate(_ context.Context, chain message.ChainID, sources ...message.ChainID) (api.Gate, error) {
 	if chain != Chain {

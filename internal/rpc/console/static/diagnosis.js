@@ -7,9 +7,8 @@ const chainsShown = 8;
 
 export const kindWords = (kind) => kind.replaceAll("-", " ");
 
-export function drawDiagnosis({ status }) {
-  const all = status.diagnosis ?? [];
-  const troubles = all.filter((trouble) => trouble.kind !== "halted"); // A halt has its banner.
+export function drawDiagnosis({ diagnosis }) {
+  const troubles = diagnosis.filter((trouble) => trouble.kind !== "halted"); // A halt has its banner.
   const box = byID("diagnosis");
   box.hidden = troubles.length === 0;
   const open = box.querySelector("details")?.open;

@@ -11,7 +11,7 @@ export function drawBanners({ status, trouble, heardAt, node }) {
   const alarm = trouble ? "CUT OFF · " : halts.length ? "HALTED · " : "";
   document.title = `${alarm}Belay ${node?.name ?? ""}`;
   document.body.classList.toggle("stale", Boolean(trouble));
-  draw(byID("banners"), [halts, trouble, consoles(node)], () => [trouble && cutOffBanner(trouble, heardAt, node), halts.map(haltBanner)]);
+  draw(byID("banners"), [halts, trouble, trouble && heardAt, consoles(node)], () => [trouble && cutOffBanner(trouble, heardAt, node), halts.map(haltBanner)]);
 }
 
 // consoles lists the other validators that have ever said where they serve.
@@ -22,7 +22,7 @@ function cutOffBanner({ reached, message }, heardAt, node) {
   return h("div.banner.cut-off", h("strong", "⚠ CUT OFF"), h("span",
     h("b", reached ? "This validator cannot vouch for anything, and answers retry. " : "This page cannot reach its validator. "),
     `(${message})`, h("br"),
-    heardAt && `What is shown below dates from ${clock(heardAt)}, and may be wrong. `,
+    heardAt && `What is shown below is stale. It dates from ${clock(heardAt)}, and may be wrong. `,
     "Open another validator's console", consoles(node).map((member, i) => [i === 0 ? ": " : ", ", consoleLink(member)]), "."));
 }
 

@@ -22,6 +22,7 @@ const state = {
   status: null,
   heardAt: null, // when status was last vouched for
   trouble: null, // why it is not now
+  diagnosis: [],
   halts: [],
   routes: [],
   exposures: [],
@@ -38,12 +39,23 @@ const state = {
 async function pollStatus() {
   try {
     state.status = await call("belay_status");
+    state.diagnosis = state.status.diagnosis ?? [];
     learnNames(state.status);
     state.heardAt = Date.now();
     state.trouble = null;
   } catch (error) {
     state.trouble = { reached: error instanceof Refusal, message: error.message };
   }
+}
+
+// pollLastKnown fills the page from a validator that has no quorum.
+async function pollLastKnown() {
+  const { asOf, status, halts, notices } = await call("belay_lastKnown");
+  state.diagnosis = status.diagnosis ?? [];
+  if (!asOf) return;
+  learnNames(status);
+  Object.assign(state, { status, halts, heardAt: asOf });
+  if (state.noticeCursor === 0) state.notices = notices;
 }
 
 // pollNotices shows nothing until it has every page, or an old notice would pass for the newest.
@@ -62,7 +74,7 @@ async function pollNotices() {
       after = Number(page.at(-1).number);
     }
   }
-  state.notices = [...state.notices, ...fresh].slice(-noticesKept);
+  state.notices = [...(state.noticeCursor ? state.notices : []), ...fresh].slice(-noticesKept);
   state.noticeCursor = Number(state.notices.at(-1)?.number ?? 0);
 }
 
@@ -81,6 +93,7 @@ async function poll() {
   setTimeout(drawAll, pollMs); // so that a slow side call cannot delay a banner
   await Promise.allSettled([pollStatus(), pollNode()]);
   if (!state.trouble) await Promise.allSettled([pollNotices(), pollBlock(), pollHalts()]);
+  else if (state.trouble.reached) await Promise.allSettled([pollLastKnown()]);
   setTimeout(poll, pollMs);
   drawAll();
 }
@@ -115,8 +128,9 @@ function seek(hash) {
 function drawAll() {
   drawBanners(state);
   drawMembers(state);
+  drawDiagnosis(state);
   if (!state.status) return;
-  for (const panel of [drawSummary, drawDiagnosis, drawLanes, drawCascade, drawTimeline, drawNotices, drawTransaction, drawBlock, drawRoutes, drawNodes, drawHalts]) panel(state);
+  for (const panel of [drawSummary, drawLanes, drawCascade, drawTimeline, drawNotices, drawTransaction, drawBlock, drawRoutes, drawNodes, drawHalts]) panel(state);
 }
 
 async function choose() {

@@ -1,0 +1,28 @@
+package main
+
+import "testing"
+
+func TestAnOperatorSeesWhatIsExposedAndContainsIt(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	path := n.shortFile(t)
+	with := func(args ...string) []string { return append(args, "--config", path) }
+	background(t, with("serve")...)
+	outcome{0, "No route has a level"}.eventuallyOf(t, with("routes")...)
+	_, m := n.a.emit()
+	n.b.consume(m)
+	outcome{0, "A rollback or silence of chain 901 would cost the others most."}.eventuallyOf(t, with("exposure")...)
+	outcome{0, "it depends on chain 901 block 1:"}.eventuallyOf(t, with("why", "902", "cross-unsafe")...)
+
+	outcome{exitUsage, "unknown level"}.of(t, with("routes", "set", "safe")...)
+	outcome{exitFailed, "has NOT been set"}.eventuallyOf(t, with("routes", "set", "cross-safe", "--to", "7")...)
+	set := with("routes", "set", "cross-safe", "--from", "901", "--reason", "new")
+	outcome{0, "All messages from chain 901 now need at least cross-safe."}.eventuallyOf(t, set...)
+	outcome{0, "901 any cross-safe 1 to cross-safe at"}.eventuallyOf(t, with("routes")...)
+	wantMetrics(t, path, `belay_route_exposed_messages{from="901",min_level="cross-safe",to="902"} 1`,
+		`belay_exposed_messages_from{chain="901"} 1`, `belay_exposed_messages_to{chain="901"} 0`)
+
+	outcome{exitFailed, "not both"}.eventuallyOf(t, with("halt", "--chain", "901", "--to", "902", "--reason", "x")...)
+	halt := with("halt", "--from", "901", "--to", "902", "--reason", "x")
+	outcome{0, "of messages from chain 901 to chain 902 is in force"}.eventuallyOf(t, halt...)
+}

@@ -1,0 +1,77 @@
+package diagnosis
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+)
+
+const (
+	// certificateWarning is how long before its expiry a certificate is a trouble.
+	certificateWarning = 30 * 24 * time.Hour
+	// slowTooLong is how long a validator may stay slow. One lost race makes it so, for about 10 s.
+	slowTooLong = time.Minute
+)
+
+var unreadyAdvice = map[api.TroubleKind]string{
+	api.TroubleNoQuorum: "if that lasts, start every voter that is down, and see that the voters reach each other. " +
+		"Only if most are lost for good, run `belay recover`",
+	api.TroubleDiverged: "take `belay backup` from another validator, keep both logs, and report it. Then restart this one",
+	api.TroubleDiskFull: "free some space. It goes on by itself",
+	api.TroubleCopying:  "wait, and empty no other validator's disk meanwhile",
+}
+
+// Unready is the trouble of a validator that is not ready. The problem's first sentence says why, and any others what to do.
+func Unready(kind api.TroubleKind, problem string) api.Trouble {
+	why, advice, _ := strings.Cut(problem, ". ")
+	state := "is not ready"
+	if kind == api.TroubleNoQuorum {
+		state = "has no quorum"
+	}
+	return api.Trouble{
+		Kind: kind, Warning: kind == api.TroubleCopying,
+		Text:   sentence("this validator %s: %s", state, why),
+		Advice: sentence("%s", cmp.Or(advice, unreadyAdvice[kind], "see its log")),
+	}
+}
+
+// Certificate lists the trouble with a certificate that expires soon. The expiry is zero without TLS.
+func Certificate(now, expiry time.Time) []api.Trouble {
+	if expiry.IsZero() || expiry.Sub(now) > certificateWarning {
+		return nil
+	}
+	return []api.Trouble{{
+		Kind: api.TroubleCertificateExpiring, Warning: true,
+		Text:   sentence("this validator's certificate, or its authority's, is good only until %s", expiry.UTC().Format(time.RFC3339)),
+		Advice: "Run `belay certs renew`. No restart is needed.",
+	}}
+}
+
+// LogCopyFailing is the trouble of a voter that cannot write to the archive's store.
+var LogCopyFailing = api.Trouble{
+	Kind: api.TroubleLogCopyFailing, Warning: true,
+	Text:   "This voter cannot copy the agreed log to the archive. If none can, a restore would lose what is agreed meanwhile.",
+	Advice: "`belay doctor` tests the store.",
+}
+
+// noteSlow notes since when each member has been slow, and which have been for too long.
+func (h *History) noteSlow(now time.Time, before *History) {
+	h.slowSince = map[string]time.Time{}
+	for _, member := range h.self.Members {
+		if !member.Slow {
+			continue
+		}
+		since := cmp.Or(before.slowSince[member.Name], now)
+		h.slowSince[member.Name] = since
+		if now.Sub(since) > slowTooLong {
+			h.reported = append(slices.Clip(h.reported), api.Trouble{
+				Kind: api.TroubleValidatorSlow, Warning: true, Name: member.Name, Since: since,
+				Text:   sentence("the validator %s is slow, and the others are doing its share", member.Name),
+				Advice: "Look at its processor, and at its link to the chains' nodes.",
+			})
+		}
+	}
+}
