@@ -265,8 +265,12 @@ func BenchmarkDecide(b *testing.B) {
 			some[k].MinLevel = api.CrossUnsafe
 			some[k].Executing = api.Executing{ChainID: chainID(rand.N(chains)), Timestamp: hexutil.Uint64(s.now.Unix())}
 		}
-		for _, withTable := range []bool{false, true} {
-			b.Run(fmt.Sprintf("chains=%d/table=%v", chains, withTable), func(b *testing.B) {
+		for _, variant := range []string{"table=false", "table=true", "routes"} {
+			withTable := variant != "table=false"
+			if variant == "routes" {
+				s.apply(&safety.SetRoute{MinLevel: api.CrossUnsafe})
+			}
+			b.Run(fmt.Sprintf("chains=%d/%s", chains, variant), func(b *testing.B) {
 				tables, supports, hits := new(verdict.Tables), new(Supports), make([]verdict.Hit, batch)
 				for first := 0; b.Loop(); first = (first + batch) % (len(claims) - batch) {
 					for k := range some {

@@ -214,6 +214,9 @@ func (c *savedCluster) ask(v *node) (a savedAnswers, _ error) {
 	a.Rebuild = gate.Rebuild
 	for _, b := range []*block{c.fallen, c.forger, c.top} {
 		report, err := v.client.BlockByHash(ctx, b.Chain.ID, b.Hash)
+		if len(report.UnpostedSources) == 0 {
+			report.UnpostedSources = nil // Release de916af3 had no such field.
+		}
 		a.Blocks, errs = append(a.Blocks, report), append(errs, err)
 	}
 	if a.Blocks[2].Level < api.CrossSafe {

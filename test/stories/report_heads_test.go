@@ -1,12 +1,15 @@
 package stories
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/message"
 )
 
 // headsFollower has the last update that a client has handled.
@@ -113,5 +116,29 @@ func TestReport_ABlockByLevelNamesItsUnpostedSourcesAtAnyDistance(t *testing.T) 
 	v.shows("needs source A3", waiting)
 	if report, _ := v.client.BlockByHash(t.Context(), n.C.ID, waiting.Hash); report.UnpostedSources != nil {
 		t.Errorf("a block whose source is unseen has the unposted sources %v", report.UnpostedSources)
+	}
+}
+
+func TestReport_HeadsOfOneChainListNoOtherAndAnUnknownChainIsRefused(t *testing.T) {
+	n, v := alone(t)
+	ctx, stop := context.WithTimeout(t.Context(), patience)
+	defer stop()
+	waitFor(t, "the refusal", func() bool {
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		// A validator that has no quorum just then cannot tell.
+		err := v.client.FollowChainHeads(ctx, message.ChainIDFromUint64(7777), func(api.HeadsUpdate) { stop() })
+		refusal, refused := errors.AsType[*api.Error](err)
+		return refused && refusal.Code == api.CodeUnknownChain
+	})
+	var listed []api.ChainHeads
+	_ = v.client.FollowChainHeads(ctx, n.B.ID, func(update api.HeadsUpdate) {
+		if !update.Stale {
+			listed = update.Chains
+			stop()
+		}
+	})
+	if len(listed) != 1 || listed[0].ChainID != n.B.ID {
+		t.Errorf("the update lists %v", listed)
 	}
 }
