@@ -24,10 +24,10 @@ func (v *Validator) keepHistory(ctx context.Context) {
 	var last api.Status
 	for ctx.Err() == nil {
 		state, survey := v.survey()
-		survey.Reported, survey.Present = v.reporters.troubles(), v.presentTroubles(state, survey.Status)
-		observe := v.history.Load().Observe
-		if state == nil {
-			observe = v.history.Load().ObserveValidators
+		survey.Present = v.presentTroubles(state, survey.Status)
+		observe := v.history.Load().ObserveValidators
+		if state != nil {
+			observe, survey.Reported = v.history.Load().Observe, v.reporters.troubles()
 		}
 		v.history.Store(observe(time.Now(), survey))
 		v.lastConfirmed() // The quorum may be lost just after a record is applied, and then confirms no state at all.

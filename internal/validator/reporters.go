@@ -12,8 +12,9 @@ type reporters struct {
 	all []func() []api.Trouble
 }
 
-// reportTroubles adds a source to the list of troubles. It is asked once a second, and must not wait.
-// A trouble is the same from one time to the next if its Kind, ChainID and Name are. Its Since may be left zero.
+// reportTroubles adds a source to the list of troubles. It is asked once a second while the validator follows the
+// chains, and must not wait. A trouble is the same from one time to the next if its Kind, ChainID and Name are.
+// Its Since may be left zero.
 func (v *Validator) reportTroubles(report func() []api.Trouble) {
 	v.reporters.mu.Lock()
 	defer v.reporters.mu.Unlock()
