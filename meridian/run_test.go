@@ -225,6 +225,7 @@ checks: {mix: {real: 0.9, rolled_back: 0.1}}
 events:
   - {at: 0s, do: set_route, from: 0, min_level: cross-safe}
   - {at: 2s, do: halt, from: 1, to: 2, for: 4s}
+  - {at: 8s, do: kill, node: follower, for: 1s}
   - {at: 16.5s, do: rollback, chain: 0, depth: 4}
 `
 
