@@ -3,6 +3,7 @@ package message
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 )
@@ -19,8 +20,11 @@ const (
 )
 
 // AccessList encodes claims as a transaction declares them.
-func AccessList(claims ...Claim) []common.Hash {
-	entries := make([]common.Hash, 0, 2*len(claims))
+func AccessList(claims ...Claim) []common.Hash { return AppendAccessList([]common.Hash{}, claims...) }
+
+// AppendAccessList appends the [AccessList] of some claims to entries.
+func AppendAccessList(entries []common.Hash, claims ...Claim) []common.Hash {
+	entries = slices.Grow(entries, 2*len(claims))
 	for _, claim := range claims {
 		lookup := common.Hash{entryLookup}
 		copy(lookup[4:], claim.ChainID[24:])

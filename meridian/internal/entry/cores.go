@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// checksPerCore a second keep a core about a quarter busy.
-	checksPerCore = 20_000
+	// checksPerCore a second keep a core about a third busy.
+	checksPerCore = 100_000
 	// A lane that is fallenBehind gets all the cores, until it has been on time for liftedFor.
 	fallenBehind = 20 * time.Millisecond
 	liftedFor    = 2 * time.Second

@@ -2,8 +2,8 @@ package entry
 
 import (
 	"math"
-	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
@@ -32,20 +32,45 @@ type phrasing struct {
 	claims           []message.Claim
 }
 
+// Most checks have one message. Such a question is allocated together with its message, or its access list.
+type (
+	withMessage struct {
+		question.Question
+		only [1]message.Message
+	}
+	withAccessList struct {
+		question.Question
+		only [2]common.Hash
+	}
+)
+
+// newQuestion returns a question whose check has room for one message, in one form or the other.
+func newQuestion(byAccessList bool) *question.Question {
+	if byAccessList {
+		q := new(withAccessList)
+		q.Check.AccessList = q.only[:0]
+		return &q.Question
+	}
+	q := new(withMessage)
+	q.Check.Messages = q.only[:0]
+	return &q.Question
+}
+
 // phraseAll turns the outlines into questions, and forgets them. Half are asked by access list.
 func (d *drawer) phraseAll() []*question.Question {
 	questions := make([]*question.Question, len(d.outlines))
 	d.messages, d.listed = d.plan.AppendMessages(d.messages[:0], d.logs), d.listed[:0]
 	first := 0
 	for i, o := range d.outlines {
-		messages := d.messages[first:][:o.size]
-		questions[i] = d.phrase(o, d.logs[first:], messages)
-		if o.kind == malformed || d.random.IntN(2) == 0 {
+		messages, byAccessList := d.messages[first:][:o.size], o.kind == malformed || d.random.IntN(2) == 0
+		q := newQuestion(byAccessList)
+		d.phrase(q, o, d.logs[first:], messages)
+		if byAccessList {
 			d.listed = append(d.listed, messages...)
 		} else {
-			questions[i].Check.Messages = slices.Clone(messages)
+			q.Check.Messages = append(q.Check.Messages, messages...)
 		}
-		first += o.size
+		questions[i], first = q, first+o.size
 	}
 	d.addAccessLists(questions)
 	d.outlines, d.logs = d.outlines[:0], d.logs[:0]
@@ -58,7 +83,7 @@ func (d *drawer) addAccessLists(questions []*question.Question) {
 	claims := d.claims
 	for i, o := range d.outlines {
 		if q := questions[i]; q.Check.Messages == nil {
-			q.Check.AccessList, claims = message.AccessList(claims[:o.size]...), claims[o.size:]
+			q.Check.AccessList, claims = message.AppendAccessList(q.Check.AccessList, claims[:o.size]...), claims[o.size:]
 		}
 		if o.kind == malformed {
 			d.mangle(questions[i])
@@ -66,27 +91,23 @@ func (d *drawer) addAccessLists(questions []*question.Question) {
 	}
 }
 
-// phrase makes all of a question but the check's messages. If one of those is to be forged, it changes it.
-func (d *drawer) phrase(o outline, logs []traffic.Log, messages []message.Message) *question.Question {
-	q := &question.Question{
-		Check: api.Check{MinLevel: o.level, Executing: api.Executing{Timestamp: hexutil.Uint64(o.timestamp), Timeout: timeoutSeconds}},
-		Record: history.Check{
-			Messages: make([]history.Message, o.size),
-			MinLevel: o.level, Chain: history.NoChain, Timestamp: o.timestamp, Timeout: timeoutSeconds,
-		},
-	}
+// phrase fills in all of a question but the check's messages. If one of those is to be forged, it changes it.
+func (d *drawer) phrase(q *question.Question, o outline, logs []traffic.Log, messages []message.Message) {
+	check, record := &q.Check, &q.Record
+	check.MinLevel, check.Executing.Timestamp, check.Executing.Timeout = o.level, hexutil.Uint64(o.timestamp), timeoutSeconds
+	record.MinLevel, record.Chain, record.Timestamp, record.Timeout = o.level, history.NoChain, o.timestamp, timeoutSeconds
 	if d.random.Float64() >= anonymousShare {
-		q.Record.Chain = d.pick(d.chains)
-		q.Check.Executing.ChainID = d.plan.Chains[q.Record.Chain].ID
+		record.Chain = d.pick(d.chains)
+		check.Executing.ChainID = d.plan.Chains[record.Chain].ID
 	}
+	q.MakeRoom(o.size)
 	for i := range messages {
 		chain := logs[i].Chain
 		if o.kind == forged && i == o.oddAt {
 			chain = d.forge(&messages[i], chain)
 		}
-		q.Record.Messages[i] = history.MessageOf(chain, messages[i])
+		record.Messages[i] = history.MessageOf(chain, messages[i])
 	}
-	return q
 }
 
 // forge makes one part of a chain's message wrong, and returns the chain that it then names.

@@ -25,40 +25,44 @@ type Asker struct {
 
 	mu sync.Mutex
 	// refused is the queue, and refusedAgain has those that have left it once. They go first.
-	refused, refusedAgain []*asking
+	refused, refusedAgain []*Question
 	// retrying is set while a call of retry is due or under way.
 	retrying bool
 }
 
-// asking is a question on its way.
+// asking is what an [Asker] keeps with a question that is on its way.
 type asking struct {
-	*Question
 	asker    *Asker
 	deadline time.Time
 	done     func(api.Answer)
 	retried  bool
 }
 
-// Submit asks a question. It writes the question, with all its attempts so far, before it calls done.
+// Submit asks a question, once. It writes the question, with all its attempts so far, before it calls done.
 func (a *Asker) Submit(q *Question, done func(api.Answer)) {
-	a.Client.Submit(q.Check, q, a.submission(q, time.Now(), done).Done)
+	a.begin(q, time.Now(), done)
+	a.Client.Submit(q.Check, q, q.answered)
 }
+
+var submissions = sync.Pool{New: func() any { return new([]client.Submission) }}
 
 // SubmitAll is [Asker.Submit] for questions that leave together.
 func (a *Asker) SubmitAll(questions []*Question, done func(api.Answer)) {
-	now, all := time.Now(), make([]client.Submission, len(questions))
-	for i, q := range questions {
-		all[i] = a.submission(q, now, done)
+	now, all := time.Now(), submissions.Get().(*[]client.Submission)
+	for _, q := range questions {
+		a.begin(q, now, done)
+		*all = append(*all, client.Submission{Check: q.Check, Tag: q, Done: q.answered})
 	}
-	a.Client.SubmitAll(all)
+	a.Client.SubmitAll(*all)
+	*all = (*all)[:0]
+	submissions.Put(all)
 }
 
-func (a *Asker) submission(q *Question, now time.Time, done func(api.Answer)) client.Submission {
-	deadline := now.Add(time.Duration(q.Check.WaitMS) * time.Millisecond)
-	return client.Submission{Check: q.Check, Tag: q, Done: (&asking{Question: q, asker: a, deadline: deadline, done: done}).answered}
+func (a *Asker) begin(q *Question, now time.Time, done func(api.Answer)) {
+	q.asking = asking{asker: a, deadline: now.Add(time.Duration(q.Check.WaitMS) * time.Millisecond), done: done}
 }
 
-func (q *asking) answered(answer api.Answer, err error) {
+func (q *Question) answered(answer api.Answer, err error) {
 	if errors.Is(err, client.ErrBacklog) && time.Now().Before(q.deadline) {
 		q.asker.enqueue(q)
 		return
@@ -67,7 +71,7 @@ func (q *asking) answered(answer api.Answer, err error) {
 	q.done(recorded(answer, err))
 }
 
-func (a *Asker) enqueue(q *asking) {
+func (a *Asker) enqueue(q *Question) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if q.retried {
@@ -89,7 +93,7 @@ func (a *Asker) retry() {
 		rest, before := q.Check, len(a.refusedAgain)
 		rest.WaitMS, q.retried = hexutil.Uint64(max(0, time.Until(q.deadline).Milliseconds())), true
 		a.mu.Unlock()
-		a.Client.Submit(rest, q.Question, q.answered)
+		a.Client.Submit(rest, q, q.answered)
 		a.mu.Lock()
 		if len(a.refusedAgain) > before {
 			time.AfterFunc(backlogPause, a.retry)
@@ -100,8 +104,8 @@ func (a *Asker) retry() {
 }
 
 // dequeue returns the next question, or nil. It needs a.mu.
-func (a *Asker) dequeue() (q *asking) {
-	for _, queue := range []*[]*asking{&a.refusedAgain, &a.refused} {
+func (a *Asker) dequeue() (q *Question) {
+	for _, queue := range []*[]*Question{&a.refusedAgain, &a.refused} {
 		if len(*queue) > 0 {
 			q, (*queue)[0] = (*queue)[0], nil
 			*queue = (*queue)[1:]

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -21,8 +22,17 @@ import (
 type Question struct {
 	Check api.Check
 
+	asking
 	mu     sync.Mutex // guards Record once the check is submitted
 	Record history.Check
+	// These are room for the lists of most records.
+	onlyMessage [1]history.Message
+	onlyAttempt [1]history.Attempt
+}
+
+// MakeRoom gives the record so many messages, for the caller to fill in.
+func (q *Question) MakeRoom(messages int) {
+	q.Record.Messages = slices.Grow(q.onlyMessage[:0], messages)[:messages]
 }
 
 // Finish writes the question, which has had its last answer or has been given up.
@@ -43,6 +53,9 @@ func Observer(w *history.Writer) func(client.Attempt) {
 		if q.Record.Done != 0 {
 			w.Write(q.Untimed(a.Validator, a))
 			return
+		}
+		if q.Record.Attempts == nil {
+			q.Record.Attempts = q.onlyAttempt[:0]
 		}
 		q.Record.Attempts = append(q.Record.Attempts, attempt(a.Validator, a))
 	}

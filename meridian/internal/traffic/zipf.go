@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -67,20 +68,35 @@ func (t *zipfTable) rank(draw float64) uint32 {
 }
 
 // Weighted draws among a few choices, each in proportion to its weight.
-type Weighted struct{ sums []float64 }
+type Weighted struct {
+	sums []float64
+	// first has the choice at which each equal part of [0, 1) begins, so that a draw seldom searches further.
+	first []uint32
+}
 
 // NewWeighted takes at least one weight, not all zero. They need not add up to 1.
 func NewWeighted(weights ...float64) Weighted {
-	sums := slices.Clone(weights)
-	for i := 1; i < len(sums); i++ {
-		sums[i] += sums[i-1]
+	// With a power of two, no rounding moves a draw into another part.
+	w := Weighted{slices.Clone(weights), make([]uint32, 2<<bits.Len(uint(len(weights))))}
+	for i := 1; i < len(w.sums); i++ {
+		w.sums[i] += w.sums[i-1]
 	}
-	return Weighted{sums}
+	for part, choice := 0, 0; part < len(w.first); part++ {
+		choice = w.search(choice, float64(part)/float64(len(w.first)))
+		w.first[part] = uint32(choice)
+	}
+	return w
 }
 
 // Pick maps a uniform draw from [0, 1) to the index of a weight.
 func (w Weighted) Pick(draw float64) int {
+	return w.search(int(w.first[int(draw*float64(len(w.first)))]), draw)
+}
+
+func (w Weighted) search(choice int, draw float64) int {
 	last := len(w.sums) - 1
-	i, _ := slices.BinarySearch(w.sums[:last], math.Nextafter(draw*w.sums[last], math.Inf(1)))
-	return i
+	for choice < last && w.sums[choice] <= draw*w.sums[last] {
+		choice++
+	}
+	return choice
 }
