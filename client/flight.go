@@ -17,8 +17,9 @@ type flight struct {
 	// otherwise keep all the others, with whatever their callers have attached.
 	calls []*call
 	sent  time.Time
-	// said gets each call's first outcome. Once it has them all, it is left to the sender, and replied is closed.
-	said    []outcome
+	// unsure gets each call's first outcome, if that is unsure. It is nil while none is, as most flights have none.
+	unsure []outcome
+	// replied is closed once each call has had a result.
 	replied chan struct{}
 
 	stages []stage
@@ -42,7 +43,7 @@ func newFlight(calls []*call, giveBack bool, sent time.Time) *flight {
 	n := len(calls)
 	return &flight{
 		Header: checkstream.Header{Span: checkstream.Span{Count: n}, GiveBack: giveBack},
-		calls:  slices.Clone(calls), sent: sent, said: make([]outcome, n), replied: make(chan struct{}),
+		calls:  slices.Clone(calls), sent: sent, replied: make(chan struct{}),
 		stages: make([]stage, n), unreplied: n, open: n,
 	}
 }
@@ -155,7 +156,7 @@ func (fs *flights) take(f *flight, result *checkstream.Result, in *incoming) {
 func (fs *flights) move(f *flight, i int, next stage, said outcome) report {
 	was := f.stages[i]
 	if f.stages[i] = next; was == asked {
-		f.said[i] = said
+		f.noteIfUnsure(i, &said)
 		f.unreplied--
 	} else {
 		fs.held--
@@ -182,9 +183,24 @@ func (f *flight) letGo(i int) {
 	} else {
 		f.calls[i] = f.calls[i].sequel(outcome{}, f.sent) // The first may have been allocated together with others.
 	}
-	if f.unreplied == 0 {
-		f.said = nil
+}
+
+func (f *flight) noteIfUnsure(i int, said *outcome) {
+	if !said.unsure() {
+		return
 	}
+	if f.unsure == nil {
+		f.unsure = make([]outcome, f.Count)
+	}
+	f.unsure[i] = *said
+}
+
+// takeUnsure gives a flight's sender the unsure outcomes, once each call has had a result or has failed.
+func (fs *flights) takeUnsure(f *flight) (unsure []outcome) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	unsure, f.unsure = f.unsure, nil
+	return unsure
 }
 
 // giveUp fails those of a flight's checks that have had no result.

@@ -55,7 +55,7 @@ func (c *Client) finish(passed []*call) {
 			continue
 		}
 		held := call.sequel(call.outcome, now)
-		if held.unsure() && !c.retries.payForLater(now, 1) {
+		if held.unsure() && c.retries.payForLater(now, 1) == 0 {
 			c.askAgain(held, now)
 		} else {
 			toHold[call.from] = append(toHold[call.from], held)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	jsonv1 "github.com/go-json-experiment/json/v1" // It does as encoding/json does, in half the time.
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
@@ -139,7 +140,7 @@ func (r returned) into(result any) error {
 	if r.err != nil || result == nil {
 		return r.err
 	}
-	return json.Unmarshal(r.result, result)
+	return jsonv1.Unmarshal(r.result, result)
 }
 
 func (r *request) prepare(v *validator) func() (returned, showing) {
@@ -172,7 +173,7 @@ func (v *validator) call(timeout time.Duration, body []byte) returned {
 func (v *validator) callThrough(connections *pool, timeout time.Duration, body []byte) returned {
 	var r response
 	err := v.post(connections, timeout, body, func(reply []byte) error {
-		if json.Unmarshal(reply, &r) != nil || r.Error == nil && r.Result == nil {
+		if jsonv1.Unmarshal(reply, &r) != nil || r.Error == nil && r.Result == nil {
 			return fmt.Errorf("%w: %.200s", errBadReply, reply)
 		}
 		if r.Error != nil {

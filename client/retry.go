@@ -1,7 +1,6 @@
 package client
 
 import (
-	"math/rand/v2"
 	"sync"
 	"time"
 )
@@ -17,9 +16,6 @@ const (
 
 	// Two passes of one check are apart by its age, within these bounds, even if nobody will hold it.
 	minPassInterval, maxPassInterval = 10 * time.Millisecond, 500 * time.Millisecond
-	// pauseStep is how late a pause may end, so that pauses which end close together share a timer.
-	pauseStep = 5 * time.Millisecond
-	maxPaused = 1 << 20
 )
 
 // retryBudget limits the attempts at checks after their first: hedges, moves to another validator, and later passes.
@@ -58,28 +54,20 @@ func (b *retryBudget) allows(now time.Time, retries int) bool {
 	return b.spent+float64(retries) <= maxRetries
 }
 
-// payForLater takes retries for checks that have had their first pass, if there are so many to spare.
-func (b *retryBudget) payForLater(now time.Time, retries int) bool {
-	if !b.allows(now, retries+reservedRetries) {
-		return false
-	}
-	b.charge(now, retries)
-	return true
+// payForLater takes retries for checks that have had their first pass, and returns how many it could spare.
+func (b *retryBudget) payForLater(now time.Time, retries int) (paid int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.refill(now)
+	paid = min(retries, max(0, int(maxRetries-reservedRetries-b.spent)))
+	b.spent += float64(paid)
+	return paid
 }
 
 func (b *retryBudget) refill(now time.Time) {
 	if now.After(b.countedAt) {
 		b.spent, b.countedAt = max(0, b.spent-now.Sub(b.countedAt).Seconds()*retriesPerSecond), now
 	}
-}
-
-// paused has the calls that wait for their next pass, with no validator to hold them.
-type paused struct {
-	mu sync.Mutex
-	// until has them by the time at which they go on, in steps since the epoch.
-	until map[time.Duration][]*call
-	epoch time.Time
-	count int
 }
 
 // goOn ends a call with an outcome, or has it asked again if that is retry and its wait is not up.
@@ -103,43 +91,13 @@ func (c *Client) askAgain(held *call, now time.Time) {
 	case c.closing.Err() != nil:
 		err = ErrClosed
 	case due.After(now):
-		err = c.pause(held, due)
-	case c.retries.payForLater(now, 1):
-		err = c.queue.push(held.sequel(outcome{}, time.Time{}))
-	default: // At random, so that calls which began together come back one after another.
-		err = c.pause(held, now.Add(minPassInterval+rand.N(maxPassInterval)))
+		err = c.pause(held, &c.paused.early, due)
+	case c.retries.payForLater(now, 1) > 0:
+		c.enqueue(held.sequel(outcome{}, time.Time{}))
+	default:
+		err = c.pause(held, &c.paused.unpaid, held.deadline())
 	}
 	if err != nil {
 		held.done(unanswered, err)
-	}
-}
-
-// pause gives a call to askAgain at some time, or at the end of its wait.
-func (c *Client) pause(held *call, until time.Time) error {
-	p := &c.paused
-	step := min(until.Sub(p.epoch), held.deadline().Sub(p.epoch)).Truncate(pauseStep) + pauseStep
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.count >= maxPaused {
-		return ErrBacklog
-	}
-	if p.until[step] == nil && !c.spawn(func() { c.resumeAt(step) }) {
-		return ErrClosed
-	}
-	p.until[step], p.count = append(p.until[step], held), p.count+1
-	return nil
-}
-
-func (c *Client) resumeAt(step time.Duration) {
-	p := &c.paused
-	sleep(c.closing, step-time.Since(p.epoch))
-	p.mu.Lock()
-	calls := p.until[step]
-	delete(p.until, step)
-	p.count -= len(calls)
-	p.mu.Unlock()
-	now := time.Now()
-	for _, held := range calls {
-		c.askAgain(held, now)
 	}
 }

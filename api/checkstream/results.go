@@ -71,15 +71,30 @@ func (r *Reader) Result() Result {
 		r.require(level >= api.LocalUnsafe && level <= api.Finalized)
 		result.Answer = api.Answer{Verdict: api.Valid, Level: level, Notice: hexutil.Uint64(r.number())}
 	case invalid:
-		result.Answer = api.Answer{Verdict: api.Invalid, Reason: api.Reason(r.text())}
+		result.Answer = api.Answer{Verdict: api.Invalid, Reason: r.reason()}
 	case retry, held:
-		result.Answer, result.Held = api.Answer{Verdict: api.Retry, Reason: api.Reason(r.text())}, outcome == held
+		result.Answer, result.Held = api.Answer{Verdict: api.Retry, Reason: r.reason()}, outcome == held
 	case failed:
 		result.Error = &api.Error{Code: int(r.signed()), Message: string(r.text())}
 	default:
 		r.require(false)
 	}
 	return result
+}
+
+// usualReasons are read without an allocation.
+var usualReasons = []api.Reason{
+	api.ReasonBelowLevel, api.ReasonNotSeen, api.ReasonNoSuchLog, api.ReasonUnconfirmed, api.ReasonNoQuorum, api.ReasonHalted,
+}
+
+func (r *Reader) reason() api.Reason {
+	text := r.text()
+	for _, usual := range usualReasons {
+		if string(text) == string(usual) {
+			return usual
+		}
+	}
+	return api.Reason(text)
 }
 
 // AppendOverloaded writes a frame that answers all the checks of another with retry, for [api.ReasonOverloaded].
