@@ -5,7 +5,7 @@ import "sync"
 // Event is something that checks wait for, such as a block's rise to a level. It happens once, and they are then
 // decided again. That is only a hint, so no answer rests on it. The zero Event is ready for use.
 type Event struct {
-	// round is nil, unless the checks have yet to get their answer, and wait for the nodes to be asked. They go on with it.
+	// round is nil, unless the checks have yet to get their answer, and wait for nodes or for logs. They go on with it.
 	round *Round
 
 	mu       sync.Mutex

@@ -20,3 +20,17 @@ func advise(file *os.File, offset, length int64, advice int) {
 		_ = raw.Control(func(fd uintptr) { _ = unix.Fadvise(int(fd), offset, length, advice) })
 	}
 }
+
+// willReadOnce is willRead for a file that is not open.
+func willReadOnce(path string, offset, length int64) {
+	if file, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
+		_ = unix.Fadvise(file, offset, length, unix.FADV_WILLNEED)
+		_ = unix.Close(file)
+	}
+}
+
+// readIfCached fills data, and reports so, only if the kernel has those bytes in memory.
+func readIfCached(file uintptr, data []byte, offset int64) bool {
+	read, _ := unix.Preadv2(int(file), [][]byte{data}, offset, unix.RWF_NOWAIT) // An error is a short read.
+	return read == len(data)
+}

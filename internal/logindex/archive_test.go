@@ -231,7 +231,7 @@ func TestAFloodOfForgedOldChecksIsBoundedAndStarvesNobodyElse(t *testing.T) {
 	flooded.mu.Lock()
 	admitted := flooded.admitted
 	flooded.mu.Unlock()
-	if admitted > maxReadRequests || admitted < parallelReads {
+	if admitted > maxPageRequests || admitted < parallelPages {
 		t.Errorf("%d requests are waiting", admitted)
 	}
 	// One request must do: if it shared the flood's lane, it would be turned away.

@@ -23,6 +23,8 @@ type catalog struct {
 
 	mu    sync.RWMutex
 	sizes map[message.ChainID]map[uint64]int64 // by chain and first number
+	// sealed has the segments with a seal, likewise. Their sizes leave it out.
+	sealed map[message.ChainID]map[uint64]bool
 	// synced has the size that each segment had when this process last synced it.
 	synced sync.Map
 }
@@ -37,22 +39,48 @@ func (c *catalog) mayHold(id segmentID) bool {
 	return ok
 }
 
+func (c *catalog) mayBeSealed(id segmentID) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.sealed[id.chain][id.first] || !c.complete.Load()
+}
+
+func (c *catalog) setSealed(id segmentID, sealed bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.sealed[id.chain][id.first] == sealed:
+	case sealed:
+		ofChain(&c.sealed, id.chain)[id.first] = true
+		diskBytes.Set(float64(c.totalBytes.Add(sealBytes)))
+	default:
+		delete(c.sealed[id.chain], id.first)
+		diskBytes.Set(float64(c.totalBytes.Add(-sealBytes)))
+	}
+}
+
+// ofChain returns a chain's part of a table, and makes either if need be.
+func ofChain[V any](table *map[message.ChainID]map[uint64]V, chain message.ChainID) map[uint64]V {
+	if *table == nil {
+		*table = map[message.ChainID]map[uint64]V{}
+	}
+	if (*table)[chain] == nil {
+		(*table)[chain] = map[uint64]V{}
+	}
+	return (*table)[chain]
+}
+
 // grow notes that a segment has at least this size.
 func (c *catalog) grow(id segmentID, sizeBytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.sizes == nil {
-		c.sizes = map[message.ChainID]map[uint64]int64{}
-	}
-	if c.sizes[id.chain] == nil {
-		c.sizes[id.chain] = map[uint64]int64{}
-	}
-	before := c.sizes[id.chain][id.first]
+	before := ofChain(&c.sizes, id.chain)[id.first]
 	c.sizes[id.chain][id.first] = max(before, sizeBytes)
 	diskBytes.Set(float64(c.totalBytes.Add(max(sizeBytes-before, 0))))
 }
 
 func (c *catalog) forget(id segmentID) {
+	c.setSealed(id, false)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	diskBytes.Set(float64(c.totalBytes.Add(-c.sizes[id.chain][id.first])))
@@ -72,7 +100,7 @@ func (c *catalog) bytesOf(chain message.ChainID) (total int64) {
 	for _, sizeBytes := range c.sizes[chain] {
 		total += sizeBytes
 	}
-	return total
+	return total + int64(len(c.sealed[chain]))*sealBytes
 }
 
 // sizesOf returns the size of each of a chain's segments, by its first number.
@@ -117,7 +145,10 @@ func (d *disk) surveyChain(chain message.ChainID, dir string) {
 		if err != nil {
 			continue
 		}
-		if info, err := file.Info(); err == nil {
+		if strings.HasSuffix(file.Name(), sealSuffix) {
+			d.catalog.setSealed(segmentID{chain, first}, true)
+			sizes[first] += 0 // Even a seal that has lost its segment must expire.
+		} else if info, err := file.Info(); err == nil {
 			sizes[first] += info.Size()
 		}
 	}

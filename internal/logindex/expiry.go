@@ -83,6 +83,14 @@ func (e *expiry) passedWholly(chain message.ChainID) bool {
 	return retired && e.passed(chain, final)
 }
 
+// isOlder reports whether a timestamp is more than a span before that of its chain's finalized head.
+func (e *expiry) isOlder(chain message.ChainID, timestamp uint64, span time.Duration) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	final := e.finalTimes[chain]
+	return final > timestamp && final-timestamp > uint64(span/time.Second)
+}
+
 // passed reports whether a chain's blocks with that timestamp have expired.
 func (e *expiry) passed(chain message.ChainID, timestamp uint64) bool {
 	now := e.now(chain)

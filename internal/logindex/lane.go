@@ -15,6 +15,8 @@ const (
 	maxLaneRequests = 256
 	// After a failure the same block is not asked for again this soon.
 	failurePause = 200 * time.Millisecond
+	// waitsPerRequest, times a lane's limit, bounds the waits that one account has there.
+	waitsPerRequest = 4
 )
 
 // Asker is who waits for a final block.
@@ -22,13 +24,20 @@ type Asker struct {
 	class class
 	// account tells keys apart, and the chains whose blocks consume.
 	account common.Hash
+	wait    *Wait
+}
+
+// Awaiting returns the same asker, whose fetches a [Wait] joins.
+func (a Asker) Awaiting(w *Wait) Asker {
+	a.wait = w
+	return a
 }
 
 // Public is the asker of a check that has no key, and Digest of a new block that consumes from the final one.
 var Public, Digest = Asker{class: public}, Asker{class: digests}
 
 // Keyed returns the asker of the checks that come with a key, given its hash.
-func Keyed(account common.Hash) Asker { return Asker{keyed, account} }
+func Keyed(account common.Hash) Asker { return Asker{class: keyed, account: account} }
 
 // DigestOf returns the asker of one chain's new blocks. The chains take turns, so that one block's many old messages delay no other chain's.
 func DigestOf(chain int) (asker Asker) {
@@ -64,6 +73,8 @@ type lane[ID comparable] struct {
 	parallel, limit int
 	pace            *pace
 	serve           func(id ID, account common.Hash) (cost, error)
+	// failed, unless nil, passes on a request that failed. It is called with each wait that had joined, and then with none.
+	failed func(id ID, account common.Hash, w *Wait)
 
 	mu sync.Mutex
 	// queues has the accounts that are not idle, and turns those with a request that waits, the next first.
@@ -74,12 +85,31 @@ type lane[ID comparable] struct {
 
 // requests are those of one account. Another's request for the same ID is kept apart, or it would wait behind these.
 type requests[ID comparable] struct {
-	account common.Hash
-	// admitted is true for a request that is under way, and false in the pause after a failure.
-	admitted   map[ID]bool
-	waiting    []ID // oldest first
-	serving    int
-	newestNext bool
+	account        common.Hash
+	admitted       map[ID]*attempt
+	waiting        []ID // oldest first
+	serving, waits int
+	newestNext     bool
+}
+
+// attempt is a request that has been admitted.
+type attempt struct {
+	began time.Time
+	// failed is set in the pause after a failure.
+	failed bool
+	waits  []*Wait
+}
+
+// join has waits told when an attempt ends, if that may be soon. Any of them may be nil.
+func (l *lane[ID]) join(q *requests[ID], a *attempt, waits []*Wait) {
+	for _, w := range waits {
+		repeated := len(a.waits) > 0 && a.waits[len(a.waits)-1] == w
+		if w != nil && !repeated && q.waits < waitsPerRequest*l.limit && time.Since(a.began) < MaxWait {
+			w.join()
+			a.waits = append(a.waits, w)
+			q.waits++
+		}
+	}
 }
 
 // next takes the oldest and the newest request by turns. In order of
@@ -95,15 +125,18 @@ func (q *requests[ID]) next() (id ID) {
 }
 
 // request has an ID served, unless that is being done or there is no room. It reports whether it is under way.
-func (l *lane[ID]) request(id ID, account common.Hash) (underWay bool) {
+func (l *lane[ID]) request(id ID, account common.Hash, waits ...*Wait) (underWay bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	q := l.queues[account]
 	if q == nil {
-		q = &requests[ID]{account: account, admitted: map[ID]bool{}}
+		q = &requests[ID]{account: account, admitted: map[ID]*attempt{}}
 	}
-	if underWay, ok := q.admitted[id]; ok {
-		return underWay
+	if a := q.admitted[id]; a != nil {
+		if !a.failed {
+			l.join(q, a, waits)
+		}
+		return !a.failed
 	}
 	if len(q.admitted) >= 2*l.limit-l.admitted {
 		turnedAwayTotal.WithLabelValues(l.name).Inc()
@@ -115,10 +148,20 @@ func (l *lane[ID]) request(id ID, account common.Hash) (underWay bool) {
 	if len(q.waiting) == 0 {
 		l.turns = append(l.turns, q)
 	}
-	l.queues[account], q.admitted[id], q.waiting = q, true, append(q.waiting, id)
+	a := &attempt{began: time.Now()}
+	l.queues[account], q.admitted[id], q.waiting = q, a, append(q.waiting, id)
+	l.join(q, a, waits)
 	l.admitted++
 	l.dispatch()
 	return true
+}
+
+// has reports whether a request is under way, or has just failed.
+func (l *lane[ID]) has(id ID, account common.Hash) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	q := l.queues[account]
+	return q != nil && q.admitted[id] != nil
 }
 
 // dispatch begins to serve as many requests as there is room for. The caller holds the lock.
@@ -142,10 +185,14 @@ func (l *lane[ID]) dispatch() {
 // work serves one request, and keeps its place until that has been paid for.
 func (l *lane[ID]) work(q *requests[ID], id ID) {
 	spent, err := l.serve(id, q.account)
-	if err != nil {
-		l.pause(q, id)
-	} else {
-		l.forget(q, id)
+	waits := l.end(q, id, err)
+	if err != nil && l.failed != nil {
+		for _, w := range append(waits, nil) {
+			l.failed(id, q.account, w)
+		}
+	}
+	for _, w := range waits {
+		w.leave()
 	}
 	l.pace.pay(l.filler.ctx, spent)
 	l.mu.Lock()
@@ -156,16 +203,26 @@ func (l *lane[ID]) work(q *requests[ID], id ID) {
 	l.dispatch()
 }
 
-func (l *lane[ID]) pause(q *requests[ID], id ID) {
+// end ends an attempt, and returns the waits that had joined it.
+func (l *lane[ID]) end(q *requests[ID], id ID, err error) (waits []*Wait) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	q.admitted[id] = false
-	time.AfterFunc(failurePause, func() { l.forget(q, id) })
+	a := q.admitted[id]
+	waits, a.waits, a.failed = a.waits, nil, err != nil
+	q.waits -= len(waits)
+	if !a.failed {
+		l.forget(q, id)
+		return waits
+	}
+	time.AfterFunc(failurePause, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.forget(q, id)
+	})
+	return waits
 }
 
 func (l *lane[ID]) forget(q *requests[ID], id ID) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	delete(q.admitted, id)
 	l.admitted--
 	l.dropIfIdle(q)
@@ -181,9 +238,10 @@ func (l *lane[ID]) dropIfIdle(q *requests[ID]) {
 type cost int
 
 const (
-	lookupCost  cost = 5
-	readCost    cost = 50 // of a page or a table, from the archive
-	failureCost cost = 1000
+	lookupCost   cost = 5
+	peerPageCost cost = 10
+	readCost     cost = 50 // of a page or a table, from the archive
+	failureCost  cost = 1000
 )
 
 func peerCost(logs uint32) cost  { return 200 + cost(logs)/8 }

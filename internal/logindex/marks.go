@@ -79,9 +79,12 @@ func (m *markProofs) signed(id blockID) *packed {
 }
 
 // mark returns the named mark at a height, whether or not it counts, or nil.
-func (d *disk) mark(at height) *record {
-	if s := d.existing(at.segment()); s != nil {
-		if mark := s.slot(at.number).final; mark != nil && mark.Time != 0 {
+func (d *disk) mark(at height) *record { return d.existing(at.segment()).mark(at.number) }
+
+// mark is [disk.mark] within a segment, which may be nil.
+func (s *segment) mark(number uint64) *record {
+	if s != nil {
+		if mark := s.slot(number).final; mark != nil && mark.Time != 0 {
 			return mark
 		}
 	}
@@ -152,7 +155,7 @@ func (c *chainFiller) reach(id blockID) {
 // An object has no parent links, so nothing else leads past the segments above, once they are only in the archive.
 func (x *Index) resolveByDigest(id blockID) blockID {
 	in := id.segment()
-	if !id.wantsFinal() || id.number != in.first+segmentHeights-1 || !x.vouchedFor(in) {
+	if !id.wantsFinal() || id.number != in.top() || !x.vouchedFor(in) {
 		return id
 	}
 	if s := x.disk.existing(in); s != nil {

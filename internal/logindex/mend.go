@@ -64,7 +64,7 @@ func (f *Filler) gather(ctx context.Context, id blockID, peers []string) (p *pat
 			}
 		}
 	}
-	if p != nil && f.inArchive(pageID{height: id.height}) {
+	if p != nil && f.inArchive(id.height) {
 		f.fillFromArchive(ctx, p)
 	}
 	return p, failure
@@ -73,7 +73,7 @@ func (f *Filler) gather(ctx context.Context, id blockID, peers []string) (p *pat
 func (f *Filler) fillFromArchive(ctx context.Context, p *patchwork) {
 	format := f.index.format
 	for _, number := range format.holes(p) {
-		theirs, _, err := f.index.archive.readPage(ctx, pageID{p.id().height, uint32(number)})
+		theirs, _, err := f.index.archive.readPage(ctx, pageID{p.id(), uint32(number)})
 		if errors.Is(err, errDamaged) {
 			continue
 		} else if err != nil || theirs.Hash != p.Hash || theirs.logs != p.logs || theirs.salted != p.salted {

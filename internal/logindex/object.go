@@ -123,25 +123,8 @@ func openTable(digest common.Hash, data []byte) (*table, error) {
 	return t, nil
 }
 
-// pageID names a page of the final block at a height.
-type pageID struct {
-	height
-	page uint32
-}
-
-func pageOf(at message.Position) pageID {
-	return pageID{height{at.ChainID, at.BlockNumber}, at.LogIndex / pageEntries}
-}
-
 // leaf returns the leaf with the page. For a page beyond the block's logs any leaf will do, as it is the table that says where they end.
 func (id pageID) leaf(logs uint32) int64 { return min(int64(id.page/leafPages), leavesOf(logs)-1) }
-
-// page is a page from the archive, verified.
-type page struct {
-	record  // has only the block's hash, time, number of logs, and whether it is salted
-	entries [pageEntries * entryBytes]byte
-	digest  common.Hash // of its object
-}
 
 // openPage verifies the leaf that [table.locate] gave, and takes the page from it.
 func (t *table) openPage(id pageID, leaf []byte) (*page, error) {
@@ -154,7 +137,8 @@ func (t *table) openPage(id pageID, leaf []byte) (*page, error) {
 	p := &page{record: record{salted: t.salted.has(id.number)}, digest: t.digest}
 	p.Hash, p.Time, p.logs = common.Hash(leaf), binary.BigEndian.Uint64(leaf[common.HashLength:]), logs
 	entries := leaf[leafHeadBytes:pathStart]
-	copy(p.entries[:], entries[min(len(entries), int(id.page%leafPages)*len(p.entries)):])
+	const entriesBytes = pageEntries * entryBytes
+	copy(p.entries[:entriesBytes], entries[min(len(entries), int(id.page%leafPages)*entriesBytes):])
 	return p, nil
 }
 

@@ -142,7 +142,7 @@ func (o *objectReader) verifyBlock(t *table, at height) (hash common.Hash, _ err
 		if err != nil {
 			return hash, err
 		}
-		p, err := t.openPage(pageID{at, uint32(number * leafPages)}, leaf)
+		p, err := t.openPage(pageID{blockID{height: at}, uint32(number * leafPages)}, leaf)
 		if err != nil {
 			return hash, err
 		}

@@ -57,7 +57,7 @@ func (f *Filler) writeSegment(c *chainFiller, id segmentID, overwrite bool) erro
 // assemble writes a segment's object to a file. It begins with the final block at the top, and follows parent links.
 func (f *Filler) assemble(c *chainFiller, id segmentID, to *os.File) (digest common.Hash, sizeBytes int64, err error) {
 	object, askPeers := &objectWriter{to: to}, true
-	next := blockID{height: height{id.chain, id.first + segmentHeights - 1}}
+	next := blockID{height: height{id.chain, id.top()}}
 	for range segmentHeights {
 		got, err := f.borrow(c, next, askPeers)
 		f.index.archive.writePace.pay(f.ctx, got.cost)

@@ -67,6 +67,16 @@ func withFinalHead(nodes *verdict.Nodes, c safety.Chain) (count int) {
 	return count
 }
 
+// Voters lists the validators among which the old logs are shared out.
+func (k *Keeper) Voters() (voters []logindex.Voter) {
+	for _, m := range k.Log.Members() {
+		if m.Voter {
+			voters = append(voters, logindex.Voter{Name: m.Name, Peer: m.Peer, Self: m.Name == k.Name})
+		}
+	}
+	return voters
+}
+
 // Unfinalized lists a chain's finalized head, and the live blocks above it that have a digest.
 func (k *Keeper) Unfinalized(chain message.ChainID) (blocks []api.Block) {
 	snapshot := k.Replica.Load()

@@ -23,3 +23,5 @@ func (x *Index) syncNow(context.Context, message.ChainID) bool { return true }
 
 // Work takes no simulated time, and so needs no pacing.
 func (p *pace) pay(context.Context, cost) {}
+
+func (c *catalog) mayBeSealed(segmentID) bool { return false }

@@ -1,0 +1,221 @@
+package logindex
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/internal/base/hedge"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/message"
+)
+
+// A validator asks a peer for many pages in one request. A block may be a thousand times the size of a page.
+//
+//	POST /index/pages   | question | question | ...      gives   | answer | answer | ...
+//
+//	question   | chain 32 | number 8 | hash 32, or zero for the final block | page 4 |
+//	answer     | 0 |   if the peer lacks it, or   | 1 | record | page, unless that is beyond the block's logs |
+const (
+	pagesPath     = "/index/pages"
+	questionBytes = 76
+
+	// A peer is sent the questions that have gathered every gatherPause, up to maxQuestions in a request.
+	gatherPause, maxQuestions = 2 * time.Millisecond, 128
+	// maxPageExchanges bounds one class's requests that are under way to one peer.
+	maxPageExchanges = 32
+	// questionsPerReader is how many reads of a peer's disk are made one after another.
+	questionsPerReader = 16
+)
+
+// pageQuestion is one page that is wanted of one peer.
+type pageQuestion struct {
+	id pageID
+	// answer gets the page, or nil.
+	answer chan *page
+}
+
+// route names the questions that go together. Each class has its own, so that none waits for another's.
+type route struct {
+	addr  string
+	class class
+}
+
+// questions has those that have yet to be sent. A route is in waiting for as long as it has a sender.
+type questions struct {
+	mu      sync.Mutex
+	waiting map[route][]pageQuestion
+	// exchanges has each route's channel of tokens.
+	exchanges sync.Map
+}
+
+// readPeersPage asks a page's holders for it: the second if the first lacks it, or is slow.
+func (f *Filler) readPeersPage(id pageID, c class) (*page, cost, error) {
+	peers := f.likeliestHolders(id.segment())
+	peers = peers[:min(holdersPerSegment, len(peers))]
+	id.blockID = f.index.resolve(id.blockID)
+	ask := func(ctx context.Context, k int, _ func(time.Duration)) (*page, error) {
+		return f.askForPage(ctx, route{peers[k], c}, id)
+	}
+	p, err := hedge.First(f.ctx, len(peers), replyPatience, ask)
+	return p, peerPageCost, err
+}
+
+func (f *Filler) askForPage(ctx context.Context, to route, id pageID) (*page, error) {
+	q := pageQuestion{id, make(chan *page, 1)}
+	if f.questions.add(to, q) {
+		f.spawn(func() { f.keepSending(to) })
+	}
+	select {
+	case p := <-q.answer:
+		if p == nil {
+			return nil, errNotHeld
+		}
+		return p, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// add reports whether the route needs a sender.
+func (all *questions) add(to route, q pageQuestion) (first bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.waiting == nil {
+		all.waiting = map[route][]pageQuestion{}
+	}
+	waiting, hasSender := all.waiting[to]
+	all.waiting[to] = append(waiting, q)
+	return !hasSender
+}
+
+// take returns the questions that have gathered. If there are none, the route no longer has a sender.
+func (all *questions) take(to route) []pageQuestion {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	taken := all.waiting[to]
+	if all.waiting[to] = nil; len(taken) == 0 {
+		delete(all.waiting, to)
+	}
+	return taken
+}
+
+// keepSending sends a route's questions until none come. It fails those that a slow peer has no room for.
+func (f *Filler) keepSending(to route) {
+	stored, _ := f.questions.exchanges.LoadOrStore(to, make(chan struct{}, maxPageExchanges))
+	exchanges := stored.(chan struct{})
+	for taken := f.questions.take(to); len(taken) > 0; taken = f.questions.take(to) {
+		for some := range slices.Chunk(taken, maxQuestions) {
+			select {
+			case exchanges <- struct{}{}:
+				f.spawn(func() {
+					reply, _ := f.exchangePages(to.addr, some) // With no reply, each question fails.
+					<-exchanges
+					f.index.format.deliver(some, reply)
+				})
+			default:
+				f.index.format.deliver(some, nil)
+			}
+		}
+		sleep.For(f.ctx, gatherPause)
+	}
+}
+
+func (f *Filler) exchangePages(addr string, asked []pageQuestion) (reply []byte, _ error) {
+	ctx, cancel := context.WithTimeout(f.ctx, MaxWait)
+	defer cancel()
+	body := make([]byte, 0, len(asked)*questionBytes)
+	for _, q := range asked {
+		body = binary.BigEndian.AppendUint64(append(body, q.id.chain[:]...), q.id.number)
+		body = binary.BigEndian.AppendUint32(append(body, q.id.hash[:]...), q.id.page)
+	}
+	url := f.transport.URL(addr, pagesPath)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := f.transport.Client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %s", addr, response.Status)
+	}
+	reply = make([]byte, len(asked)*(1+recordBytes+pageBytes)+1)
+	read, _ := io.ReadFull(response.Body, reply) // It always ends sooner. The sums tell what has come.
+	return reply[:read], nil
+}
+
+// deliver gives each question its answer from a reply. All fail from the first whose answer is missing or damaged.
+func (f format) deliver(asked []pageQuestion, reply []byte) {
+	for _, q := range asked {
+		var p *page
+		p, reply = f.decodeAnswer(q.id, reply)
+		q.answer <- p
+	}
+}
+
+func (f format) decodeAnswer(id pageID, reply []byte) (_ *page, rest []byte) {
+	if len(reply) == 0 {
+		return nil, nil
+	} else if reply[0] == 0 {
+		return nil, reply[1:]
+	}
+	r, ok := f.decodeRecord(id.chain, reply[1:min(len(reply), 1+recordBytes)])
+	if !ok || r.kind != kindBlock || !r.answers(id.blockID) {
+		return nil, nil
+	}
+	p, rest := new(page), reply[1+recordBytes:]
+	data, _ := p.prepare(&r, id.page)
+	if copy(data, rest) < len(data) || (len(data) > 0 && !f.isSound(&r.Block, id.page, data)) {
+		return nil, nil
+	}
+	return p, rest[len(data):]
+}
+
+func (f *Filler) servePages(w http.ResponseWriter, r *http.Request) {
+	body, err := io.ReadAll(io.LimitReader(r.Body, maxQuestions*questionBytes))
+	if err != nil || len(body)%questionBytes != 0 {
+		http.Error(w, "the questions are cut short", http.StatusBadRequest)
+		return
+	}
+	lots := slices.Collect(slices.Chunk(body, questionsPerReader*questionBytes))
+	var reading sync.WaitGroup
+	for k := range lots {
+		if answer := func() { lots[k] = f.index.answerQuestions(lots[k]) }; k < len(lots)-1 {
+			reading.Go(answer)
+		} else {
+			answer()
+		}
+	}
+	reading.Wait()
+	reply := slices.Concat(lots...)
+	writeBody(w, bytes.NewReader(reply), int64(len(reply)))
+}
+
+func (x *Index) answerQuestions(asked []byte) []byte {
+	reply := make([]byte, 0, len(asked)/questionBytes*(1+recordBytes+pageBytes))
+	for q := range slices.Chunk(asked, questionBytes) {
+		block := blockID{height{message.ChainID(q), binary.BigEndian.Uint64(q[32:])}, common.Hash(q[40:])}
+		id := pageID{x.resolve(block), binary.BigEndian.Uint32(q[72:])}
+		var p page
+		if held := x.memory.block(id.blockID); held != nil {
+			held.copyPage(id.page, &p)
+		} else if id.wantsFinal() || !x.disk.readPage(id, &p) {
+			reply = append(reply, 0)
+			continue
+		}
+		p.offset = 0
+		reply = append(append(append(reply, 1), x.format.encodeRecord(p.record)...), p.stored(id.page)...)
+	}
+	return reply
+}
