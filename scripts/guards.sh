@@ -107,7 +107,7 @@ guard 'Room: receipts outlast their bucket' logindex/archiver.go 'if bucket.IsGo
 guard 'Room: a listing passes for a receipt' logindex/room.go ' && x.digests.HasReceipt(id.chain, id.first)' '' internal/logindex OnlyListedMakesNoRoom
 guard "Archive: a receipt needs only the table" logindex/readback.go 'i <= segmentHeights && err == nil' 'false' internal/logindex SoundToItsLastByte
 guard "Archive: a dead chain's objects are not read again" logindex/readback.go 'if dead &&' 'if false && dead &&' internal/logindex TheLastSoundCopy
-guard "Archive: another history's object stays" logindex/readback.go 'known && final != hash' 'false && known && final != hash' internal/logindex OfAnotherHistory
+guard "Archive: another history's object stays" logindex/readback.go 'known && final != p.Hash' 'false && known && final != p.Hash' internal/logindex OfAnotherHistory
 guard "Archive: any page is a listing" bucket/bucket.go 'listingChecker{b.transport}' 'b.transport' internal/bucket TakenForAListing
 guard "Index: any writer's mark counts" logindex/disk.go ' && d.proofs.has(mark)' '' internal/logindex ADrillsMarks
 guard 'Index: marks without a name prove each other' logindex/marks.go ' && mark.Time != 0' '' internal/logindex UnnamedMarks
@@ -135,7 +135,7 @@ guard 'Room: the excess starves the archiver' logindex/room.go 'spare -= reserve
 guard 'History: an unread block above the archive is passed over' logindex/progress.go 'return since, false' 'return since, true' internal/logindex HistoryCountsOnlyIf
 guard 'History: a segment that is yet to be walked is passed over' logindex/progress.go 'joined && !c.backfill.skips(archived.top, end)' 'joined && true' internal/logindex HistoryCountsOnlyIf
 guard "History: the archiver's report covers later segments" logindex/progress.go ' && archived.end == end' '' internal/logindex HistoryCountsOnlyIf
-guard 'History: the budget ends the backfill above the archive' logindex/backfill.go '&& !inTail' '&& (true || inTail)' internal/logindex WhateverTheBudget
+guard 'History: the budget ends the backfill above the archive' logindex/walk.go '&& !inTail' '&& (true || inTail)' internal/logindex WhateverTheBudget
 guard 'Room: a failure to send an archived block passes for a denial' logindex/onlycopy.go 'case errors.Is(err, errNotHeld):' 'case errors.Is(err, errNotHeld) || err != nil && f.index.vouchedFor(id.segment()):' internal/logindex FailsToSendAreWaitedFor
 guard 'Room: a refused block with a digest counts as copied' logindex/onlycopy.go 'w.owed || f.index.archived(' 'w.owed || f.index.vouchedFor(' internal/logindex ARefusedBlockIsLeft
 guard 'Room: a refused block is waited for though it is listed' logindex/onlycopy.go 'return f.index.archived(id.segment()) || ' 'return ' internal/logindex ARefusedBlockIsLeft

@@ -46,7 +46,7 @@ func (n *Node) demerits(number uint64) int {
 		return 4
 	case n.heads.silence() > n.chain.headerTime.patience(minHeaderPatience):
 		return 3
-	case head != nil && head.header.Number < number:
+	case head != nil && head.header.Number < number, head == nil && n.heads.silence() > 0:
 		return 2
 	case slow != nil && time.Since(*slow) < avoidSlow:
 		return 1

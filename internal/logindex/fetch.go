@@ -123,12 +123,18 @@ func (f *Filler) fromChain(ctx context.Context, c *chainFiller, purpose string, 
 	if err != nil {
 		return fetched{}, err
 	}
+	return f.withLogs(ctx, c, purpose, id, header)
+}
+
+// withLogs reads the logs of the block that was wanted by an ID, given its header.
+func (f *Filler) withLogs(
+	ctx context.Context, c *chainFiller, purpose string, id blockID, header ethrpc.Header,
+) (fetched, error) {
 	logs, err := withinRation(ctx, c, purpose, func() (*ethrpc.Logs, error) { return c.logs(ctx, id, header) })
 	if err != nil {
 		return fetched{}, err
 	}
-	b := Block{Chain: c.id, Number: header.Number, Hash: header.Hash, Parent: header.Parent, Time: header.Time}
-	p := f.index.format.pack(b, logs.Hashes)
+	p := f.index.format.pack(c.blockOf(header), logs.Hashes)
 	return fetched{packed: p, from: "chain", cost: chainCost(p.logs)}, nil
 }
 
@@ -169,4 +175,8 @@ func (c *chainFiller) header(ctx context.Context, id blockID) (ethrpc.Header, er
 	}
 	final, _ := c.backfill.finalHead()
 	return c.source.FinalHeader(ctx, id.number, final)
+}
+
+func (c *chainFiller) blockOf(h ethrpc.Header) Block {
+	return Block{Chain: c.id, Number: h.Number, Hash: h.Hash, Parent: h.Parent, Time: h.Time}
 }

@@ -47,6 +47,15 @@ func (c *fakeChain) FinalHeader(_ context.Context, number uint64, _ api.Block) (
 	return c.blocks[number].header(), nil
 }
 
+func (c *fakeChain) Ancestors(ctx context.Context, of ethrpc.Header, n int) (headers []ethrpc.Header, err error) {
+	for ; len(headers) < n; headers = append(headers, of) {
+		if of, err = c.Header(ctx, of.Parent); err != nil {
+			break
+		}
+	}
+	return headers, err
+}
+
 func (c *fakeChain) Logs(ctx context.Context, h ethrpc.Header) (*ethrpc.Logs, error) {
 	c.logsAsked.Add(1)
 	if h.Number < c.hangsBelow {
@@ -164,7 +173,10 @@ func TestWantFinalLearnsTheHash(t *testing.T) {
 	n := startNode(t, t.TempDir(), short, &fakeChain{blocks: blocks[:15]}, holder.addr)
 	n.setFinal(blocks[99])
 	for _, s := range []sample{blocks[20], blocks[10]} { // one from the peer, one from the chain
-		eventually.Holds(t, "the final block arrives", func() bool { n.WantFinal(s.claim(0).Position, Public); return n.isFinal(s) })
+		n.finds(t, Matches, Public, s.claim(0))
+		if hash, _ := n.index.FinalAt(s.claim(0).Position); hash != s.Hash {
+			t.Errorf("block %d has another hash", s.Number)
+		}
 		s.expect(t, n.index, Matches)
 	}
 }

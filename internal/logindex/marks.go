@@ -176,7 +176,7 @@ func (x *Index) digestDownFrom(id blockID) (digest common.Hash, whole bool) {
 		if p == nil || object.add(p) != nil {
 			return digest, false
 		}
-		id = blockID{height{id.chain, p.Number - 1}, p.Parent}
+		id = p.parentID()
 	}
 	digest, _, err := object.finish()
 	return digest, err == nil

@@ -18,7 +18,7 @@ type Progress struct {
 	Since uint64
 	// Share is the part of the expiry window that lies after Since, from 0 to 1.
 	Share float64
-	// Done is set once the filling has reached expiry or genesis, or with no archive the disk's budget.
+	// Done is set once the filling has reached expiry or genesis, or the disk's budget, and any archive is complete.
 	Done bool
 	// ArchiveError is what failed when the chain's archive was last attended to. Anyone may be shown it.
 	ArchiveError error
@@ -51,12 +51,16 @@ func (f *Filler) progress(c *chainFiller) Progress {
 	end := archivedBelow(final.Number)
 	since, joined := f.tailSince(blockID{height{c.id, final.Number}, final.Hash}, finalTime)
 	joined = joined && !c.backfill.skips(archived.top, end)
+	walked, reached := p.Done, p.Number
 	p.Done, p.ArchiveError = joined && archived.complete && archived.end == end, archived.err
 	if !joined {
 		p.Since = max(p.Since, since)
 	} else if archived.top > 0 && (archived.top == end || archived.newestTime > p.Since) {
 		p.Since = min(p.Since, archived.oldestTime)
 		p.Number, p.Time = min(p.Number, archived.lowest), min(p.Time, archived.oldestTime)
+	}
+	if p.Done && !walked { // All can be checked, but this disk still lacks some of its share.
+		p.Done, p.Number = false, reached
 	}
 	return p
 }
@@ -73,7 +77,7 @@ func (f *Filler) tailSince(final blockID, finalTime uint64) (since uint64, whole
 		if !held {
 			return since, false
 		}
-		id, since = blockID{height{id.chain, b.Number - 1}, b.Parent}, b.Time
+		id, since = b.parentID(), b.Time
 	}
 	return since, true
 }

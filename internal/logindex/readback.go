@@ -3,6 +3,7 @@ package logindex
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"maps"
@@ -88,6 +89,13 @@ func (r readback) check(id segmentID, pace *pace) {
 
 // verifyObject reads a whole object, and checks each leaf against a digest and against the blocks known to be final.
 func (x *Index) verifyObject(ctx context.Context, id segmentID, digest common.Hash) (readBytes int64, _ error) {
+	return x.readObject(ctx, id, digest, func(*packed) {})
+}
+
+// readObject is verifyObject, and passes on each block that is sound, the highest first. None names its parent.
+func (x *Index) readObject(
+	ctx context.Context, id segmentID, digest common.Hash, take func(*packed),
+) (readBytes int64, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stalled := time.AfterFunc(requestTimeout, cancel)
@@ -106,11 +114,13 @@ func (x *Index) verifyObject(ctx context.Context, id segmentID, digest common.Ha
 	for i := uint64(1); i <= segmentHeights && err == nil; i++ {
 		at := height{id.chain, id.first + segmentHeights - i}
 		stalled.Reset(requestTimeout + transferTime(archivedBytes(t.logs[segmentHeights-i])))
-		var hash common.Hash
-		hash, err = object.verifyBlock(t, at)
+		var p *packed
+		p, err = object.readBlock(x.format, t, at)
 		// The digest may be of another history's blocks, if an earlier release took those from a drill's index.
-		if final, known := x.Final(at.chain, at.number); err == nil && known && final != hash {
+		if final, known := x.Final(at.chain, at.number); err == nil && known && final != p.Hash {
 			err = errDamaged
+		} else if err == nil {
+			take(p)
 		}
 	}
 	return object.readBytes, err
@@ -133,22 +143,28 @@ func (o *objectReader) next(sizeBytes int64) ([]byte, error) {
 	return data, err
 }
 
-// verifyBlock reads the leaves of the next block, and returns its hash.
-func (o *objectReader) verifyBlock(t *table, at height) (hash common.Hash, _ error) {
-	logs := t.logs[at.number%segmentHeights]
-	for number := range leavesOf(logs) {
-		_, sizeBytes := locateLeaf(logs, number)
+// readBlock reads and verifies the leaves of the next block.
+func (o *objectReader) readBlock(f format, t *table, at height) (*packed, error) {
+	p := &packed{record: record{Block: Block{Chain: at.chain, Number: at.number}, kind: kindBlock}}
+	p.logs, p.salted = t.logs[at.number%segmentHeights], t.salted.has(at.number)
+	p.pages = make([]byte, 0, p.pagesBytes())
+	for number := range leavesOf(p.logs) {
+		_, sizeBytes := locateLeaf(p.logs, number)
 		leaf, err := o.next(sizeBytes)
 		if err != nil {
-			return hash, err
+			return nil, err
 		}
-		p, err := t.openPage(pageID{blockID{height: at}, uint32(number * leafPages)}, leaf)
+		first, err := t.openPage(pageID{blockID{height: at}, uint32(number * leafPages)}, leaf)
 		if err != nil {
-			return hash, err
+			return nil, err
 		}
-		hash = p.Hash
+		p.Hash, p.Time = first.Hash, first.Time
+		for entries := range slices.Chunk(leaf[leafHeadBytes:sizeBytes-pathBytes(p.logs)], pageEntries*entryBytes) {
+			seed := f.pageSeed(&p.Block) + uint64(len(p.pages)/pageBytes)
+			p.pages = binary.BigEndian.AppendUint64(append(p.pages, entries...), sum(seed, entries))
+		}
 	}
-	return hash, nil
+	return p, nil
 }
 
 // setReceipt reports whether it is now agreed that an object has a receipt, or has none.

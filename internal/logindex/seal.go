@@ -185,7 +185,7 @@ func (d *disk) writeSeal(s *segment, data []byte) error {
 	if spare, _ := d.space(); spare < sealBytes {
 		return unix.ENOSPC
 	}
-	startWriteback(s.pages)
+	s.writeBack()
 	d.catalog.setSealed(s.id, true)
 	return os.WriteFile(s.path+sealSuffix, data, 0o600)
 }

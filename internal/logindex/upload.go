@@ -73,7 +73,7 @@ func (f *Filler) assemble(c *chainFiller, id segmentID, to *os.File) (digest com
 			return digest, 0, err
 		}
 		// Peers keep the newest blocks, so if they lack this one they lack its parent.
-		next, askPeers = blockID{height{id.chain, got.Number - 1}, got.Parent}, askPeers && got.from != "chain"
+		next, askPeers = got.parentID(), askPeers && got.from != "chain"
 	}
 	return object.finish()
 }

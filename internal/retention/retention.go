@@ -112,15 +112,20 @@ func (k *Keeper) Fallen(chain message.ChainID) iter.Seq[api.Block] {
 // SetFinal tells the filler from where to work back. It goes by snapshots and not by
 // records, as a checkpoint raises finality with no record to observe.
 func SetFinal(filler *logindex.Filler, state *safety.State) {
-	chains := make([]safety.Chain, len(state.Network().Chains))
-	for i := range chains {
-		chains[i] = state.Chain(i)
+	type head struct {
+		chain message.ChainID
+		safety.Block
 	}
-	final := func(c safety.Chain) safety.Block { return c.At(c.Height(api.Finalized)) }
+	var risen []head
+	for i := range state.Network().Chains {
+		if c := state.Chain(i); !filler.HasFinal(c.ID(), c.Height(api.Finalized)) {
+			risen = append(risen, head{c.ID(), c.At(c.Height(api.Finalized))})
+		}
+	}
 	// The earliest comes first, as logs expire by the earliest head that the filler knows.
-	slices.SortFunc(chains, func(a, b safety.Chain) int { return cmp.Compare(final(a).Time, final(b).Time) })
-	for _, c := range chains {
-		filler.SetFinal(c.ID(), final(c).Block, final(c).Time)
+	slices.SortFunc(risen, func(a, b head) int { return cmp.Compare(a.Time, b.Time) })
+	for _, final := range risen {
+		filler.SetFinal(final.chain, final.Block.Block, final.Time)
 	}
 	noteRetired(filler, state)
 }

@@ -1,0 +1,191 @@
+package logindex
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/meridian-network/belay/internal/base/hedge"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/ethrpc"
+)
+
+// A run is a block and some of its ancestors in one segment, the highest first. The backfill fetches runs, as a
+// block at a time would take a round trip for each. Whatever a run fails to bring, it then fetches by itself.
+
+const (
+	// runQuery gives the lowest number that a peer is asked for. See exchange.go.
+	runQuery = "down-to"
+	// A peer's run ends once it has this many bytes, and a node's once it has this many logs or blocks.
+	maxRunBytes, maxRunLogs, maxRunHeaders = 2 << 20, 1 << 14, 48
+	// runReads is how many small blocks' receipts are read side by side.
+	runReads = 4
+)
+
+// runCost is that of one block in a run from a peer or from the archive, its writing included.
+func runCost(logs uint32) cost { return 50 + cost(logs)/16 }
+
+// keepFetched adds a block for the backfill once memory has room for it, and pays for it.
+func (f *Filler) keepFetched(p *packed, spent cost, pace *pace) {
+	for f.index.memory.congested() && sleep.For(f.ctx, congestionPause) {
+	}
+	if _, held := f.index.header(p.id()); !held {
+		f.index.keep(p)
+	}
+	pace.pay(f.ctx, spent)
+}
+
+// runFromPeers reports whether any peer gave the top block.
+func (f *Filler) runFromPeers(top blockID, lowest uint64, pace *pace) bool {
+	peers := f.likeliestHolders(top.segment())
+	if len(peers) == 0 {
+		return false
+	}
+	defer f.awaitPeers("run")() // That also bounds the runs in memory.
+	pull := func(ctx context.Context, k int, wait func(time.Duration)) ([]*packed, error) {
+		return f.pullRun(ctx, peers[k], top, lowest, func() { wait(transferPatience) })
+	}
+	began := time.Now()
+	run, err := hedge.First(f.ctx, len(peers), replyPatience, pull)
+	if err != nil {
+		return false
+	}
+	fetchSeconds.WithLabelValues("run", "peer").Observe(time.Since(began).Seconds())
+	for _, p := range run {
+		f.keepFetched(p, runCost(p.logs), pace)
+	}
+	return true
+}
+
+// pullRun calls replying when the peer has begun to send. It returns as much of the run as is sound and linked.
+func (f *Filler) pullRun(
+	ctx context.Context, addr string, next blockID, lowest uint64, replying func(),
+) (run []*packed, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	body, err := f.askFor(ctx, addr, next, fmt.Sprint(runQuery, "=", lowest))
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	replying()
+	for from := bufio.NewReaderSize(body, 1<<16); len(run) < segmentHeights; {
+		p, err := f.index.format.decodeBlock(from)
+		if err != nil || p.id() != next {
+			break
+		}
+		run, next = append(run, p), p.parentID()
+	}
+	if len(run) == 0 {
+		return nil, errOtherBlock
+	}
+	return run, nil
+}
+
+// serveRun sends a block, and as many of its ancestors as were asked for and are held.
+func (f *Filler) serveRun(w http.ResponseWriter, r *http.Request, p *packed) {
+	lowest, err := strconv.ParseUint(r.URL.Query().Get(runQuery), 10, 64)
+	if err != nil {
+		lowest = p.Number
+	}
+	lowest = max(lowest, p.id().segment().first)
+	var blocks []io.Reader
+	var totalBytes int64
+	for p != nil {
+		block, sizeBytes := f.index.format.encodeBlock(p)
+		blocks, totalBytes = append(blocks, block), totalBytes+sizeBytes
+		if p.Number <= lowest || totalBytes >= maxRunBytes {
+			break
+		}
+		p = f.index.whole(p.parentID())
+	}
+	writeBody(w, io.MultiReader(blocks...), totalBytes)
+}
+
+// runFromArchive reads a segment's object, and reports whether that had the top block.
+func (f *Filler) runFromArchive(c *chainFiller, top blockID, lowest uint64, pace *pace) (found bool) {
+	x, id := f.index, top.segment()
+	if !f.inArchive(top.height) {
+		return false
+	}
+	// An object names no parents, but each block in it is the parent of the one before.
+	var child *packed
+	began, digest := time.Now(), x.archive.digest(id)
+	keepChildOf := func(parent *record) {
+		if child != nil && child.Number >= lowest && x.archive.digest(id) == digest {
+			child.Parent, found = parent.Hash, true
+			f.keepFetched(child, runCost(child.logs), pace)
+		}
+	}
+	_, err := x.readObject(f.ctx, id, digest, func(p *packed) {
+		if keepChildOf(&p.record); child != nil || p.id() == top {
+			child = p
+		}
+	})
+	if count("read", err); unusable(err) && x.archive.digest(id) == digest {
+		c.shelf.reportDamage(id.first)
+	}
+	if err != nil {
+		return found
+	}
+	if below := (height{id.chain, id.first - 1}); id.first == 0 {
+		keepChildOf(new(record))
+	} else if f.inArchive(below) {
+		if p, _, err := f.readArchivedPage(pageID{blockID: blockID{height: below}}, digests); err == nil {
+			keepChildOf(&p.record)
+		}
+	}
+	fetchSeconds.WithLabelValues("run", "archive").Observe(time.Since(began).Seconds())
+	return found
+}
+
+// runFromChain reads a run's headers together, and then the receipts of small blocks side by side.
+// It stops at the first failure, and where the walk would end.
+func (f *Filler) runFromChain(c *chainFiller, child *packed, lowest uint64, pace *pace) {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(f.ctx, fetchTimeout)
+	wanted := min(maxRunHeaders, child.Number-lowest, maxRunLogs/uint64(max(1, child.logs)))
+	above := ethrpc.Header{Number: child.Number, Hash: child.Hash, Parent: child.Parent, Time: child.Time}
+	headers, _ := c.source.Ancestors(ctx, above, int(wanted)) //nolint:gosec // It is small. Even a few will do.
+	cancel()
+	var logs uint32
+	for some := range slices.Chunk(headers, runReads) {
+		last := slices.IndexFunc(some, func(h ethrpc.Header) bool { return f.endsWalk(c, h.Number, h.Time) })
+		if last >= 0 {
+			some = some[:last+1]
+		}
+		run, err := f.readSideBySide(c, some)
+		for _, got := range run {
+			if got.packed != nil {
+				logs += got.logs
+				f.keepFetched(got.packed, got.cost, pace)
+			}
+		}
+		if err != nil || last >= 0 || logs >= maxRunLogs {
+			break
+		}
+	}
+	fetchSeconds.WithLabelValues("run", "chain").Observe(time.Since(began).Seconds())
+}
+
+func (f *Filler) readSideBySide(c *chainFiller, headers []ethrpc.Header) ([]fetched, error) {
+	ctx, cancel := context.WithTimeout(f.ctx, fetchTimeout)
+	defer cancel()
+	run, failures := make([]fetched, len(headers)), make([]error, len(headers))
+	var reading sync.WaitGroup
+	for k, header := range headers {
+		reading.Go(func() {
+			id := blockID{height{c.id, header.Number}, header.Hash}
+			run[k], failures[k] = f.withLogs(ctx, c, "backfill", id, header)
+		})
+	}
+	reading.Wait()
+	return run, errors.Join(failures...)
+}

@@ -1,0 +1,179 @@
+package logindex
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/internal/base/sleep"
+)
+
+const (
+	backfillRetry    = time.Second
+	maxBackfillRetry = time.Minute // a node that has pruned its history never will answer
+	congestionPause  = 20 * time.Millisecond
+	// Blocks already held are paid for in lots, or each would queue behind other chains' fetches.
+	backfillLot = 100 * lookupCost
+	// The backfill takes backfillCores. It takes a whole one for the final blocks of the
+	// last urgentSpan, as so many messages name those that checks would be slow without them.
+	backfillCores, urgentSpan = 0.25, 10 * time.Minute
+)
+
+// walk is the backfill's way down through one chain's final blocks. It fetches and marks those that this validator is to hold.
+type walk struct {
+	*Filler
+	chain *chainFiller
+	// voters are the names of those among whom the segments were shared out when it last began from the top.
+	voters []string
+	// owed is what it has yet to pay for.
+	owed cost
+	// objectRead is the segment whose object it read last. A second reading would give no more.
+	objectRead *segmentID
+}
+
+func (f *Filler) fillBack(c *chainFiller) {
+	w := &walk{Filler: f, chain: c}
+	w.votersHaveChanged()
+	for retry := backfillRetry; f.ctx.Err() == nil; {
+		g, at := c.backfill.newestGap()
+		switch copying := f.lacksUnserved(c) && !c.copied.Load() && len(f.peers()) > 0; {
+		case g == nil && w.votersHaveChanged():
+			c.backfill.again()
+		case g == nil:
+			sleep.Unless(f.ctx, maxBackfillRetry, c.backfill.wake)
+		case copying || f.index.memory.congested():
+			sleep.For(f.ctx, congestionPause)
+		case w.step(g, at):
+			retry = backfillRetry
+		case w.awaitsArchive(at):
+			sleep.For(f.ctx, backfillRetry)
+		default:
+			sleep.Unless(f.ctx, retry, c.backfill.wake)
+			if retry = min(2*retry, maxBackfillRetry); retry == maxBackfillRetry {
+				w.objectRead = nil
+			}
+		}
+	}
+}
+
+// votersHaveChanged reports whether this validator may have been given more segments since the last call.
+func (w *walk) votersHaveChanged() bool {
+	before := w.voters
+	w.voters = nil
+	for _, v := range w.index.listVoters() {
+		w.voters = append(w.voters, v.Name)
+	}
+	slices.Sort(w.voters)
+	return !slices.Equal(before, w.voters)
+}
+
+// step moves a gap on from where it is, and reports whether it could.
+func (w *walk) step(g *gap, at gap) bool {
+	id, pace := blockID{height{w.chain.id, at.next.Number}, at.next.Hash}, w.urgentPace
+	if w.index.expiry.isOlder(id.chain, at.time, urgentSpan) {
+		pace = w.backfillPace
+	}
+	b, passed := w.passSegment(id, at)
+	if !passed {
+		b, passed = w.passBlock(id, at, pace)
+	}
+	if w.owed += lookupCost; w.owed >= backfillLot {
+		pace.pay(w.ctx, w.owed)
+		w.owed = 0
+	}
+	if passed {
+		w.chain.backfill.passed(g, b, w.endsWalk(w.chain, b.Number, b.Time))
+	}
+	return passed
+}
+
+// passSegment returns the lowest block in a block's segment, if the segment is sealed, or is for others to hold.
+func (w *walk) passSegment(id blockID, at gap) (lowest Block, passed bool) {
+	in := id.segment()
+	if at.lowest > in.first {
+		return lowest, false
+	}
+	if lowest, passed = w.index.disk.sealedBelow(id); passed {
+		w.owed += backfillLot
+		return lowest, true
+	}
+	if id.number != in.top() || !w.index.isSpare(in, at.time) || !w.index.nearlyFull() {
+		return lowest, false
+	}
+	if _, held := w.index.header(id); held { // It may as well be marked, and be of use until it makes room.
+		return lowest, false
+	}
+	w.owed += backfillLot
+	return w.finalHeader(height{in.chain, in.first})
+}
+
+// finalHeader asks the holders, and then the nodes, which block is final at a height.
+func (w *walk) finalHeader(at height) (b Block, known bool) {
+	id := blockID{height: at}
+	if p, _, err := w.readPeersPage(pageID{blockID: id}, digests); err == nil {
+		return p.Block, true
+	}
+	ctx, cancel := context.WithTimeout(w.ctx, fetchTimeout)
+	defer cancel()
+	header, err := w.chain.header(ctx, id)
+	return w.chain.blockOf(header), err == nil && header.Number == at.number
+}
+
+// passBlock sees to it that a block is held and marked.
+func (w *walk) passBlock(id blockID, at gap, pace *pace) (b Block, held bool) {
+	if b, held = w.index.header(id); !held {
+		w.fetchRun(id, at, pace)
+		b, held = w.index.header(id)
+	}
+	if held {
+		w.index.link(id)
+	}
+	return b, held
+}
+
+// fetchRun fetches a block, and with it some of the missing ones below: from the peers, the archive, or else the nodes.
+func (w *walk) fetchRun(id blockID, at gap, pace *pace) {
+	in, lowest := id.segment(), w.index.disk.lacksDownTo(id.height, at.lowest)
+	if lowest < id.number && w.runFromPeers(id, lowest, pace) {
+		return
+	}
+	if unread := w.objectRead == nil || *w.objectRead != in; unread && w.chain.shelf.holds(in.first) {
+		if w.objectRead = &in; w.runFromArchive(w.chain, id, lowest, pace) {
+			return
+		}
+	}
+	if w.awaitsArchive(at) {
+		return
+	}
+	spent, err := w.obtain(w.ctx, w.chain, "backfill", id)
+	w.owed += spent
+	if p := w.index.memory.block(id); err == nil && p != nil && lowest < id.number && p.logs <= maxRunLogs/runReads {
+		w.runFromChain(w.chain, p, lowest, pace)
+	}
+}
+
+// awaitsArchive reports whether the archive is being filled, and has yet to reach an old block. One
+// validator reads each block from the nodes for that, and the others had better take it from there.
+func (w *walk) awaitsArchive(at gap) bool {
+	next, shelf := height{w.chain.id, at.next.Number}, &w.chain.shelf
+	status := shelf.status.Load()
+	filling := w.archiving(next) != nil && !status.complete && status.err == nil
+	return filling && !shelf.holds(next.segment().first) && w.index.expiry.isOlder(next.chain, at.time, everywhereSpan)
+}
+
+// endsWalk reports whether a block is the last that is worth keeping.
+func (f *Filler) endsWalk(c *chainFiller, number, timestamp uint64) bool {
+	// The budget does not end the walk above the last whole segment, as the archive will not have those blocks.
+	final, _ := c.backfill.finalHead()
+	inTail := f.index.archive != nil && number > archivedBelow(final.Number)
+	return f.index.expiry.passed(c.id, timestamp) || (timestamp < f.index.horizon.Load() && !inTail)
+}
+
+// lacksDownTo returns the number down to which the disk has no block below a height, within its segment and a bound.
+func (d *disk) lacksDownTo(from height, bound uint64) uint64 {
+	s, lowest := d.existing(from.segment()), from.number
+	for lowest > max(bound, from.segment().first) && (s == nil || len(s.slot(lowest-1).blocks) == 0) {
+		lowest--
+	}
+	return lowest
+}
