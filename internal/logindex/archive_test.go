@@ -162,7 +162,9 @@ func TestAnEmptyValidatorAnswersFromTheArchiveAlone(t *testing.T) {
 	for _, s := range blocks[3*segmentHeights:] {
 		s.put(n.index)
 	}
-	if p := n.Progress()[0]; !p.Done || p.Number != 0 || p.Since != blocks[0].Time {
+	n.chain(chainA).backfill.wake.Send()
+	eventually.Holds(t, "the disk has its share too", func() bool { return n.Progress()[0].Done })
+	if p := n.Progress()[0]; p.Number != 0 || p.Since != blocks[0].Time {
 		t.Errorf("progress %+v", p)
 	}
 }

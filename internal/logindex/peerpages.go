@@ -134,8 +134,7 @@ func (f *Filler) exchangePages(addr string, asked []pageQuestion) (reply []byte,
 	defer cancel()
 	body := make([]byte, 0, len(asked)*questionBytes)
 	for _, q := range asked {
-		body = binary.BigEndian.AppendUint64(append(body, q.id.chain[:]...), q.id.number)
-		body = binary.BigEndian.AppendUint32(append(body, q.id.hash[:]...), q.id.page)
+		body = appendQuestion(body, q.id)
 	}
 	url := f.transport.URL(addr, pagesPath)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
@@ -153,6 +152,16 @@ func (f *Filler) exchangePages(addr string, asked []pageQuestion) (reply []byte,
 	reply = make([]byte, len(asked)*(1+recordBytes+pageBytes)+1)
 	read, _ := io.ReadFull(response.Body, reply) // It always ends sooner. The sums tell what has come.
 	return reply[:read], nil
+}
+
+func appendQuestion(data []byte, id pageID) []byte {
+	data = binary.BigEndian.AppendUint64(append(data, id.chain[:]...), id.number)
+	return binary.BigEndian.AppendUint32(append(data, id.hash[:]...), id.page)
+}
+
+func decodeQuestion(data []byte) pageID {
+	at := height{message.ChainID(data), binary.BigEndian.Uint64(data[32:])}
+	return pageID{blockID{at, common.Hash(data[40:])}, binary.BigEndian.Uint32(data[72:])}
 }
 
 // deliver gives each question its answer from a reply. All fail from the first whose answer is missing or damaged.
@@ -205,8 +214,8 @@ func (f *Filler) servePages(w http.ResponseWriter, r *http.Request) {
 func (x *Index) answerQuestions(asked []byte) []byte {
 	reply := make([]byte, 0, len(asked)/questionBytes*(1+recordBytes+pageBytes))
 	for q := range slices.Chunk(asked, questionBytes) {
-		block := blockID{height{message.ChainID(q), binary.BigEndian.Uint64(q[32:])}, common.Hash(q[40:])}
-		id := pageID{x.resolve(block), binary.BigEndian.Uint32(q[72:])}
+		id := decodeQuestion(q)
+		id.blockID = x.resolve(id.blockID)
 		var p page
 		if held := x.memory.block(id.blockID); held != nil {
 			held.copyPage(id.page, &p)

@@ -51,7 +51,7 @@ func (f *Filler) progress(c *chainFiller) Progress {
 	end := archivedBelow(final.Number)
 	since, joined := f.tailSince(blockID{height{c.id, final.Number}, final.Hash}, finalTime)
 	joined = joined && !c.backfill.skips(archived.top, end)
-	walked, reached := p.Done, p.Number
+	walked, reached := p.Done || f.index.expiry.passed(c.id, p.Time), p.Number
 	p.Done, p.ArchiveError = joined && archived.complete && archived.end == end, archived.err
 	if !joined {
 		p.Since = max(p.Since, since)
