@@ -77,6 +77,15 @@ func TestSimulation(t *testing.T) {
 		})
 	})
 
+	t.Run("so do those whose log index has files, which are damaged and lack room", func(t *testing.T) {
+		report := string(run(t, "-seed", fmt.Sprint(firstIndexSeed), "-seeds", "20", "-cores", cores))
+		t.Log("\n" + report)
+		wantOften(t, report, []string{
+			"path: a sealed segment is read by address", "path: a page comes from a peer", "path: a spare copy makes room",
+			"path: a run of blocks comes from a peer", "fault: " + indexFaults[0].name,
+		})
+	})
+
 	t.Run("so do those with derived chains", func(t *testing.T) {
 		report := string(run(t, "-seed", fmt.Sprint(firstDerivedSeed), "-seeds", "20", "-cores", cores))
 		t.Log("\n" + report)
@@ -90,7 +99,7 @@ func TestSimulation(t *testing.T) {
 	})
 
 	t.Run("a seed gives the same trace twice", func(t *testing.T) {
-		for seed := range 8 {
+		for _, seed := range []int{0, 1, 2, 3, 4, 5, 6, 7, firstIndexSeed} {
 			first, second := run(t, "-v", "-seed", fmt.Sprint(seed)), run(t, "-v", "-seed", fmt.Sprint(seed))
 			if !bytes.Equal(first, second) || !strings.Contains(string(first), "the end, after") {
 				t.Errorf("seed %d gave two traces", seed)

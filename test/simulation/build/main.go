@@ -7,6 +7,7 @@
 //   - goroutines, channels, timers, contexts, random numbers and the order of a map are those of package sched, and
 //   - the few functions that touch a socket or a file give way to those of the same name in _standins.
 //     A stand-in for F can still call the product's own, as originalF. So may a variable take the place of a constant.
+//     One that is named os_Open takes the place of os.Open, in its own package.
 package main
 
 import (

@@ -36,7 +36,7 @@ var limiterCalls = map[string]string{"Allow": ".AllowN(sched.Now(), 1)", "Tokens
 // stillUsed has a use of each of those packages, for a file that is left with none.
 var stillUsed = map[string]string{
 	"time": "time.Second", "context": "context.TODO", "sync": "sync.OnceFunc", "rand": "rand.Int", "errgroup": "errgroup.WithContext",
-	"maps": "maps.Clone[map[int]int]",
+	"maps": "maps.Clone[map[int]int]", "os": "os.Args",
 }
 
 // rewriter changes one file's text. Lines keep their numbers, so a stack trace points into the real source.
@@ -69,7 +69,7 @@ func rewrite(source []byte, replaced map[string]bool, loopsOverMaps []int, sched
 	return []byte(text), r.err
 }
 
-// declaredIn returns the names of a file's functions, methods, constants and variables.
+// declaredIn returns the names of a file's functions, methods, types, constants and variables.
 func declaredIn(source []byte) (map[string]bool, error) {
 	file, err := parse(source)
 	if err != nil {
@@ -83,6 +83,8 @@ func declaredIn(source []byte) (map[string]bool, error) {
 			for _, spec := range d.Specs {
 				names[spec.(*ast.ValueSpec).Names[0].Name] = true
 			}
+		} else if d.Tok == token.TYPE {
+			names[d.Specs[0].(*ast.TypeSpec).Name.Name] = true
 		}
 	}
 	return names, nil
@@ -161,6 +163,10 @@ func signatureAndBody(f *ast.FuncDecl) []ast.Node {
 func (r *rewriter) scheduledTwin(n ast.Node) string {
 	switch n := n.(type) {
 	case *ast.SelectorExpr:
+		if pkg, ok := n.X.(*ast.Ident); ok && r.replaced[pkg.Name+"_"+n.Sel.Name] {
+			r.uses[stillUsed[pkg.Name]] = true
+			return pkg.Name + "_" + n.Sel.Name
+		}
 		if pkg, ok := n.X.(*ast.Ident); ok && slices.Contains(twins[pkg.Name], n.Sel.Name) {
 			r.uses[stillUsed[pkg.Name]] = true
 			if name, renamed := twinNames[pkg.Name+"."+n.Sel.Name]; renamed {
