@@ -38,15 +38,20 @@ func (n *Node) noteFalseReply(err error) {
 	falseRepliesTotal.Inc()
 }
 
+// isOverdue reports whether a node has left its polls unanswered for longer than is usual.
+func (n *Node) isOverdue() bool {
+	return n.heads.silence() > n.chain.headerTime.patience(minHeaderPatience)
+}
+
 // demerits is higher the less likely a node is to serve a block at once.
 func (n *Node) demerits(number uint64) int {
 	slow, head := n.lastSlow.Load(), n.lastHead.Load()
 	switch {
 	case time.Since(n.LastFalseReply()) < avoidFalse:
 		return 4
-	case n.heads.silence() > n.chain.headerTime.patience(minHeaderPatience):
+	case n.isOverdue():
 		return 3
-	case head != nil && head.header.Number < number, head == nil && n.heads.silence() > 0:
+	case head != nil && head.header.Number < number:
 		return 2
 	case slow != nil && time.Since(*slow) < avoidSlow:
 		return 1
@@ -76,6 +81,7 @@ func fromAny[T any](ctx context.Context, c *Chain, number uint64, patience time.
 	nodes, progress := c.inOrder(number), progressOf(ctx)
 	errs, allTried := make([]error, len(nodes)), make(chan struct{})
 	var tried atomic.Int64
+	read = sparingOverdue(read)
 	result, err := hedge.First(ctx, len(nodes), patience, func(ctx context.Context, k int, wait func(time.Duration)) (result T, _ error) {
 		if k > 0 {
 			hedgesTotal.Inc()
@@ -101,6 +107,21 @@ func fromAny[T any](ctx context.Context, c *Chain, number uint64, patience time.
 		err = cmp.Or(errors.Join(errs...), err)
 	}
 	return result, err
+}
+
+// sparingOverdue fails a read of a node that seems to hang, once another has refused it for its ration. The caller
+// will have more of that ration long before this node is given up on.
+func sparingOverdue[T any](read nodeRead[T]) nodeRead[T] {
+	var rationed atomic.Bool
+	return func(ctx context.Context, n *Node, wait func(time.Duration)) (result T, err error) {
+		if rationed.Load() && n.isOverdue() {
+			return result, ErrRationed
+		}
+		if result, err = read(ctx, n, wait); errors.Is(err, ErrRationed) {
+			rationed.Store(true)
+		}
+		return result, err
+	}
 }
 
 // mayPass reports whether a node that failed so may do better a moment later. geth gives no receipts for a block that it has yet to get.

@@ -88,8 +88,11 @@ func (set *NodeSet) concur(ctx context.Context, read func(context.Context, *Node
 		header Header
 		err    error
 	}
-	answers := make(chan answer, len(set.Nodes))
+	answers, expected := make(chan answer, len(set.Nodes)), len(set.Nodes)
 	for _, n := range set.Nodes {
+		if n.isOverdue() {
+			expected--
+		}
 		// The slower reads are left to finish, since ending one would close its connection.
 		go func() {
 			header, err := read(ctx, n)
@@ -98,7 +101,10 @@ func (set *NodeSet) concur(ctx context.Context, read func(context.Context, *Node
 	}
 	votes, agree := map[Header]int{}, set.Config.MustAgree()
 	var lacking, failed []error
-	for range set.Nodes {
+	for answered := range set.Nodes {
+		if answered >= expected && errors.Is(errors.Join(failed...), ErrRationed) {
+			break // The caller will have more of the ration long before a node that hangs is given up on.
+		}
 		switch a := <-answers; {
 		case errors.Is(a.err, ErrNotFound):
 			if lacking = append(lacking, a.err); len(set.Nodes)-len(lacking) < agree {
