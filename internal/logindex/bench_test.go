@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -123,4 +125,72 @@ func BenchmarkOpen(b *testing.B) {
 		x.Close()
 	}
 	b.ReportMetric(float64(untilRead.Microseconds())/float64(b.N), "µs-to-first-read")
+}
+
+// BenchmarkShareAndStore is the processor's time for one second of workloads/target.yaml, on one validator of three:
+// it sends 20 blocks to two peers, takes in 40, and writes and marks all 60. Making fingerprints is left out.
+func BenchmarkShareAndStore(b *testing.B) {
+	const chains, blocksPerSecond, logs = 120, 60, 20_000
+	var nodes [3]node
+	for k := range nodes {
+		nodes[k] = startNode(b, b.TempDir(), Options{MemoryBytes: MemoryFor(chains)}, new(fakeChain))
+	}
+	blocks := make([]*packed, b.N*blocksPerSecond)
+	for k := range uint64(len(blocks)) {
+		s := newSample(message.ChainIDFromUint64(k%chains), k/chains, 0, logs)
+		blocks[k] = nodes[0].index.format.pack(s.Block, s.logHashes())
+	}
+	before := processorTime(b)
+	for k, p := range blocks {
+		from := nodes[k%len(nodes)]
+		from.index.add(p)
+		for _, n := range nodes {
+			if n.index.MarkFinal(p.Chain, p.Number, p.Hash); n != from && from.send(n.addr, p) != nil {
+				b.Fatal("a block was not sent")
+			}
+		}
+	}
+	for _, n := range nodes {
+		if err := n.index.inWriter(b.Context(), n.index.flush); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric((processorTime(b)-before).Seconds()/float64(b.N*len(nodes)), "cores")
+	b.ReportMetric(float64(nodes[0].index.disk.catalog.totalBytes.Load())/float64(len(blocks)*logs), "bytes/log")
+}
+
+func processorTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkSeal compares sealing a segment in place with writing it again as the archive's object.
+func BenchmarkSeal(b *testing.B) {
+	x, blocks := manual(b, b.TempDir(), Options{MemoryBytes: 1}), run(chainA, 0, segmentHeights, averageLogs)
+	top := blocks[segmentHeights-1].id()
+	x.MarkFinal(top.chain, top.number, top.hash)
+	store(b, x, blocks...)
+	s := x.disk.segment(top.segment())
+	b.Run("in-place", func(b *testing.B) {
+		for b.Loop() {
+			if s.sealed.Store(false); !x.disk.seal(s) || os.Remove(s.path+sealSuffix) != nil {
+				b.Fatal("it was not sealed")
+			}
+		}
+	})
+	b.Run("as-an-object", func(b *testing.B) {
+		for b.Loop() {
+			file, err := os.Create(s.path + ".object")
+			object := &objectWriter{to: file}
+			for _, block := range slices.Backward(blocks) {
+				err = errors.Join(err, object.add(x.whole(block.id())))
+			}
+			if _, _, failure := object.finish(); errors.Join(err, failure, file.Close()) != nil {
+				b.Fatal(err, failure)
+			}
+		}
+	})
 }

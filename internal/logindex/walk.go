@@ -14,9 +14,9 @@ const (
 	congestionPause  = 20 * time.Millisecond
 	// Blocks already held are paid for in lots, or each would queue behind other chains' fetches.
 	backfillLot = 100 * lookupCost
-	// The backfill takes backfillCores. It takes a whole one for the final blocks of the
+	// The backfill takes backfillCores. It takes urgentCores for the final blocks of the
 	// last urgentSpan, as so many messages name those that checks would be slow without them.
-	backfillCores, urgentSpan = 0.25, 10 * time.Minute
+	backfillCores, urgentCores, urgentSpan = 0.25, 2, 10 * time.Minute
 )
 
 // walk is the backfill's way down through one chain's final blocks. It fetches and marks those that this validator is to hold.

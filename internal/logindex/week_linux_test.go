@@ -2,10 +2,12 @@ package logindex
 
 import (
 	"errors"
+	"flag"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,57 +17,85 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/eventually"
 )
 
-// BenchmarkAWeekOnDisk is the alternative to an archive: the history of workloads/archive.yaml, 500 million
-// logs in 3.6 million blocks, on validators' own disks. It needs 9 GB, not on tmpfs. Eight readers ask
-// for logs drawn evenly, from their own disk or from a peer's, after the page cache has been emptied.
+var weekLogs = flag.Int("week-logs", 138, "the logs in each block of BenchmarkAWeekOnDisk")
+
+// BenchmarkAWeekOnDisk has the history of workloads/archive.yaml on one disk: 500 million logs in 3.6 million blocks.
+// It needs 9.5 GB, not on tmpfs. Logs are drawn evenly, after the page cache has been emptied. Eight readers ask the
+// holder itself, and then 64 ask a validator with an empty disk, which has the holder for a peer.
 func BenchmarkAWeekOnDisk(b *testing.B) {
-	const chains, blocks, logs = 12, message.DefaultExpiryWindowSeconds / 2, 138
+	const chains, blocks = 12, message.DefaultExpiryWindowSeconds / 2
+	at := func(chain, number uint64) sample {
+		return newSample(message.ChainIDFromUint64(chain), number, 0, *weekLogs)
+	}
 	dir := b.TempDir()
 	var filling sync.WaitGroup
 	for chain := range uint64(chains) {
 		x := manual(b, dir, Options{MemoryBytes: 1 << 20})
+		x.finalHeads.Store(at(chain, 0).Chain, uint64(blocks))
 		filling.Go(func() {
-			for number := range uint64(blocks) {
-				s := newSample(message.ChainIDFromUint64(chain), number, 0, logs).put(x)
-				x.MarkFinal(s.Chain, number, s.Hash)
-				if err := x.flush(); err != nil {
-					b.Error(err)
-					return
+			for number := uint64(0); number < blocks && x.flush() == nil; number++ {
+				s := at(chain, number).put(x)
+				if x.MarkFinal(s.Chain, number, s.Hash); number%segmentHeights == 0 {
+					x.sealOpen()
 				}
+			}
+			if err := x.flush(); err != nil {
+				b.Error(err)
 			}
 		})
 	}
 	filling.Wait()
-	b.Logf("%.2f bytes a log", float64(folderBytes(b, dir))/(chains*blocks*logs))
-	holder, asker := startNode(b, dir, Options{}, &fakeChain{}), startNode(b, b.TempDir(), Options{}, &fakeChain{})
-	for name, look := range map[string]func(message.Claim) bool{
-		"own": func(claim message.Claim) bool {
-			hash, _ := holder.index.FinalAt(claim.Position)
-			return holder.index.Match(hash, claim) == Matches
-		},
-		"peer": func(claim message.Claim) bool {
-			got, err := asker.fromPeer(b.Context(), holder.addr, blockID{height: pageOf(claim.Position).height}, func() {})
-			return err == nil && asker.index.format.compare(&got.record, got.entry(claim.LogIndex), claim) == Matches
-		},
-	} {
-		b.Run(name, func(b *testing.B) {
+	began, holder := time.Now(), startNode(b, dir, Options{}, new(fakeChain))
+	asker := startNode(b, b.TempDir(), noBackfill, new(fakeChain), holder.addr)
+	for chain := range uint64(chains) {
+		for _, n := range []node{holder, asker} {
+			n.AddChain(at(chain, 0).Chain, new(fakeChain))
+			n.setFinal(at(chain, blocks-1))
+		}
+	}
+	eventually.Holds(b, "the holder has walked its history", func() bool {
+		return !slices.ContainsFunc(holder.Progress(), func(p Progress) bool { return !p.Done })
+	})
+	b.Logf("walked in %v; %.2f bytes a log", time.Since(began), float64(folderBytes(b, dir))/float64(chains*blocks**weekLogs))
+	for _, by := range []struct {
+		name    string
+		node    node
+		readers int
+	}{{"own", holder, 8}, {"peer", asker, 64}} {
+		b.Run(by.name, func(b *testing.B) {
 			emptyPageCache(b, dir)
-			timeReads(b, func() bool {
-				return look(newSample(message.ChainIDFromUint64(rand.Uint64N(chains)), rand.Uint64N(blocks), 0, logs).claim(rand.N(logs)))
+			timeReads(b, by.readers, func() bool {
+				return by.node.lookAndWait(at(rand.Uint64N(chains), rand.Uint64N(blocks)).claim(rand.N(*weekLogs))) == Matches
 			})
+			var memory runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&memory)
+			b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MB")
 		})
 	}
 }
 
-// timeReads shares b.N reads among eight goroutines, and reports their latency and the share that missed.
-func timeReads(b *testing.B, read func() bool) {
+// lookAndWait compares a claim as a check does.
+func (n node) lookAndWait(claim message.Claim) Result {
+	w, over := new(Wait), make(chan struct{})
+	if result := n.look(claim, Digest.Awaiting(w)); result != Missing {
+		return result
+	}
+	w.Then(time.Now().Add(MaxWait), func() { close(over) })
+	<-over
+	return n.look(claim, Digest)
+}
+
+// timeReads shares b.N reads among some goroutines, and reports their latency and the share that missed.
+func timeReads(b *testing.B, goroutines int, read func() bool) {
 	latencies := make([]time.Duration, b.N)
 	var next, missed atomic.Int64
 	var readers sync.WaitGroup
 	b.ResetTimer()
-	for range 8 {
+	for range goroutines {
 		readers.Go(func() {
 			for i := next.Add(1) - 1; i < int64(b.N); i = next.Add(1) - 1 {
 				began := time.Now()

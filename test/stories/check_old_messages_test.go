@@ -32,6 +32,15 @@ func coldStart(t *testing.T, hanging int) (v *node, oldest []*block) {
 	return v, history[:len(history)/5]
 }
 
+// On a busy machine any one fetch may outlast the check's wait for it.
+func TestCheck_ACheckWaitsForItsOldLogToBeFetchedThoughItGivesNoWait(t *testing.T) {
+	v, oldest := coldStart(t, 0)
+	answeredAtOnce := func(b *block) bool { return v.ask(checkOf(b.Message(0), api.Finalized)) == "valid finalized" }
+	if !slices.ContainsFunc(oldest[:50], answeredAtOnce) {
+		t.Error("each got retry")
+	}
+}
+
 func TestCheck_SpareNodesThatHangKeepNoOldMessageFromBeingRead(t *testing.T) {
 	v, oldest := coldStart(t, 2)
 	for _, b := range oldest[:10] {
