@@ -83,10 +83,10 @@ guard 'Timestamps: a peer lends no headers' ingest/watch/peers.go 'w.source.RawH
 # The archive, and old blocks.
 guard 'Archive: any table is believed' logindex/object.go 'sha256.Sum256(data) != digest' 'false' internal/logindex ClustersKey
 guard 'Archive: any leaf is believed' logindex/object.go 'leaf[pathStart:]) != t.root' 'leaf[pathStart:]) == (common.Hash{})' internal/logindex NoChangeToAnObject
-guard 'Archive: a corrected page stays cached' logindex/archive.go ' && p.digest == a.digest(id.segment())' '' internal/logindex NoLongerBelieved
+guard 'Archive: a corrected page stays cached' logindex/page.go 'fromPeer || p.digest' 'true || fromPeer || p.digest' internal/logindex NoLongerBelieved
 guard "Archive: a drill's digests are offered" recovery/lost_digests.go 'return n.reached[head] == head' 'return true' test/stories ADrillsNote
 guard 'Archive: a reply may be huge' bucket/read.go '8 << 10' '64 << 20' internal/bucket FarLonger
-guard 'Archive: all keys are one account' logindex/lane.go 'Asker{keyed, account}' 'Asker{class: keyed}' internal/logindex OneKeyCannot
+guard 'Archive: all keys are one account' logindex/lane.go 'Asker{class: keyed, account: account}' 'Asker{class: keyed}' internal/logindex OneKeyCannot
 guard 'Archive: accounts take no turns' logindex/lane.go $'\t\t\tl.turns = append(l.turns, q)\n\t\t}\n\t\tq.serving++' \
 	$'\t\t\tl.turns = slices.Insert(l.turns, 0, q)\n\t\t}\n\t\tq.serving++' internal/logindex AccountsTakeTurns
 guard 'Archive: a rationed read fails at once' logindex/fetch.go 'err = read(); !errors.Is(err, ethrpc.ErrRationed) {' 'err = read(); true {' internal/logindex AsksMoreOften
@@ -112,6 +112,12 @@ guard "Archive: any page is a listing" bucket/bucket.go 'listingChecker{b.transp
 guard "Index: any writer's mark counts" logindex/disk.go ' && d.proofs.has(mark)' '' internal/logindex ADrillsMarks
 guard 'Index: marks without a name prove each other' logindex/marks.go ' && mark.Time != 0' '' internal/logindex UnnamedMarks
 guard 'Index: a block is denied before its mark is linked' logindex/exchange.go 'if f.mayYetLink(id)' 'if false' internal/logindex YetToLinkItsMarks
+guard "Index: a drill's sealed segment counts" logindex/disk.go ' && d.isFinal(r)' '' internal/logindex ADrillsSeal
+guard 'Index: a wrong reading stays sealed' logindex/disk.go 'd.unseal(id.segment())' '' internal/logindex NeverComesBackFromASeal
+guard "Index: a peer's page is not verified" logindex/peerpages.go '(len(data) > 0 && !f.isSound' '(false && !f.isSound' internal/logindex NoChangeToAPeersAnswer
+guard "Index: a peer's wrong page stays cached" logindex/index.go 'x.fetched.corrections.Add(1)' '' internal/logindex CorrectsAPeersPage
+guard 'Index: a long hole ends the copying' logindex/onlycopy.go '= end > w.lowest,' '= false,' internal/logindex SegmentsBelowALongHole
+guard "Room: a spare copy outlasts the validator's share" logindex/room.go 'found && spare.worth' 'false && found && spare.worth' internal/logindex SpareCopiesMakeRoom
 guard 'Index: no page is mended' logindex/mend.go 'case theirs.record == p.record:' 'case false:' internal/logindex ADifferentPageOnEachDisk
 guard 'Index: a record passes for a copy' logindex/scrub.go 's.verified.Load(r); !done' 's.verified.Load(r); false && !done' internal/logindex WhosePagesWereLost
 guard 'Index: only copies are not scrubbed' logindex/filler.go 'f.keepScrubbing(c)' '' internal/logindex TheScrubMends

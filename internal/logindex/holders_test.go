@@ -153,3 +153,17 @@ func TestTheBackfillTakesNothingFromAnObjectOfAnotherHistory(t *testing.T) {
 		t.Error("it took the fork's blocks")
 	}
 }
+
+// Both holders of the two segments between have lost them.
+func TestANewDiskCopiesADeadChainsSegmentsBelowALongHole(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, 3*segmentHeights+5, 1), t.TempDir()
+	held := slices.Concat(blocks[200:segmentHeights], blocks[3*segmentHeights:])
+	finalizeIn(t, dir, held...)
+	holder := startNode(t, dir, deadA, new(fakeChain))
+	holder.setFinal(held[len(held)-1])
+	n := startNode(t, t.TempDir(), deadA, new(fakeChain), holder.addr)
+	n.setFinal(held[len(held)-1])
+	eventually.Holds(t, "it is ready", func() bool { return !n.Copying(chainA) })
+	expectOnDisk(t, n.index, true, held...)
+}

@@ -23,6 +23,8 @@ const (
 	pruneInterval  = time.Second
 )
 
+var maxHole int
+
 // host is a machine. In most seeds its index has no files, so each restart finds it empty. It is a cache, and may lose anything.
 type host interface {
 	// IndexFiles is nil in those seeds. Otherwise it has each file by its path.
@@ -35,8 +37,12 @@ func files() map[string][]byte { return sched.Host[host]().IndexFiles() }
 
 func Open(dir string, o Options) (*Index, error) {
 	if files() == nil {
-		return newIndex(dir, o), nil
+		x := newIndex(dir, o)
+		x.disk.catalog.complete.Store(true)
+		maxHole = originalmaxHole
+		return x, nil
 	}
+	maxHole = segmentHeights
 	o.BudgetBytes, o.MemoryBytes = sched.Host[host]().IndexLimits()
 	return originalOpen(dir, o)
 }
