@@ -21,8 +21,8 @@ import (
 )
 
 type query struct {
-Alert, Expr string
-Annotations map[string]string
+	Alert, Expr string
+	Annotations map[string]string
 }
 
 func must(t *testing.T, err error) {

@@ -66,11 +66,13 @@ func (c *chain) goesOnFrom(old *chain) bool {
 	return is.Block == was.Block && is.Serial == was.Serial && is.Afresh == was.Afresh
 }
 
-// addConsumed adds to sums, or with a sign of -1 takes from them, the messages of the blocks above low and up to high.
+// addConsumed adds to sums, or with a sign of -1 takes from them, the messages of the digested blocks
+// above low and up to high.
 func (c *chain) addConsumed(sums []int64, sign int64, low, high uint64) {
 	for n := low + 1; n <= high; n++ {
-		for source, messages := range c.at(n).Sources.all {
-			if source < uint64(len(sums)) {
+		b := c.at(n)
+		for source, messages := range b.Sources.all {
+			if b.Digested && source < uint64(len(sums)) {
 				sums[source] += sign * int64(messages)
 			}
 		}
