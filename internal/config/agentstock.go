@@ -91,7 +91,11 @@ func (p *problems) stockParts(a *Agent) {
 	}
 	if a.Engine != nil {
 		p.url("engine.url", a.Engine.URL, "http", "https")
-		p.require(a.Engine.JWTSecretFile != "", "engine.jwt_secret_file", "give the file that the node has for its Engine API")
+		p.require(
+			a.Engine.JWTSecretFile != "",
+			"engine.jwt_secret_file",
+			"give the file that the node has for its Engine API",
+		)
 	}
 	if a.Seals() {
 		p.address("engine.listen", a.Engine.Listen)

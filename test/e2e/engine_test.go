@@ -42,7 +42,9 @@ engine: {url: %q, jwt_secret_file: %q, plain_geth: true, listen: "%s:9659"}
 		t.Error("a caller with no token is served")
 	}
 
-	m := message.Message{Identifier: message.Identifier{Position: message.Position{ChainID: message.ChainIDFromUint64(902)}}}
+	m := message.Message{
+		Identifier: message.Identifier{Position: message.Position{ChainID: message.ChainIDFromUint64(902)}},
+	}
 	must(t, g.SendTransaction(t.Context(), g.signNaming(consume(m), message.AccessList(m.Claim()))))
 	// go-ethereum fills a payload in the background. So each try fetches the one that the last try began.
 	var begun struct{ PayloadID string }
@@ -62,7 +64,17 @@ engine: {url: %q, jwt_secret_file: %q, plain_geth: true, listen: "%s:9659"}
 	var emptied struct{ ExecutionPayload json.RawMessage }
 	must(t, json.Unmarshal(envelope, &emptied))
 	var imported struct{ Status string }
-	must(t, sequencer.Call(&imported, "engine_newPayloadV4", emptied.ExecutionPayload, []common.Hash{}, common.Hash{}, []hexutil.Bytes{}))
+	must(
+		t,
+		sequencer.Call(
+			&imported,
+			"engine_newPayloadV4",
+			emptied.ExecutionPayload,
+			[]common.Hash{},
+			common.Hash{},
+			[]hexutil.Bytes{},
+		),
+	)
 	if left := sure(engine.ParsePayload(envelope)).Transactions; len(left) > 0 || imported.Status != "VALID" {
 		t.Errorf("during a halt the block has %d transactions, and is %s", len(left), imported.Status)
 	}

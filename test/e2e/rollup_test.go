@@ -52,7 +52,8 @@ func (n *network) newRollupNode(g *geth, sequences bool, replicas ...*optest.Nod
 // startAgent edits a file that init wrote, tests it, and runs it. Each pair of edits is an old text and a new one.
 func (n *network) startAgent(r *rollup, folder string, edits ...string) {
 	file := filepath.Join(n.dir, folder, "agent.yaml")
-	text := strings.NewReplacer(append(edits, "dry_run: true", "dry_run: false")...).Replace(string(sure(os.ReadFile(file))))
+	text := strings.NewReplacer(append(edits, "dry_run: true", "dry_run: false")...).
+		Replace(string(sure(os.ReadFile(file))))
 	must(n.t, os.WriteFile(file, []byte(text), 0o600))
 	must(n.t, os.WriteFile(filepath.Join(n.dir, folder, "engine.jwt"), sure(os.ReadFile(r.secretFile)), 0o600))
 	n.until(func() error { _, err := run(n.program("belay", "doctor", "agent", "--config", file)); return err })
@@ -60,7 +61,9 @@ func (n *network) startAgent(r *rollup, folder string, edits ...string) {
 }
 
 func (n *network) startSequencersAgent(r *rollup, edits ...string) {
-	key := sure(n.program("belay", "keys", "issue", fmt.Sprint("agent-", r.id), "--chain", r.id, "--config", n.config(0)).Output())
+	key := sure(
+		n.program("belay", "keys", "issue", fmt.Sprint("agent-", r.id), "--chain", r.id, "--config", n.config(0)).Output(),
+	)
 	n.startAgent(r, fmt.Sprint("agent-", r.id), append(edits,
 		"belay:", "belay:\n  key: "+strings.TrimSpace(string(key)),
 		"sole_source: false", "sole_source: true\n  hold: 1ms",
@@ -80,7 +83,13 @@ func (r *rollup) sealNext(timestamp uint64) (optest.Sealed, bool) {
 // signNaming signs the user's next transaction, with some entries for the inbox in its access list.
 func (g *geth) signNaming(c call, entries []common.Hash) *types.Transaction {
 	return types.MustSignNewTx(userKey, types.LatestSignerForChainID(new(big.Int).SetBytes(g.id[:])), &types.AccessListTx{
-		Nonce: sure(g.NonceAt(g.t.Context(), user, nil)), To: c.to, Data: c.input, Gas: 200_000, GasPrice: big.NewInt(100e9),
+		Nonce: sure(
+			g.NonceAt(g.t.Context(), user, nil),
+		),
+		To:         c.to,
+		Data:       c.input,
+		Gas:        200_000,
+		GasPrice:   big.NewInt(100e9),
 		AccessList: types.AccessList{{Address: message.Inbox, StorageKeys: entries}},
 	})
 }

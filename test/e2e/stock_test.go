@@ -14,7 +14,9 @@ import (
 
 // This is what `make demo-stock` shows.
 func TestStockRollups(t *testing.T) {
-	t.Log("Three chains and their settlement run on unmodified go-ethereum. There is no inbox, and no sequencer knows of Belay.")
+	t.Log(
+		"Three chains and their settlement run on unmodified go-ethereum. There is no inbox, and no sequencer knows of Belay.",
+	)
 	n := newNetworkWith(t)
 	replica := n.newRollupNode(startGeth(t, 902, n.subnet+"112", "eth,debug"), false)
 	one, two := n.newRollupNode(n.one, true), n.newRollupNode(n.two, true, replica.node)
@@ -77,8 +79,18 @@ func TestStockRollups(t *testing.T) {
 	n.until(func() error {
 		notices, err := n.belay.Notices(t.Context(), 0)
 		if err == nil {
-			wantNotice(t, notices[0], api.CauseRollback,
-				fall(one.geth, doomed.sent, onOne), fall(two.geth, doomed.relayed, onTwo), fall(three.geth, doomed.arrived, onThree))
+			wantNotice(
+				t,
+				notices[0],
+				api.CauseRollback,
+				fall(
+					one.geth,
+					doomed.sent,
+					onOne,
+				),
+				fall(two.geth, doomed.relayed, onTwo),
+				fall(three.geth, doomed.arrived, onThree),
+			)
 		}
 		return err
 	})
@@ -99,7 +111,10 @@ func TestStockRollups(t *testing.T) {
 	if !running || len(sealed.Transactions) > 0 || len(two.pool.Pending()) != 1 {
 		t.Fatalf("after the halt, 902 sealed %+v, and its pool has %d", sealed.Payload, len(two.pool.Pending()))
 	}
-	t.Logf("An operator halts while a message waits in the pool of 902. Its very next block, %v, is sealed without it.", sealed.Block())
+	t.Logf(
+		"An operator halts while a message waits in the pool of 902. Its very next block, %v, is sealed without it.",
+		sealed.Block(),
+	)
 	n.until(func() error {
 		for _, r := range all {
 			if _, err := r.offer(n.now, consume(m), m); err == nil || !r.pool.Poll() {
@@ -136,9 +151,16 @@ func (n *network) awaitReplacement(r *rollup, parent, invalid block) {
 		return nil
 	})
 	got := r.wholeBlock(invalid.Number)
-	if got.ParentHash() != parent.Hash || len(got.Transactions()) > 0 || got.Time() != invalid.messages[0].Identifier.Timestamp {
+	if got.ParentHash() != parent.Hash || len(got.Transactions()) > 0 ||
+		got.Time() != invalid.messages[0].Identifier.Timestamp {
 		n.t.Fatalf("the node at %s has replaced %v with %+v", r.host, invalid.Block, got.Header())
 	}
 	replacement := api.Block{Number: invalid.Number, Hash: got.Hash()}
-	n.t.Logf("The agent beside %s has replaced block %v of %v with the empty %v.", r.host, invalid.Block, r.id, replacement)
+	n.t.Logf(
+		"The agent beside %s has replaced block %v of %v with the empty %v.",
+		r.host,
+		invalid.Block,
+		r.id,
+		replacement,
+	)
 }

@@ -89,6 +89,13 @@ func (e *Execution) Head() Payload {
 	return e.branch[len(e.branch)-1]
 }
 
+// FallBack drops the blocks above a height, as a restart can. go-ethereum also does so when it builds on an ancestor.
+func (e *Execution) FallBack(height uint64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.branch = e.branch[:height+1]
+}
+
 var valid = map[string]string{"status": "VALID"}
 
 func (e *Execution) handle(c Call) (any, error) {
@@ -162,7 +169,14 @@ func (e *Execution) choose(choice forkchoice, attributes *Attributes) (any, erro
 	if attributes == nil {
 		return map[string]any{"payloadStatus": valid}, nil
 	}
-	id, next := fmt.Sprintf("0x%016x", len(e.building)), Payload{Attributes: *attributes, Number: head.Number + 1, Parent: head.Hash}
+	id, next := fmt.Sprintf(
+		"0x%016x",
+		len(e.building),
+	), Payload{
+		Attributes: *attributes,
+		Number:     head.Number + 1,
+		Parent:     head.Hash,
+	}
 	e.building[id] = next.With(attributes.with(e.Pooled)...)
 	return map[string]any{"payloadStatus": valid, "payloadId": id}, nil
 }

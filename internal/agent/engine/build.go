@@ -131,6 +131,14 @@ func (n *Node) buildOnGeth(ctx context.Context, recipe Recipe) (envelope json.Ra
 		return nil, err
 	}
 	forced := append([]hexutil.Bytes{}, recipe.Attributes.Forced()...) // Null would mean the pool.
-	err = n.geth.Ask(ctx, &envelope, "testing_buildBlockV1", recipe.Choice.Head, recipe.Attributes, forced, recipe.ExtraData)
+	err = n.geth.Ask(
+		ctx,
+		&envelope,
+		"testing_buildBlockV1",
+		recipe.Choice.Head,
+		recipe.Attributes,
+		forced,
+		recipe.ExtraData,
+	)
 	return envelope, err
 }

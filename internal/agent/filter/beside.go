@@ -51,7 +51,12 @@ func (m besideAdmin) GetFailsafeEnabled(ctx context.Context) (json.RawMessage, e
 }
 
 // CheckAccessList asks both at once, so that they judge nearly the same moment.
-func (m besideInterop) CheckAccessList(ctx context.Context, entries []common.Hash, safety string, at json.RawMessage) error {
+func (m besideInterop) CheckAccessList(
+	ctx context.Context,
+	entries []common.Hash,
+	safety string,
+	at json.RawMessage,
+) error {
 	b, theirs := m.beside, make(chan error, 1)
 	select {
 	case b.comparing <- struct{}{}:

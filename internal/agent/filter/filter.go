@@ -99,7 +99,12 @@ func (m adminMethods) GetFailsafeEnabled(ctx context.Context) bool {
 	return m.filter.failsafe.poll(ctx)
 }
 
-func (m interopMethods) CheckAccessList(ctx context.Context, entries []common.Hash, safety string, at descriptor) error {
+func (m interopMethods) CheckAccessList(
+	ctx context.Context,
+	entries []common.Hash,
+	safety string,
+	at descriptor,
+) error {
 	return m.filter.check(ctx, entries, safety, at)
 }
 

@@ -181,7 +181,7 @@ func TestLosingBelayForABlockTimeRaisesTheFailsafe(t *testing.T) {
 	r.admit()
 	r.belay.Intercept(optest.Down)
 	eventually.Holds(t, "the status has a trouble", func() bool { return len(r.status().Troubles) == 1 })
-	if !r.raised() || !r.raised() || !r.status().Parts.Filter.Failsafe {
+	if first, second := r.raised(), r.raised(); !first || !second || !r.status().Parts.Filter.Failsafe {
 		t.Error("the failsafe is not kept up")
 	}
 	r.belay.Intercept(nil)
@@ -245,7 +245,11 @@ func TestBesideAnotherFilterThePoolGetsThatOnesAnswers(t *testing.T) {
 		for _, count := range counts {
 			*count++
 		}
-		eventually.Holds(t, fmt.Sprintf("the counts are %+v", want), func() bool { return *r.status().Parts.Filter == want })
+		eventually.Holds(
+			t,
+			fmt.Sprintf("the counts are %+v", want),
+			func() bool { return *r.status().Parts.Filter == want },
+		)
 	}
 	offer(0, &want.Admitted)
 	refuses.Store(true)

@@ -52,6 +52,7 @@ func TestTheAgentSurvivesItsCrashAtEachStep(t *testing.T) {
 	for step := int64(1); step <= steps; step++ {
 		for _, takesEffect := range []bool{false, true} {
 			t.Run(fmt.Sprint(step, takesEffect), func(t *testing.T) {
+				t.Parallel()
 				r := newRig(t)
 				var changes atomic.Int64
 				var inPass atomic.Bool
@@ -82,6 +83,41 @@ func TestTheAgentSurvivesItsCrashAtEachStep(t *testing.T) {
 				r.wantRunningOn(r.replacement())
 			})
 		}
+	}
+}
+
+func TestAReplacementThatWasCutShortIsCompleted(t *testing.T) {
+	r := newRig(t)
+	r.execution.Intercept(func(c optest.Call, next optest.Handler) (any, error) {
+		if c.Method == "engine_newPayloadV4" {
+			r.execution.FallBack(0)
+			return optest.Down(c, next)
+		}
+		return next(c)
+	})
+	r.heldUpBy("engine_newPayloadV4")
+	r.execution.Intercept(nil)
+	r.restart()
+	r.heldUpBy("waiting for the node to catch up")
+	choice := map[string]common.Hash{"headBlockHash": r.sound.Hash}
+	must(t, optest.Dial(t, r.execution.URL).Call(nil, "engine_forkchoiceUpdatedV3", choice))
+	r.settle()
+	r.wantRunningOn(r.replacement())
+}
+
+func TestAResettingRollupNodeIsNoProofThatABlockIsUnposted(t *testing.T) {
+	r := newRig(t, func(r *rig) { r.config.Obey = new(config.AgentObey) }) // as beside a replica, where nothing else waits
+	r.rollup.SetActive(false)
+	r.forbidChanges()
+	block := func(number uint64) reference { return reference{number, common.Hash{1}} }
+	for _, status := range []syncStatus{{}, {CurrentL1: block(1), HeadL1: block(1000), Safe: block(0)}} {
+		r.rollup.Intercept(func(c optest.Call, next optest.Handler) (any, error) {
+			if c.Method == "optimism_syncStatus" {
+				return status, nil
+			}
+			return next(c)
+		})
+		r.heldUpBy("to catch up with settlement")
 	}
 }
 
@@ -239,7 +275,12 @@ func TestWhatAnOperatorHadStoppedStaysStopped(t *testing.T) {
 	r.settle()
 	running, _ := r.batcher.State()
 	if paused, _ := r.conductors[1].Look(); running || !paused || !r.rollup.Active() {
-		t.Errorf("the batcher runs: %t; the conductor is paused: %t; the sequencer runs: %t", running, paused, r.rollup.Active())
+		t.Errorf(
+			"the batcher runs: %t; the conductor is paused: %t; the sequencer runs: %t",
+			running,
+			paused,
+			r.rollup.Active(),
+		)
 	}
 }
 
@@ -253,7 +294,11 @@ func replicaRig(t *testing.T, agreed func(*rig) api.Block) (*rig, *optest.Execut
 	})
 	r.settle()
 	r.belay.With(func(s *agenttest.Script) {
-		s.Gate.Rebuild, s.Blocks["0x2"] = nil, api.BlockReport{Standing: api.Live, Block: agreed(r), ParentHash: r.sound.Hash}
+		s.Gate.Rebuild, s.Blocks["0x2"] = nil, api.BlockReport{
+			Standing:   api.Live,
+			Block:      agreed(r),
+			ParentHash: r.sound.Hash,
+		}
 	})
 	return r, execution, replica, r.open(config.Agent{
 		Chain: chain, RollupNode: replica.URL, DataDir: t.TempDir(), Obey: new(config.AgentObey),
@@ -266,7 +311,12 @@ func TestALateReplicaJoinsTheSequencerEvenIfGossipBringsTheOldBranchBack(t *test
 	for range 2 {
 		eventually.Succeeds(t, func() error { return obeyer.pass(t.Context()) })
 		if sealed := r.seal(); execution.Head().Hash != sealed.Hash || replica.Active() {
-			t.Fatalf("the replica is at %v, want %v; it sequences: %t", execution.Head().Block(), sealed.Block(), replica.Active())
+			t.Fatalf(
+				"the replica is at %v, want %v; it sequences: %t",
+				execution.Head().Block(),
+				sealed.Block(),
+				replica.Active(),
+			)
 		}
 		must(t, replica.MoveTo(r.oldHead.Block()))
 	}

@@ -85,7 +85,11 @@ func (o *Obeyer) replace(ctx context.Context) error {
 		if err := o.amend(func(p *plan) { p.Recipe = nil }); err != nil {
 			return err
 		}
-		return fmt.Errorf("%w, as the chain has gone on with %v, which the node must import", engine.ErrIrreplaceable, order.Agreed)
+		return fmt.Errorf(
+			"%w, as the chain has gone on with %v, which the node must import",
+			engine.ErrIrreplaceable,
+			order.Agreed,
+		)
 	}
 	o.resetAt = time.Time{}
 	if err := o.node.Adopt(ctx, payload); err != nil {

@@ -60,7 +60,9 @@ func newRig(t *testing.T, changes ...func(*rig)) *rig {
 		Chain: chain, RollupNode: r.rollup.URL, DataDir: t.TempDir(),
 		Engine: &config.AgentEngine{URL: r.execution.URL, JWTSecretFile: secret},
 		Obey: &config.AgentObey{
-			Batcher: r.batcher.URL, BatchWait: time.Nanosecond, Conductors: []string{r.conductors[0].URL, r.conductors[1].URL},
+			Batcher:    r.batcher.URL,
+			BatchWait:  time.Nanosecond,
+			Conductors: []string{r.conductors[0].URL, r.conductors[1].URL},
 		},
 	}
 	for _, change := range changes {
@@ -155,7 +157,13 @@ func (r *rig) wantRunningOn(block api.Block) {
 }
 
 func (r *rig) servers() []*optest.Server {
-	return []*optest.Server{r.execution.Server, r.rollup.Server, r.batcher.Server, r.conductors[0].Server, r.conductors[1].Server}
+	return []*optest.Server{
+		r.execution.Server,
+		r.rollup.Server,
+		r.batcher.Server,
+		r.conductors[0].Server,
+		r.conductors[1].Server,
+	}
 }
 
 func must(t *testing.T, err error) {

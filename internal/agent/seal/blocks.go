@@ -61,7 +61,10 @@ func (g *Guard) maySeal(ctx context.Context, c call, envelope json.RawMessage) b
 func (g *Guard) withoutPool(ctx context.Context, c call) reply {
 	payload, err := g.buildAgain(ctx, c)
 	if err != nil {
-		refusal := &api.Error{Code: codeUnknownPayload, Message: "the block's messages may not be sealed, and " + err.Error()}
+		refusal := &api.Error{
+			Code:    codeUnknownPayload,
+			Message: "the block's messages may not be sealed, and " + err.Error(),
+		}
 		return reply{Version: "2.0", ID: c.ID, Error: refusal}
 	}
 	return reply{Version: "2.0", ID: c.ID, Result: payload.Envelope}

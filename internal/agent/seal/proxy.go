@@ -70,14 +70,26 @@ type Guard struct {
 }
 
 // New returns the guard of an agent whose configuration has engine.listen.
-func New(cfg *config.Agent, belay *client.Client, node *engine.Node, evict func(string), logger *slog.Logger) (*Guard, error) {
+func New(
+	cfg *config.Agent,
+	belay *client.Client,
+	node *engine.Node,
+	evict func(string),
+	logger *slog.Logger,
+) (*Guard, error) {
 	target, err := url.Parse(cfg.Engine.URL)
 	if err != nil {
 		return nil, err
 	}
 	return &Guard{
-		chain: cfg.Chain, blockTime: cfg.BlockTime, minLevel: cfg.Engine.MinLevel, hasKey: cfg.Belay.Key != "",
-		belay: belay, node: node, logger: logger, evict: evict,
+		chain:     cfg.Chain,
+		blockTime: cfg.BlockTime,
+		minLevel:  cfg.Engine.MinLevel,
+		hasKey:    cfg.Belay.Key != "",
+		belay:     belay,
+		node:      node,
+		logger:    logger,
+		evict:     evict,
 		forward: httputil.ReverseProxy{
 			Rewrite: func(r *httputil.ProxyRequest) {
 				r.Out.URL, r.Out.Host = new(*target), ""
@@ -85,7 +97,10 @@ func New(cfg *config.Agent, belay *client.Client, node *engine.Node, evict func(
 			},
 			ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		},
-		building: lru.NewCache[string, engine.Recipe](remembered), sealed: lru.NewCache[common.Hash, checkedBlock](remembered),
+		building: lru.NewCache[string, engine.Recipe](
+			remembered,
+		),
+		sealed:    lru.NewCache[common.Hash, checkedBlock](remembered),
 		published: make(chan checkedBlock, remembered),
 	}, nil
 }
@@ -140,7 +155,11 @@ func (g *Guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		err = json.Unmarshal(body, &batch)
 	}
 	if err != nil || slices.ContainsFunc(batch, call.guarded) {
-		http.Error(w, "want JSON-RPC, with no engine_forkchoiceUpdated or engine_getPayload in a batch", http.StatusBadRequest)
+		http.Error(
+			w,
+			"want JSON-RPC, with no engine_forkchoiceUpdated or engine_getPayload in a batch",
+			http.StatusBadRequest,
+		)
 		return
 	}
 	r.Body = io.NopCloser(bytes.NewReader(body))

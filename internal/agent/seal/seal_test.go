@@ -36,12 +36,17 @@ var (
 type script = agenttest.Script
 
 func messageOf(block uint64) message.Message {
-	return message.Message{Identifier: message.Identifier{Position: message.Position{ChainID: source, BlockNumber: block}}}
+	return message.Message{
+		Identifier: message.Identifier{Position: message.Position{ChainID: source, BlockNumber: block}},
+	}
 }
 
 // naming returns a transaction with some entries for the inbox in its access list.
 func naming(entries []common.Hash) hexutil.Bytes {
-	list := types.AccessList{{Address: common.Address{1}, StorageKeys: []common.Hash{{7}}}, {Address: message.Inbox, StorageKeys: entries}}
+	list := types.AccessList{
+		{Address: common.Address{1}, StorageKeys: []common.Hash{{7}}},
+		{Address: message.Inbox, StorageKeys: entries},
+	}
 	encoded, _ := types.NewTx(&types.DynamicFeeTx{AccessList: list}).MarshalBinary()
 	return encoded
 }
@@ -126,7 +131,10 @@ func TestABlockWhoseMessagesMayNotBeSealedHasOnlyItsDeposits(t *testing.T) {
 			spoil(r)
 			r.wantSealed()
 			var status agentlink.Status
-			if r.guard.Report(&status); *status.Parts.Engine != (api.AgentEngine{Passed: 1, Emptied: 1}) || r.evictions.Load() != 1 {
+			if r.guard.Report(
+				&status,
+			); *status.Parts.Engine != (api.AgentEngine{Passed: 1, Emptied: 1}) ||
+				r.evictions.Load() != 1 {
 				t.Errorf("the counts are %+v, with %d evictions", status.Parts.Engine, r.evictions.Load())
 			}
 		})
@@ -194,7 +202,11 @@ func TestTheNodeJudgesTheCallersOwnToken(t *testing.T) {
 	request := httptest.NewRequest(http.MethodPost, "/", strings.NewReader(`{"method": "engine_getPayloadV5"}`))
 	request.Header.Set("Authorization", "Bearer wrong")
 	reply := httptest.NewRecorder()
-	if guard.ServeHTTP(reply, request); reply.Code != http.StatusUnauthorized || reply.Header().Get("Got") != "Bearer wrong" {
+	if guard.ServeHTTP(
+		reply,
+		request,
+	); reply.Code != http.StatusUnauthorized ||
+		reply.Header().Get("Got") != "Bearer wrong" {
 		t.Errorf("the reply is %d, with %v", reply.Code, reply.Header())
 	}
 }
@@ -215,7 +227,9 @@ func TestOnlyWhatIsCertainIsDeclared(t *testing.T) {
 			return []any{map[string]any{"address": message.Inbox, "topics": topics, "data": hexutil.Bytes(data)}}, nil
 		})
 		sealed := r.wantSealed(consumer)
-		want := []api.Declaration{{Block: sealed, Messages: 1, Links: []api.ChainBlock{{ChainID: source, Block: ten}}, NextNotice: 1}}
+		want := []api.Declaration{
+			{Block: sealed, Messages: 1, Links: []api.ChainBlock{{ChainID: source, Block: ten}}, NextNotice: 1},
+		}
 		if sourceFalls {
 			want = nil
 			r.before("belay_block", func(s *script) { s.Notify() })
