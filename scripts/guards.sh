@@ -149,12 +149,13 @@ guard 'Room: a refused block is waited for though it is listed' logindex/onlycop
 # Deciding a check.
 guard 'Support is reused for another state' check/support.go 's.state == state && ' '' internal/check .
 guard 'Invalid ignores settlement' verdict/proof.go 'f.Outcome == Found || settlement.IsRecorded(w)' 'true' internal/verdict .
-guard 'Table: a row serves another state' verdict/table.go 'r.serial == t.serial && ' '' internal/check TheTable
-guard 'Table: a block stands whatever the nodes say next' verdict/table.go 'c.nodes != nodes || ' '' internal/check TheTable
-guard 'Table: a block stands for any time' verdict/table.go ' || arrived.After(c.until)' '' internal/check TheTable
-guard 'Table: the allowance counts from the first question' verdict/table.go 'c.until.Add(-BlockAllowance)' 'arrived.Add(-BlockAllowance)' internal/check TheTable
+guard 'Table: a row serves another state' verdict/table.go ' || !kept.chain.Same(state.Chain(i))' '' internal/check TheTable
+guard 'Table: a block stands whatever the nodes say next' verdict/table.go 's.nodes != nodes || ' '' internal/check TheTable
+guard 'Table: a block stands for any time' verdict/table.go ' || arrived.After(s.until)' '' internal/check TheTable
+guard 'Table: the allowance counts from the first question' verdict/table.go 's.until.Add(-BlockAllowance)' 'arrived.Add(-BlockAllowance)' internal/check TheTable
 guard 'Table: any checksum matches' logindex/lookup.go '*l.matches[k] = ' '*l.matches[k] = true || ' internal/check TheTable
 guard 'Table: an observation outlives a reply' check/heard.go 'o.nodes == nodes && ' 'o.nodes != nil && ' internal/check KeptObservations
+guard 'Table: an observation outlives its chain' check/heard.go ' && o.chain.Same(state.Chain(i))' '' internal/check KeptObservations
 guard 'Table: an observation outlives its span' check/heard.go '!end.After(o.until)' '!end.IsZero()' internal/check KeptObservations
 guard 'Cross-safe ignores settlement' check/evidence.go 'e.SettlementStands() || e.restsOnWhatStands(b)' 'true' test/stories SilentSettlementStops
 guard 'A posted block proves a log absent before it is sound' verdict/proof.go 'min(lastingOf(c), c.Height(api.CrossUnsafe))' 'c.Posted()' test/stories MayBeInvalidProves

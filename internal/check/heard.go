@@ -8,19 +8,19 @@ import (
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
-// quietSpan is how long a chain's observation is kept, while the state stays the same and none of its nodes answers.
+// quietSpan is how long a chain's observation is kept, while the chain stays the same and none of its nodes answers.
 const quietSpan = 100 * time.Millisecond
 
 // heard keeps each chain's observation from one [Support] to the next. Most chains have no news in that time.
 type heard struct {
 	mu     sync.Mutex
-	state  *safety.State
 	chains []observation
 }
 
-// observation is what [verdict.Observe] gives for some nodes, at both ends of a span of time.
+// observation is what [verdict.Observe] gives for a chain and its nodes, at both ends of a span of time.
 type observation struct {
 	safety.Observation
+	chain       safety.Chain
 	nodes       *verdict.Nodes
 	postedStand bool
 	from, until time.Time
@@ -44,13 +44,14 @@ func (h *heard) observed(state *safety.State, readings verdict.Readings, at time
 func (h *heard) fill(observed []safety.Observation, state *safety.State, readings verdict.Readings, posted bool, at time.Time) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.state != state {
-		h.state, h.chains = state, append(h.chains[:0], make([]observation, len(observed))...)
+	for len(h.chains) < len(observed) {
+		h.chains = append(h.chains, observation{})
 	}
 	end := at.Add(supportLife)
 	for i := range observed {
 		o, nodes := &h.chains[i], readings.Nodes(i)
-		serves := o.nodes == nodes && o.postedStand == posted && !at.Before(o.from) && !end.After(o.until)
+		unchanged := o.nodes == nodes && o.postedStand == posted && o.chain.Same(state.Chain(i))
+		serves := unchanged && !at.Before(o.from) && !end.After(o.until)
 		if !serves && !o.renew(state.Chain(i), nodes, posted, at) {
 			return false
 		}
@@ -71,6 +72,9 @@ func (o *observation) renew(c safety.Chain, nodes *verdict.Nodes, posted bool, a
 	if later.Through != now.Through {
 		return false
 	}
-	*o = observation{later, nodes, posted, at, until}
+	if !o.chain.Same(c) {
+		o.chain = c.Apart()
+	}
+	*o = observation{later, o.chain, nodes, posted, at, until}
 	return true
 }

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"container/heap"
 	"context"
 	"sync"
 	"time"
@@ -30,15 +29,16 @@ type waiter struct {
 	// last is the retry that the check is held with. It is zero until then, while the check waits for nodes.
 	last  api.Answer
 	until time.Time
-	// group is nil while the check is being decided. place is its place there, and rank that among the expiring, or -1.
+	// group is nil while the check is being decided. expiry is nil unless it is held. place and rank are its places in those.
 	group       *group
+	expiry      *expiry
 	place, rank int
 }
 
 var (
 	waiters = sync.Pool{New: func() any { return new(waiter) }}
-	// A waiter is pointed to twice, from slices that may be half empty.
-	waiterBytes = sizeOf[waiter]() + 4*sizeOf[*waiter]()
+	// A waiter is pointed to from its group, whose slice may be half empty, and from its expiry.
+	waiterBytes = sizeOf[waiter]() + (2+placesPerCheck)*sizeOf[*waiter]()
 )
 
 func bytesToKeep(q *Question) int { return waiterBytes + max(0, len(q.Claims)-1)*claimBytes }
@@ -64,10 +64,9 @@ func (e *Event) groupBytes() int {
 // held is the part of a [Queue] that has the checks which wait.
 type held struct {
 	// groups has every group that has checks, and groupOf those that more may join.
-	groups  []*group
-	groupOf map[*Event]*group
-	// expiring has the checks that are held, by the end of their waits.
-	expiring byEnd
+	groups   []*group
+	groupOf  map[*Event]*group
+	expiring expiries
 	// waiting counts the waiters, and bytes is their memory and their groups'. memory covers that.
 	waiting, bytes int
 	memory         admit.Loan
@@ -86,14 +85,16 @@ func (q *Queue) Keeps(bytes int) {
 
 func inSteps(bytes int) int { return (bytes + loanStepBytes - 1) / loanStepBytes * loanStepBytes }
 
+func (h *held) allBytes() int { return h.bytes + h.expiring.bytes() }
+
 func (h *held) coverHolding() bool {
-	return h.heldMemory.Resize(max(LeastHeldBytes, inSteps(h.bytes+h.keptBytes)))
+	return h.heldMemory.Resize(max(LeastHeldBytes, inSteps(h.allBytes()+h.keptBytes)))
 }
 
 // repay gives back the memory that is no longer needed.
 func (h *held) repay() {
-	h.memory.Resize(inSteps(h.bytes))
-	if len(h.expiring) == 0 {
+	h.memory.Resize(inSteps(h.allBytes()))
+	if h.expiring.next() == nil {
 		h.heldMemory.Resize(0)
 	} else {
 		h.coverHolding()
@@ -102,7 +103,7 @@ func (h *held) repay() {
 
 // admit makes a waiter of a check that has just had its first retry.
 func (q *Queue) admit(question *Question, arrived time.Time, answer *api.Answer, event *Event) {
-	if !q.memory.Resize(inSteps(q.bytes + bytesToKeep(question) + event.groupBytes())) {
+	if !q.memory.Resize(inSteps(q.allBytes() + bytesToKeep(question) + event.groupBytes())) {
 		if event.round != nil {
 			answer = &overloaded
 		}
@@ -110,7 +111,7 @@ func (q *Queue) admit(question *Question, arrived time.Time, answer *api.Answer,
 		return
 	}
 	w := waiters.Get().(*waiter)
-	w.Question, w.until, w.rank = *question, arrived.Add(question.Wait), -1
+	w.Question, w.until = *question, arrived.Add(question.Wait)
 	w.Claims = append(w.only[:0], question.Claims...)
 	q.waiting, q.bytes = q.waiting+1, q.bytes+bytesToKeep(question)
 	q.settle(w, arrived, answer, event)
@@ -123,14 +124,14 @@ func (q *Queue) settle(w *waiter, asOf time.Time, answer *api.Answer, event *Eve
 		q.answer(w, answer)
 	case event.round != nil:
 		q.enlist(w, event)
-	case q.ended, !w.until.After(asOf), w.GiveBack.applies(&w.last, answer), w.rank < 0 && !q.coverHolding():
+	case q.ended, !w.until.After(asOf), w.GiveBack.applies(&w.last, answer), w.expiry == nil && !q.coverHolding():
 		q.answer(w, answer)
 	default:
 		if w.last.Verdict == "" {
 			q.results = append(q.results, Result{ID: w.ID, Answer: *answer, Held: true})
 		}
-		if w.last = *answer; w.rank < 0 {
-			heap.Push(&q.expiring, w)
+		if w.last = *answer; w.expiry == nil {
+			q.expiring.add(w)
 		}
 		q.enlist(w, event)
 	}
@@ -142,8 +143,8 @@ func (q *Queue) answer(w *waiter, answer *api.Answer) {
 }
 
 func (h *held) drop(w *waiter) {
-	if w.rank >= 0 {
-		heap.Remove(&h.expiring, w.rank)
+	if w.expiry != nil {
+		h.expiring.remove(w)
 	}
 	h.waiting, h.bytes = h.waiting-1, h.bytes-bytesToKeep(&w.Question)
 	*w = waiter{}
@@ -168,7 +169,12 @@ func (q *Queue) enlist(w *waiter, event *Event) {
 func (h *held) unlist(w *waiter) {
 	g := w.group
 	g.checks[len(g.checks)-1].place = w.place
-	if w.group, g.checks = nil, swapOut(g.checks, w.place); len(g.checks) > 0 {
+	w.group, g.checks = nil, swapOut(g.checks, w.place)
+	h.dropIfEmpty(g)
+}
+
+func (h *held) dropIfEmpty(g *group) {
+	if len(g.checks) > 0 {
 		return
 	}
 	g.event.leave(g)
@@ -185,10 +191,10 @@ func (q *Queue) decideAgain(ctx context.Context, g *group) {
 	b := &q.again
 	for claims := 0; claims < claimsPerStep && len(g.checks) > 0; {
 		w := g.checks[len(g.checks)-1]
-		q.unlist(w)
-		taken[len(b.Questions)] = w
+		w.group, g.checks, taken[len(b.Questions)] = nil, swapOut(g.checks, len(g.checks)-1), w
 		b.Questions, claims = append(b.Questions, w.Question), claims+max(1, len(w.Claims))
 	}
+	q.dropIfEmpty(g)
 	b.Round = *g.round
 	q.decide(ctx, b)
 	for k := range b.Questions {
@@ -204,14 +210,17 @@ func (q *Queue) decideAgain(ctx context.Context, g *group) {
 
 // expire answers the checks whose waits are up. One that waits for nodes first hears from them.
 func (q *Queue) expire() {
-	if len(q.expiring) == 0 {
+	if q.expiring.next() == nil {
 		return
 	}
-	for now := time.Now(); len(q.expiring) > 0 && len(q.results) < 2*enoughResults; {
-		if !q.ended && q.expiring[0].until.After(now) {
+	for now := time.Now(); len(q.results) < 2*enoughResults; {
+		due := q.expiring.next()
+		if due == nil || (!q.ended && due.at.After(now)) {
 			return
 		}
-		if w := heap.Pop(&q.expiring).(*waiter); w.group.event.round == nil {
+		w := due.checks[len(due.checks)-1]
+		q.expiring.remove(w)
+		if w.group.event.round == nil {
 			q.unlist(w)
 			q.answer(w, &w.last)
 		}
@@ -226,27 +235,4 @@ func (h *held) dropAll() {
 	h.memory.Resize(0)
 	h.heldMemory.Resize(0)
 	*h = held{}
-}
-
-// byEnd is a heap of waiters.
-type byEnd []*waiter
-
-func (h byEnd) Len() int { return len(h) }
-
-func (h byEnd) Less(i, j int) bool { return h[i].until.Before(h[j].until) }
-
-func (h byEnd) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].rank, h[j].rank = i, j
-}
-
-func (h *byEnd) Push(w any) {
-	w.(*waiter).rank = len(*h)
-	*h = append(*h, w.(*waiter))
-}
-
-func (h *byEnd) Pop() any {
-	w := (*h)[len(*h)-1]
-	w.rank, *h = -1, swapOut(*h, len(*h)-1)
-	return w
 }

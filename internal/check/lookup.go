@@ -27,16 +27,22 @@ func (e *Evidence) lookUp(tables *verdict.Tables, questions []Question, hits []v
 func (e *Evidence) lookUpSome(tables *verdict.Tables, claims []*message.Claim, all []verdict.Hit) []verdict.Hit {
 	all = slices.Grow(all, len(claims))[:len(all)+len(claims)]
 	hits, missed := all[len(all)-len(claims):], 0
-	table := tables.Take(e.State)
+	table := tables.Of(e.State)
 	table.Find(e.Logs.Index, claims, hits)
+	// Each chain's readings are far apart in memory, so they are fetched in a loop that does nothing else.
+	var nodes [logindex.MaxLookups]*verdict.Nodes
+	for k := range hits {
+		if hits[k].Found {
+			nodes[k] = e.Readings.Nodes(hits[k].Chain)
+		}
+	}
 	for k := range hits {
 		if hit := &hits[k]; !hit.Found {
 			missed++
 		} else if hit.Level < api.CrossSafe {
-			hit.Stands = table.Stands(hit, e.Readings.Nodes(hit.Chain), e.Arrived)
+			hit.Stands = table.Stands(hit, nodes[k], e.Arrived)
 		}
 	}
-	tables.Put(table)
 	if missed > 1 {
 		e.Logs.PrefetchMissed(e.State, claims, hits)
 	}

@@ -30,7 +30,7 @@ func (l Listen) ProxyNetworks() (networks []netip.Prefix) {
 // Limits bounds what clients and chains' nodes can make a validator use. Zero means the default.
 type Limits struct {
 	// MemoryMB bounds all that is held for connections, requests, replies and nodes' answers. Nodes get
-	// 40% of it, clients with keys 30%, and the public 30%. The default is 1280.
+	// 40% of it, clients with keys 30%, and the public 30%. The default is 1280, or 24 for each chain if that is more, up to 4096.
 	MemoryMB int64 `yaml:"memory_mb,omitempty"`
 	// PublicCores is the CPU time of all the clients without keys. The default is half of the process's cores.
 	PublicCores float64 `yaml:"public_cores,omitempty"`
@@ -39,8 +39,18 @@ type Limits struct {
 // leastMemoryMB leaves one client room for the largest request of checks.
 const leastMemoryMB = 256
 
+// A network's sequencers and its waiting checks grow with its chains, so the default memory does.
+const defaultMemoryMB, chainMemoryMB, mostDefaultMemoryMB = 1280, 24, 4096
+
+// LimitsInForce returns the limits, with the default memory for the configured chains.
+func (c *Config) LimitsInForce() Limits {
+	limits, forChains := c.Limits, int64(len(c.Network.Chains))*chainMemoryMB
+	limits.MemoryMB = cmp.Or(limits.MemoryMB, min(max(defaultMemoryMB, forChains), mostDefaultMemoryMB))
+	return limits
+}
+
 // NodeBytes returns the memory for nodes' answers.
-func (l Limits) NodeBytes() int64 { return cmp.Or(l.MemoryMB, 1280) << 20 * 2 / 5 }
+func (l Limits) NodeBytes() int64 { return cmp.Or(l.MemoryMB, defaultMemoryMB) << 20 * 2 / 5 }
 
 // ClientBytes returns the memory for clients, with keys and without.
 func (l Limits) ClientBytes() int64 { return l.NodeBytes() * 3 / 2 }

@@ -20,7 +20,7 @@ func doorOptions(cfg *config.Config) (options rpc.Options, err error) {
 	if err != nil && (!cfg.Reader() || !errors.Is(err, fs.ErrNotExist)) {
 		return options, err
 	}
-	options.Limits = rpc.Limits{MemoryBytes: cfg.Limits.ClientBytes(), PublicCores: cfg.Limits.PublicCores}
+	options.Limits = rpc.Limits{MemoryBytes: cfg.LimitsInForce().ClientBytes(), PublicCores: cfg.Limits.PublicCores}
 	options.Proxies = admit.Proxies{Networks: cfg.Listen.ProxyNetworks(), Protocol: cfg.Listen.ProxyProtocol}
 	options.Sites.Origins = cfg.Listen.Origins
 	for _, address := range []string{cfg.Listen.RPC, cfg.Listen.Admin, cfg.PeerAddress(), cfg.PublicAddress()} {

@@ -25,6 +25,7 @@ var (
 
 func work() {
 	runtime.LockOSThread()
+	giveWay()
 	for job := range jobs {
 		job()
 	}

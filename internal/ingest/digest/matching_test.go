@@ -47,7 +47,7 @@ func TestABlockFallsWithOneSourceThoughAnotherWasFinalizedMeanwhile(t *testing.T
 	fromFallen.ChainID = network.Chains[fallen].ID
 	m := &matching{
 		chain: consumer, header: ethrpc.Header{Number: 1, Hash: block(consumer, 1).Hash, Parent: block(consumer, 0).Hash, Time: 1},
-		sources: map[int]*sourceMatch{fallen: {link: block(fallen, 1), linked: fromFallen}, final: {link: block(final, 1)}},
+		sources: []*sourceMatch{fallen: {link: block(fallen, 1), linked: fromFallen}, final: {link: block(final, 1)}},
 	}
 	s1 := block(9, 1)
 	apply(&safety.Settlement{Blocks: []safety.SettlementBlock{{Hash: s1.Hash, Batches: []safety.Batch{batch}}}, Finalized: s1})
