@@ -238,8 +238,9 @@ func BenchmarkPollHead(b *testing.B) {
 	publish(b, n, grow(b, n, 0).Hash, busy(testPlan, 1, 0, peakMessages))
 	serve(b, n, Restart{})
 	methods := router(n.ethMethods())
+	var last lastRequest
 	for b.Loop() {
-		methods.answer(b.Context(), []byte(`{"jsonrpc":"2.0","id":1,"method":"eth_getHeaderByNumber","params":["latest"]}`))
+		methods.answer(b.Context(), []byte(`{"jsonrpc":"2.0","id":1,"method":"eth_getHeaderByNumber","params":["latest"]}`), last.parse)
 	}
 }
 
@@ -250,7 +251,7 @@ func BenchmarkServePeakReceipts(b *testing.B) {
 	server := httptest.NewServer(router(n.ethMethods()))
 	defer server.Close()
 	for b.Loop() {
-		response := must(http.Post(server.URL, "", strings.NewReader(`{"id":1,"method":"debug_getRawReceipts","params":["latest"]}`)))
+		response := must(http.Post(server.URL, "", strings.NewReader(`{"id":1,"method":"debug_getRawReceipts","params":["latest"]}`), last.parse))
 		b.SetBytes(must(io.Copy(io.Discard, response.Body)))
 		_ = response.Body.Close()
 	}

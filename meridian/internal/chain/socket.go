@@ -72,20 +72,27 @@ func (n *Node) serveSocket(w http.ResponseWriter, r *http.Request, shared router
 // cost each poll a timer: closing the connection ends them.
 func (s *socket) read(ctx context.Context, methods router) {
 	slots := make(chan struct{}, slowCalls)
+	var last lastRequest
+	var frame bytes.Buffer
 	for {
-		_, text, err := s.conn.Read(context.Background())
+		frame.Reset()
+		_, body, err := s.conn.Reader(context.Background())
+		if err == nil {
+			_, err = frame.ReadFrom(body)
+		}
 		if err != nil {
 			return
 		}
-		if !slow(text) {
-			s.send(methods.answer(ctx, text))
+		if !slow(frame.Bytes()) {
+			s.send(methods.answer(ctx, frame.Bytes(), last.parse))
 			s.startSubscriptions(ctx)
 			continue
 		}
+		text := bytes.Clone(frame.Bytes())
 		slots <- struct{}{}
 		go func() {
 			defer func() { <-slots }()
-			s.send(methods.answer(ctx, text))
+			s.send(methods.answer(ctx, text, parseRequest))
 		}()
 	}
 }
