@@ -49,9 +49,7 @@ func (a *agent) followHead(ctx context.Context) error {
 }
 
 func (a *agent) pollHead(ctx context.Context) (answered bool) {
-	asking, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	header, err := a.node().Head(asking)
+	header, err := a.node().Poll(ctx, pollTimeout)
 	switch wasFailing := a.head.failure.Load() != nil; {
 	case err != nil && !wasFailing && ctx.Err() == nil:
 		a.logger.Warn("the node does not answer", "node", a.node().Name(), "error", err)

@@ -5,35 +5,12 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
+	"io"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/latest"
-	"github.com/meridian-network/belay/internal/base/sleep"
 )
-
-// Head returns the node's latest block. The request is sent after the
-// call begins, and is never shared with another call.
-func (n *Node) Head(ctx context.Context) (Header, error) {
-	last, _ := n.replies.latest()
-	n.heads.keepOnly(last.conn)
-	var asked atomic.Bool
-	began := time.Now()
-	// A lower head shows a rewind only if it comes on the last one's connection. So that is worth waiting for.
-	provesLess := func(r headReply) bool { return r.Number < last.Number && !r.follows(last) }
-	reply, err := askPreferring(ctx, n.heads, provesLess, func(conn *conn) (headReply, error) {
-		if asked.Swap(true) {
-			n.repeatedHeads.Add(1)
-		}
-		header, err := n.readHead(conn)
-		return conn.headReply(header, began), err
-	})
-	if err == nil {
-		n.replies.note(reply)
-	}
-	return reply.Header, err
-}
 
 // Probe asks for the head on a connection that is made for that alone, so that it shows whether the node can be reached now.
 // The others, and the dials for them, may still hang from a partition that has healed.
@@ -79,7 +56,7 @@ var sumSeed = maphash.MakeSeed()
 
 func (n *Node) readHead(conn *conn) (header Header, err error) {
 	err = conn.headerMethods.try(func(form headerForm) error {
-		reply, err := conn.fetch(conn.compose(form.request("latest")))
+		reply, err := conn.fetch(conn.compose(form.latest()))
 		if err != nil {
 			return err
 		}
@@ -162,23 +139,35 @@ func (n *Node) subscribe(ctx context.Context, prompts latest.Prompt) error {
 	})
 }
 
-// pingInterval keeps a quiet subscription from looking stalled.
-const pingInterval = stallTimeout / 4
+// A subscription that has been quiet for pingAfter is pinged, so that it does not look stalled. Most chains push sooner.
+const pingAfter = stallTimeout / 2
 
 // listen calls heard at once, for what it may have missed, and then for each message.
 func (c *conn) listen(heard func()) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	quiet := time.NewTimer(pingAfter)
 	go func() {
-		for c.socket.Ping(ctx) == nil {
-			sleep.For(ctx, pingInterval)
+		for {
+			select {
+			case <-quiet.C:
+				quiet.Reset(pingAfter)
+				_ = c.socket.Ping(ctx) // If it fails, so does the read.
+			case <-ctx.Done():
+				return
+			}
 		}
 	}()
 	c.socket.SetReadLimit(freeBytes)
 	for {
 		heard()
-		if _, _, err := c.socket.Read(ctx); err != nil {
+		_, push, err := c.socket.Reader(context.Background())
+		if err == nil {
+			_, err = io.Copy(io.Discard, push)
+		}
+		if err != nil {
 			return err
 		}
+		quiet.Reset(pingAfter)
 	}
 }

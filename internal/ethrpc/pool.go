@@ -11,7 +11,6 @@ import (
 
 	"github.com/meridian-network/belay/internal/base/budget"
 	"github.com/meridian-network/belay/internal/base/hedge"
-	"github.com/meridian-network/belay/internal/base/sleep"
 )
 
 const (
@@ -68,14 +67,7 @@ func (p *pool) do(ctx context.Context, calls func(*conn) error) error {
 
 // doOn is do, with only a new connection if idle is nil.
 func (p *pool) doOn(ctx context.Context, idle <-chan *conn, calls func(*conn) error) (err error) {
-	defer func() {
-		if err == nil || Answered(err) {
-			p.unanswered.Store(nil)
-		}
-		if err != nil {
-			err = fmt.Errorf("%s: %w", p.host(), err)
-		}
-	}()
+	defer func() { err = p.ended(err) }()
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -91,7 +83,7 @@ func (p *pool) doOn(ctx context.Context, idle <-chan *conn, calls func(*conn) er
 	select {
 	case c := <-idle:
 		err := p.run(ctx, c, calls)
-		if err == nil || Answered(err) || tooLarge(err) || ctx.Err() != nil {
+		if !mayBeDead(err) || ctx.Err() != nil {
 			return err
 		}
 		p.closeIdle()
@@ -112,6 +104,20 @@ func (p *pool) doOn(ctx context.Context, idle <-chan *conn, calls func(*conn) er
 	}
 	return p.run(ctx, c, calls)
 }
+
+// ended notes how a call has ended, and names the node in its error.
+func (p *pool) ended(err error) error {
+	if err == nil || Answered(err) {
+		p.unanswered.Store(nil)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", p.host(), err)
+	}
+	return nil
+}
+
+// mayBeDead reports whether a call may have failed only because its connection had died while it was idle.
+func mayBeDead(err error) bool { return err != nil && !Answered(err) && !tooLarge(err) }
 
 func (p *pool) run(ctx context.Context, c *conn, calls func(*conn) error) error {
 	defer p.release(c)
@@ -186,43 +192,42 @@ func (p *pool) lateAfter() time.Duration {
 	return min(max(patience, usual*3/2), farRoundTrip)
 }
 
+func (p *pool) noteTime(took time.Duration) { p.took[1].Store(p.took[0].Swap(int64(took))) }
+
 // ask makes a small call. A request lost in a partition sits in TCP's back-off
 // long after the partition has healed, but a short timeout would starve a slow
 // link. So a late call is raced by a second, on a new connection.
 func ask[T any](ctx context.Context, p *pool, call func(*conn) (T, error)) (T, error) {
-	return askPreferring(ctx, p, func(T) bool { return false }, call)
-}
-
-// askPreferring is ask. If the second call's result is a worse one, the first has until farRoundTrip to give its own.
-func askPreferring[T any](ctx context.Context, p *pool, worse func(T) bool, call func(*conn) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	firstDue := time.Now().Add(farRoundTrip)
 	type outcome struct {
 		result T
 		err    error
 	}
 	first, err := hedge.First(ctx, 2, p.lateAfter(), func(ctx context.Context, k int, _ func(time.Duration)) (o outcome, _ error) {
-		idle := p.idle
 		if k > 0 {
-			// It must not take the first's connection as that comes free. It would be cut short at once, and close it.
-			p.closeIdle()
-			idle = nil
-		}
-		o.err = p.doOn(ctx, idle, func(c *conn) (err error) {
-			began := time.Now()
-			if o.result, err = call(c); err == nil {
-				p.took[1].Store(p.took[0].Swap(int64(time.Since(began))))
-			}
-			return err
-		})
-		if k > 0 {
-			if o.err == nil && worse(o.result) && !sleep.For(ctx, time.Until(firstDue)) {
-				o.err = ctx.Err()
-			}
+			o.result, o.err = askAnew(ctx, p, call)
 			return o, o.err
 		}
+		o.result, o.err = askOn(ctx, p, p.idle, call)
 		return o, nil // Even a failure ends the race: the second attempt is only for silence.
 	})
 	return first.result, cmp.Or(err, first.err)
+}
+
+// askAnew repeats a late call. It must not take the first's connection as that comes free. It would be cut short at once, and close it.
+func askAnew[T any](ctx context.Context, p *pool, call func(*conn) (T, error)) (T, error) {
+	p.closeIdle()
+	return askOn(ctx, p, nil, call)
+}
+
+func askOn[T any](ctx context.Context, p *pool, idle <-chan *conn, call func(*conn) (T, error)) (result T, err error) {
+	err = p.doOn(ctx, idle, func(c *conn) (err error) {
+		began := time.Now()
+		if result, err = call(c); err == nil {
+			p.noteTime(time.Since(began))
+		}
+		return err
+	})
+	return result, err
 }

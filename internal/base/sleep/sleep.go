@@ -18,3 +18,16 @@ func Unless(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
 	}
 	return ctx.Err() == nil
 }
+
+// tick is the time between the moments at which regular work is done.
+const tick = 50 * time.Millisecond
+
+// Aligned shortens a regular sleep so that it ends on a tick. Waking a process costs more than most such work, and
+// one waking then serves all of it. Ticks go by the wall clock, but whatever that does, no sleep becomes longer.
+func Aligned(d time.Duration) time.Duration {
+	aligned := d - time.Duration(uint64(time.Now().Add(d).UnixNano())%uint64(tick))
+	if aligned < d/4 {
+		return d
+	}
+	return aligned
+}

@@ -27,10 +27,7 @@ const (
 func (w *Watcher) PollEnough(since time.Time) (late time.Time) {
 	now := time.Now()
 	first, wait := w.watched.Load().quickest(now)
-	for _, p := range first {
-		p.prompt.since(since)
-	}
-	return now.Add(wait)
+	return w.forChecks.add(first, since, now).Add(wait)
 }
 
 // quickest returns the `agree` nodes to ask first, and how long to give them. It returns all if too few are fit.

@@ -143,12 +143,13 @@ func (e *Exchange) Borrow(ctx context.Context, peer string, index int, passes bo
 	return loan, err
 }
 
-// KeepListening times for how long settlement has been out of this validator's reach.
+// KeepListening times for how long settlement has been out of this validator's reach, and prompts the loans that are needed.
 func (e *Exchange) KeepListening(ctx context.Context) {
-	for ok := true; ok; ok = sleep.For(ctx, hearingPace) {
+	for ok := true; ok; ok = sleep.For(ctx, sleep.Aligned(hearingPace)) {
 		tried := e.settlement().Tried(time.Now())
 		reaches := e.settlement().CountsAsReached(time.Now())
 		e.listener.with(func(l *verdict.Listener, now time.Time) { l.Look(reaches, tried, now) })
+		e.promptLoans(time.Now())
 	}
 }
 

@@ -136,7 +136,7 @@ func (e *Exchange) Silences() []time.Duration { return e.silences.Load().lasted 
 
 // KeepTimingSilence times those until ctx ends.
 func (e *Exchange) KeepTimingSilence(ctx context.Context) {
-	for ok := true; ok; ok = sleep.For(ctx, hearingPace) {
+	for ok := true; ok; ok = sleep.For(ctx, sleep.Aligned(hearingPace)) {
 		var silent []bool
 		now, last, watchers := time.Now(), e.silences.Load(), e.watchers()
 		heard := make([]time.Time, len(watchers))
@@ -194,7 +194,7 @@ func (e *Exchange) askHearings(ctx context.Context, voter config.Voter) (all []H
 // KeepAskingWitnesses asks the voters about nodes that this validator is unsure of. After a restart or a pause it cannot
 // tell whether they are frozen, and would say retry until their next block. And a chain is not silent while any voter hears it.
 func (e *Exchange) KeepAskingWitnesses(ctx context.Context) {
-	for ok := true; ok; ok = sleep.For(ctx, hearingPace) {
+	for ok := true; ok; ok = sleep.For(ctx, sleep.Aligned(hearingPace)) {
 		watchers, snapshot, asked := e.watchers(), e.replica.Load(), time.Now()
 		unsure := false
 		for k, w := range watchers {

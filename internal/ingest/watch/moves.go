@@ -26,7 +26,7 @@ var bootTime = time.Unix(0, 0).UTC()
 
 // KeepNotingMoves rewrites the note until ctx ends.
 func (e *Exchange) KeepNotingMoves(ctx context.Context) {
-	for sleep.For(ctx, movesPace) {
+	for sleep.For(ctx, sleep.Aligned(movesPace)) {
 		var all []Memory
 		for _, w := range e.watchers() {
 			all = append(all, w.Memory())

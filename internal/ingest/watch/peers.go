@@ -174,13 +174,31 @@ func (w *Watcher) ReachedByPeer(now time.Time) bool {
 	return w.lenders.best(now, false).hearing == reached
 }
 
-func (w *Watcher) keepBorrowing(ctx context.Context) {
-	for pause := pollPace; sleep.For(ctx, pause); {
-		asked := time.Now()
-		if from := w.lenders.best(asked, true); from.hearing > deaf && w.wanted.after(asked.Add(-wantedFor)) && from.hearing > w.hearing(asked) {
-			w.borrow(ctx, from, asked)
+// lenderToAsk returns a peer that hears the nodes better, if evidence has lately been wanted.
+func (w *Watcher) lenderToAsk(now time.Time) (from lender, any bool) {
+	if !w.wanted.after(now.Add(-wantedFor)) {
+		return from, false
+	}
+	from = w.lenders.best(now, true)
+	return from, from.hearing > deaf && from.hearing > w.hearing(now)
+}
+
+// promptLoans looks at all the watchers at once, so that none needs a timer of its own.
+func (e *Exchange) promptLoans(now time.Time) {
+	for _, w := range e.watchers() {
+		if _, any := w.lenderToAsk(now); any {
+			w.mayBorrow.Send()
 		}
-		pause = max(failurePause, pollPace-time.Since(asked))
+	}
+}
+
+func (w *Watcher) keepBorrowing(ctx context.Context) {
+	for sleep.Unless(ctx, time.Hour, w.mayBorrow) {
+		asked := time.Now()
+		if from, any := w.lenderToAsk(asked); any {
+			w.borrow(ctx, from, asked)
+			sleep.For(ctx, max(failurePause, pollPace-time.Since(asked)))
+		}
 	}
 }
 

@@ -55,10 +55,14 @@ func (n *Node) Head(ctx context.Context) (Header, error) {
 	return header, err
 }
 
-func (n *Node) Probe(ctx context.Context, patience time.Duration) error {
-	ctx, cancel := sched.WithTimeout(ctx, patience)
+func (n *Node) Poll(ctx context.Context, timeout time.Duration) (Header, error) {
+	ctx, cancel := sched.WithTimeout(ctx, timeout)
 	defer cancel()
-	_, err := n.Head(ctx)
+	return n.Head(ctx)
+}
+
+func (n *Node) Probe(ctx context.Context, patience time.Duration) error {
+	_, err := n.Poll(ctx, patience)
 	return err
 }
 
