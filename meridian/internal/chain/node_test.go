@@ -251,7 +251,7 @@ func BenchmarkServePeakReceipts(b *testing.B) {
 	server := httptest.NewServer(router(n.ethMethods()))
 	defer server.Close()
 	for b.Loop() {
-		response := must(http.Post(server.URL, "", strings.NewReader(`{"id":1,"method":"debug_getRawReceipts","params":["latest"]}`), last.parse))
+		response := must(http.Post(server.URL, "", strings.NewReader(`{"id":1,"method":"debug_getRawReceipts","params":["latest"]}`)))
 		b.SetBytes(must(io.Copy(io.Discard, response.Body)))
 		_ = response.Body.Close()
 	}
