@@ -118,11 +118,14 @@ func (s *stream) beat() {
 		}
 		maxSilence := s.to.maxHoldSilence()
 		s.deliver(s.flights.releaseIfUnready(maxSilence, s.unreachable(errNotReady)))
-		if !s.flights.silentSince(pinged) {
+		switch {
+		case s.flights.silentSince(pinged):
+			if time.Since(pinged) > max(maxSilence, s.client.options.Timeout) {
+				s.fail(os.ErrDeadlineExceeded)
+			}
+		case s.flights.anyHeld() || time.Since(pinged) >= idleHeartbeat:
 			pinged = time.Now()
 			s.to.streamer.running.Go(s.ping) // A write may be stuck.
-		} else if time.Since(pinged) > max(maxSilence, s.client.options.Timeout) {
-			s.fail(os.ErrDeadlineExceeded)
 		}
 	}
 }

@@ -29,7 +29,7 @@ func Listen(address string, key config.AgentKey) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tls.NewListener(netutil.LimitListener(listener, maxAccepted), &tls.Config{
+	return tls.NewListener(corkableListener{netutil.LimitListener(listener, maxAccepted)}, &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: signer}},
 		DynamicRecordSizingDisabled: true,
