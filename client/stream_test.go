@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -170,4 +171,31 @@ func TestAStreamThatWasDeclinedIsTriedAgain(t *testing.T) {
 		requireValid(t, belay, 0)
 		return posts.Load() == before
 	})
+}
+
+func TestAStreamThatHoldsNoMoreChecksStopsPinging(t *testing.T) {
+	const held, answered, pong = "\x81\x00\x04\x06future", "\x81\x00\x01\x02\x00", "\x82\x01"
+	var pings atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{checkstream.Protocol}})
+		for frames := 0; err == nil; frames++ {
+			if _, _, err = conn.Read(t.Context()); err == nil {
+				pings.Store(int64(frames))
+				err = conn.Write(t.Context(), websocket.MessageBinary, []byte([]string{held, answered, pong}[min(frames, 2)]))
+			}
+		}
+	}))
+	t.Cleanup(server.Close)
+	check := checkOf(0)
+	check.WaitMS = 10_000
+	c := (&cluster{urls: []string{server.URL}}).connect(t, client.Options{})
+	eventually.Holds(t, "a held check is answered", func() bool {
+		answer, _ := c.Check(t.Context(), check)
+		return answer == valid
+	})
+	before := pings.Load()
+	time.Sleep(time.Second)
+	if more := pings.Load() - before; more > 4 {
+		t.Errorf("it sent %d more pings", more)
+	}
 }

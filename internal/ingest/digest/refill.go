@@ -24,11 +24,22 @@ const (
 func (d *Digester) keepIndexed(ctx context.Context) {
 	// indexed has, for each chain, a block up to which the log index is known to hold the branch.
 	indexed := map[int]api.Block{}
+	// whole, unless nil, is a state whose blocks it all holds.
+	var whole *safety.State
 	for began, working := time.Now(), false; sleep.For(ctx, pace); {
 		state, caughtUp := d.Replica.Load().State, !working
+		if working && state == whole {
+			continue
+		}
+		if whole = state; len(d.Chains()) < len(state.Network().Chains) {
+			whole = nil
+		}
 		for i := range min(len(d.Chains()), len(state.Network().Chains)) {
 			c, anchor := state.Chain(i), state.Network().Chains[i].Anchor
 			indexed[i] = d.refill(c, indexed[i])
+			if indexed[i].Number < c.Top() {
+				whole = nil
+			}
 			caughtUp = caughtUp && indexed[i].Number >= c.Height(api.CrossUnsafe) && d.Logs.Filler.FilledBack(c.ID(), recentPast, anchor.Number)
 		}
 		if !working && (caughtUp || time.Since(began) > maxWarmUp) {
