@@ -62,6 +62,9 @@ type RecordedAct struct {
 	Method string `json:"method"`
 	// Credential is the name that the caller proved. It is empty for a command that ran on a validator's own files.
 	Credential string `json:"credential"`
+	// Halt and Notice are the numbers of those that the act made, if it made any.
+	Halt   hexutil.Uint64 `json:"halt,omitempty"`
+	Notice hexutil.Uint64 `json:"notice,omitempty"`
 	// Unfinished is set for a change of the members that was begun, and is not known to have been made.
 	Unfinished bool `json:"unfinished,omitempty"`
 

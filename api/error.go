@@ -25,6 +25,6 @@ const (
 	CodeCursorTooOld = -32010
 	// CodeRefused: the request is well formed, but makes no sense in the present state.
 	CodeRefused = -32011
-	// CodeUnauthorized: the method needs a key that the caller did not give.
+	// CodeUnauthorized: the method needs a key, or an admin role, that the caller lacks.
 	CodeUnauthorized = -32012
 )

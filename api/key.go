@@ -14,6 +14,7 @@ type KeyRequest struct {
 	// point's key, which gives reserved capacity and nothing else.
 	ChainID message.ChainID `json:"chainID,omitzero"`
 	By      string          `json:"by,omitempty"`
+	Reason  string          `json:"reason,omitempty"`
 	// Hash, in a revocation, says which key of that name is meant, so that a late copy of the request cannot end the next one.
 	Hash common.Hash `json:"hash,omitzero"`
 }
@@ -35,3 +36,6 @@ type Key struct {
 	Issued  Act         `json:"issued"`
 	Revoked *Act        `json:"revoked,omitempty"`
 }
+
+// WrongKeyHeader is set in the reply to an HTTP call whose key is unknown or revoked. The call was served as the public's.
+const WrongKeyHeader = "Belay-Wrong-Key"

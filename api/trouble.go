@@ -48,6 +48,14 @@ const (
 	TroubleRestored TroubleKind = "restored"
 	// TroubleAwaitsTakeover: a restored cluster waits for its takeover on settlement, or for word that the old voters have stopped.
 	TroubleAwaitsTakeover TroubleKind = "awaits-takeover"
+	// TroubleCredential: an admin credential's secret cannot be read, or is another's too.
+	TroubleCredential TroubleKind = "bad-credential"
+	// TroubleTakeoverSecret: the voter's takeover secret is not the one that the cluster heeds.
+	TroubleTakeoverSecret TroubleKind = "wrong-takeover-secret"
+	// TroubleNoMemory: the validator cannot write the files that should outlast its data folder.
+	TroubleNoMemory TroubleKind = "no-memory-dir"
+	// TroubleConfigIgnored: the validator's configuration has been changed, and does not load.
+	TroubleConfigIgnored TroubleKind = "config-ignored"
 	// TroubleStalled: the chain has new blocks, but none has become cross-unsafe for a while.
 	TroubleStalled TroubleKind = "stalled"
 	// TroubleCatchingUp: the validators are working off unread blocks, as after an outage.

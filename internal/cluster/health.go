@@ -25,7 +25,9 @@ const (
 
 // HealthOptions say whose view it is.
 type HealthOptions struct {
-	Name string
+	// Version is that of this program.
+	Version string
+	Name    string
 	// RPC is where this validator serves clients, which its peers pass on to people.
 	RPC     string
 	Replica *Replica
@@ -197,6 +199,7 @@ func (p *Health) Describe(member raftlog.Member) api.Member {
 		heard = l.heard.Load()
 	}
 	described.Alive, described.Applied, described.RPC = heard.alive(), hexutil.Uint64(heard.Index), heard.RPC
+	described.Version = heard.Version
 	described.Slow = heard.alive() && heard.Slow
 	return described
 }

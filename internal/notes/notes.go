@@ -15,6 +15,7 @@ package notes
 
 import (
 	"cmp"
+	"fmt"
 	"path/filepath"
 	"slices"
 
@@ -72,6 +73,17 @@ func (p Place) CheckFormat() error {
 		if err := file.checkFormat(); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// MakeMemory creates the folder of the notes that outlast the data folder, unless it is there.
+func (p Place) MakeMemory() error { return p.Memory().folder().Make() }
+
+// CheckMemory fails if those notes cannot be written.
+func (p Place) CheckMemory() error {
+	if folder := p.Memory().folder(); !folder.isWritable() {
+		return fmt.Errorf("the validator cannot write in %s", folder)
 	}
 	return nil
 }

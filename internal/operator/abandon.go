@@ -196,7 +196,7 @@ func (o *Operator) AbandonWhenSilent(ctx context.Context) {
 				continue
 			}
 			request := api.AbandonRequest{ChainID: state.Chain(k - 1).ID(), By: "belay", Reason: fmt.Sprintf("silent for %v", after)}
-			if notice, err := o.abandon(ctx, request, after); err == nil {
+			if notice, err := o.abandon(automatically(ctx, "admin_abandonChain", request.Reason), request, after); err == nil {
 				o.Logger.Error("abandoned a silent chain", "chain", request.ChainID.String(), "notice", notice)
 			}
 		}

@@ -41,9 +41,7 @@ func (o *Operator) Readmit(ctx context.Context, request api.ReadmitRequest) erro
 		return rpc.Refused("chain %s has not been abandoned by force, so there is nothing to end", request.ChainID)
 	}
 	notice, _ := snapshot.Chain(i).Abandonment()
-	if _, err = o.Quorum.Change(ctx, &safety.Readmit{Chain: uint32(i), Notice: notice}); err == nil {
-		o.Logger.Warn("readmitted a chain", "chain", request.ChainID.String(), "by", request.By, "reason", request.Reason)
-	}
+	_, err = o.Quorum.Change(ctx, &safety.Readmit{Chain: uint32(i), Notice: notice})
 	return err
 }
 
@@ -117,9 +115,7 @@ func (o *Operator) ConfirmChains(ctx context.Context, request api.ConfirmRequest
 	if err := o.LogCopy.StoreRestore(ctx); err != nil {
 		return err
 	}
-	if _, err = o.Quorum.Change(ctx, record); err == nil {
-		o.Logger.Warn("the chains have been confirmed", "by", request.By, "reason", request.Reason, "voters_stopped", request.VotersStopped)
-	}
+	_, err = o.Quorum.Change(ctx, record)
 	return err
 }
 
@@ -132,8 +128,5 @@ func (o *Operator) confirmAgain(ctx context.Context, state *safety.State, reques
 		return o.Takeover.ErrAwaited(state)
 	}
 	_, err := o.Quorum.Change(ctx, &safety.ConfirmChains{NoticeBase: state.NoticeBase()})
-	if err == nil {
-		o.Logger.Warn("an operator says that the old voters have stopped", "by", request.By, "reason", request.Reason)
-	}
 	return err
 }

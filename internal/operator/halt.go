@@ -65,6 +65,7 @@ func (o *Operator) HaltWhenTripped(ctx context.Context) error {
 		// A validator that is replaying the log may be about to find the halt in it.
 		if _, err := o.Quorum.Read(ctx); err == nil {
 			if request := o.Tripwire.Due(); request != nil {
+				ctx := automatically(ctx, "admin_halt", request.Reason)
 				if _, err := o.Quorum.Change(ctx, &safety.Halt{Key: request.Key, Act: quorum.Act(request.By, request.Reason)}); err == nil {
 					o.Logger.Error("halted automatically", "key", request.Key, "reason", request.Reason)
 					o.Tripwire.Done(request)

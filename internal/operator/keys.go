@@ -38,7 +38,8 @@ func (o *Operator) issueKey(ctx context.Context, request api.KeyRequest) (api.Is
 		return api.IssuedKey{}, unknownField("hash")
 	}
 	token := "belay_" + rand.Text()
-	record := &safety.IssueKey{Name: request.Name, ChainID: request.ChainID, Hash: sha256.Sum256([]byte(token)), Act: quorum.Act(request.By, "")}
+	act := quorum.Act(rpc.Credit(ctx, request.By), request.Reason)
+	record := &safety.IssueKey{Name: request.Name, ChainID: request.ChainID, Hash: sha256.Sum256([]byte(token)), Act: act}
 	if _, err := o.Quorum.Change(ctx, record); err != nil {
 		return api.IssuedKey{}, err
 	}
@@ -68,6 +69,7 @@ func (o *Operator) revokeKey(ctx context.Context, request api.KeyRequest) error 
 	if key, inForce := snapshot.KeyInForce(request.Hash); inForce && key.Name != request.Name {
 		return rpc.Refused("the key with that hash is named %q", key.Name)
 	}
-	_, err = o.Quorum.Change(ctx, &safety.RevokeKey{Hash: cmp.Or(request.Hash, hash), Act: quorum.Act(request.By, "")})
+	act := quorum.Act(rpc.Credit(ctx, request.By), request.Reason)
+	_, err = o.Quorum.Change(ctx, &safety.RevokeKey{Hash: cmp.Or(request.Hash, hash), Act: act})
 	return err
 }

@@ -96,11 +96,7 @@ func (o *Operator) revokeMember(ctx context.Context, name string) error {
 	if o.Log.Problem() != "" {
 		return quorum.ErrNoQuorum
 	}
-	if err := o.Log.Revoke(ctx, name); err != nil {
-		return failedChange(err)
-	}
-	o.Logger.Info("revoked a member", "name", name)
-	return nil
+	return o.recorded(ctx, func(ctx context.Context) error { return o.Log.Revoke(ctx, name) })
 }
 
 // skipVoters ends the wait for some dead voters, after a crash of another.
@@ -117,7 +113,19 @@ func (o *Operator) skipVoters(ctx context.Context, names []string) error {
 		return &api.Error{Code: api.CodeRetry, Message: "there is still no quorum: " + o.Log.Problem()}
 	}
 	o.Logger.Warn("going on without some voters, on the operator's word", "voters", names)
+	o.noteFinished(ctx, o.Quorum.CallOf(ctx)) // Until now there was no quorum to note it.
 	return nil
+}
+
+// found makes a founder of this voter, which has started on an empty data folder.
+func (o *Operator) found(ctx context.Context) (any, error) {
+	ctx, cancel := context.WithTimeout(ctx, skipTimeout)
+	defer cancel()
+	if err := o.Log.Found(ctx); err != nil {
+		return nil, rpc.Refused("%v", err)
+	}
+	o.Logger.Warn("this voter founds a new cluster, on the operator's word", "by", rpc.Credit(ctx, ""))
+	return nil, nil
 }
 
 func (o *Operator) member(name string) (member api.Member, found bool) {
@@ -137,8 +145,8 @@ func (o *Operator) changeMembers(ctx context.Context, change func(context.Contex
 	if rpc.CallerLeft(ctx) {
 		return quorum.ErrOutcomeUnknown
 	}
-	if err := change(ctx); err != nil {
-		return failedChange(err)
+	if err := o.recorded(ctx, change); err != nil {
+		return err
 	}
 	if err := o.ConfirmVoters(ctx); err != nil {
 		return fmt.Errorf("the change is made, but %w", err)

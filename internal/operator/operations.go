@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/rpc"
 )
 
@@ -16,15 +17,17 @@ func (o *Operator) ServeOperations(server *rpc.Server) {
 	server.HandleAdmin("admin_addChain", command(o.addChain))
 	server.HandleAdmin("admin_finalizedTime", rpc.WithoutParams(o.finalizedTime))
 	server.HandleAdmin("admin_lostChains", rpc.WithoutParams(o.listLostChains))
+	server.HandleAdmin("admin_found", rpc.WithoutParams(o.found))
+	server.Handle("belay_acts", o.listActs)
 	o.serveKeys(server)
 	server.MountAdmin("GET /backup", http.HandlerFunc(o.serveBackup))
 }
 
-// command makes a method that takes one parameter, and returns null.
+// command makes a method that takes one parameter, and returns null. The record of acts reads any second one.
 func command[P any](run func(context.Context, P) error) rpc.Method {
 	return func(ctx context.Context, params rpc.Params) (any, error) {
 		var param P
-		if err := params.Decode(1, &param); err != nil {
+		if err := params.Decode(1, &param, new(api.Attribution)); err != nil {
 			return nil, err
 		}
 		return nil, run(ctx, param)

@@ -1,8 +1,8 @@
 // Package provision writes the files that a cluster starts from. Each member's
 // folder is complete, and is moved to its machine. The rest stays with the operator.
 //
-//	DIR/ca.pem, ca-key.pem, jwt.hex
-//	DIR/NAME/belay.yaml, ca.pem, cert.pem, key.pem, and for a voter jwt.hex
+//	DIR/ca.pem, ca-key.pem, jwt.hex, takeover.hex
+//	DIR/NAME/belay.yaml, ca.pem, cert.pem, key.pem, and for a voter jwt.hex and takeover.hex
 //	DIR/agent-CHAIN/agent.yaml, agent.key
 //	DIR/.members/NAME/belay.yaml, ca.pem, cert.pem
 package provision
@@ -48,6 +48,9 @@ func Cluster(dir, name string, network config.Network, members []Member, found f
 	}
 	defer removeAfterError(dir, &err)
 	if err := errors.Join(writeAuthority(dir, name), WriteSecret(filepath.Join(dir, config.DefaultSecretFile))); err != nil {
+		return err
+	}
+	if err := WriteSecret(filepath.Join(dir, config.DefaultTakeoverSecretFile)); err != nil {
 		return err
 	}
 	shared := config.Config{Cluster: name, Network: network}
@@ -178,6 +181,10 @@ func writeMember(clusterDir string, c config.Config, p place) (loaded *config.Co
 	shared := []string{caFile}
 	if p.Voter { // with the admin secret, whoever took a reader could give orders to the voters
 		shared = append(shared, config.DefaultSecretFile)
+		// Release de916af3 wrote no takeover secret.
+		if _, err := os.Stat(filepath.Join(clusterDir, config.DefaultTakeoverSecretFile)); err == nil {
+			shared = append(shared, config.DefaultTakeoverSecretFile)
+		}
 	}
 	if err := copyFiles(clusterDir, dir, shared...); err != nil {
 		return nil, err

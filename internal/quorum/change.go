@@ -62,7 +62,7 @@ func (a *Access) Propose(ctx context.Context, record safety.Record) error {
 	if rpc.CallerLeft(ctx) {
 		return ErrOutcomeUnknown
 	}
-	if _, err := a.Replica.Propose(ctx, record); errors.Is(err, raftlog.ErrRefused) {
+	if _, err := a.Replica.ProposeAs(ctx, record, a.CallOf(ctx)); errors.Is(err, raftlog.ErrRefused) {
 		return rpc.Refused("%v", err)
 	} else if err != nil {
 		return ErrOutcomeUnknown

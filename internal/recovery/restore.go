@@ -26,13 +26,14 @@ import (
 // comes up halted, and decides nothing until its chains are confirmed.
 type Restoration struct {
 	Config *config.Config
-	By     string
-	Logger *slog.Logger
+	// By and Reason are for the record of acts.
+	By, Reason string
+	Logger     *slog.Logger
 	// Skipped lists chains that are not to be compared with their batches, as their nodes are down. Settlement stands for all.
 	Skipped []message.ChainID
 	// Drill is set for a rehearsal beside the real cluster, which it must not harm.
 	Drill bool
-	// ForgetSecrets has the cluster heed no takeover that an earlier admin secret signs.
+	// ForgetSecrets has the cluster heed this voter's takeover secret, in place of the one that it had.
 	ForgetSecrets bool
 	// Takeover, unless nil, is given the data of the transaction that stops the old voters, or nil if none can.
 	Takeover func(code hexutil.Bytes)
@@ -47,12 +48,12 @@ type Restoration struct {
 
 // FromBackup makes a backup the cluster's log, or a later copy from the archive.
 func (r Restoration) FromBackup(ctx context.Context, backup io.Reader) error {
-	return raftlog.Restore(ctx, r.fromLatestCopy(), backup, r.amend(ctx, "restored from a backup"))
+	return raftlog.Restore(ctx, r.fromLatestCopy(), backup, r.amend(ctx, "restore", "restored from a backup"))
 }
 
 // FromVoter goes on from one voter's log after most voters are lost.
 func (r Restoration) FromVoter(ctx context.Context) (raftlog.Loss, error) {
-	return raftlog.Recover(ctx, r.fromLatestCopy(), r.amend(ctx, "recovered from a lost majority"))
+	return raftlog.Recover(ctx, r.fromLatestCopy(), r.amend(ctx, "recover", "recovered from a lost majority"))
 }
 
 // PlanRecovery says what [Restoration.FromVoter] may lose, and changes nothing.
@@ -60,7 +61,7 @@ func (r Restoration) PlanRecovery(ctx context.Context) (raftlog.Loss, error) {
 	return raftlog.PlanRecovery(ctx, r.fromLatestCopy())
 }
 
-func (r *Restoration) amend(ctx context.Context, what string) raftlog.Amend {
+func (r *Restoration) amend(ctx context.Context, command, what string) raftlog.Amend {
 	return func(saved raftlog.Contents) (raftlog.Contents, error) {
 		state, err := stateOf(saved)
 		if err == nil {
@@ -69,6 +70,10 @@ func (r *Restoration) amend(ctx context.Context, what string) raftlog.Amend {
 			record.Sole = r.sole && !state.TakenOver()
 			record.Provisional = r.Copy != "" || r.Config.Archive == nil
 			state, err = state.Apply(record)
+		}
+		if err == nil {
+			call := safety.Call{Act: quorum.Act(r.By, r.Reason), Method: command, Validator: r.Config.Name}
+			state, err = state.WithAct(call)
 		}
 		if err == nil {
 			state, err = r.addLaterChains(ctx, state)

@@ -20,7 +20,7 @@ import (
 // This file makes the takeover that safety/takeover.go explains. Whoever has a signed one can stop the old cluster with
 // it. So it is never in the agreed log or a public answer: the restore prints it, and so does a refusal on the admin listener.
 
-// TakeoverKeyOf derives the key that signs takeovers from the admin secret, which no reader has. It is nil for no secret.
+// TakeoverKeyOf derives the key that signs takeovers from the takeover secret, which no reader has. It is nil for none.
 func TakeoverKeyOf(secret [32]byte) ed25519.PrivateKey {
 	if secret == [32]byte{} {
 		return nil
@@ -53,6 +53,9 @@ func (r Restoration) withTakeover(ctx context.Context, state *safety.State) (*sa
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	if secret, err = TakeoverSecret(r.Config, secret); err != nil {
+		return nil, err
+	}
 	var head *api.Block
 	if settlement := r.Config.Network.Settlement; !slices.Contains(r.Skipped, settlement.ID) {
 		nodes := ethrpc.New(settlement.Chain, r.Logger)
@@ -66,7 +69,7 @@ func (r Restoration) withTakeover(ctx context.Context, state *safety.State) (*sa
 	key := TakeoverKeyOf(secret)
 	state = state.WithTakeover(safety.PublicKeyOf(key), head, r.Drill)
 	if r.ForgetSecrets {
-		state = state.WithoutFormerKeys()
+		state = state.WithNewKey(safety.PublicKeyOf(key))
 	}
 	if r.Takeover != nil {
 		r.Takeover(takeoverCode(state, key))

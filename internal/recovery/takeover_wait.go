@@ -37,7 +37,7 @@ const (
 type Takeover struct {
 	// Name is the validator's.
 	Name string
-	// Key signs takeovers. It is nil without an admin secret.
+	// Key signs takeovers. It is nil without a takeover secret.
 	Key     ed25519.PrivateKey
 	Logger  *slog.Logger
 	Replica *cluster.Replica

@@ -2,17 +2,54 @@ package rpc
 
 import (
 	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/meridian-network/belay/api"
 )
 
 // maxTokenAge is how far a token's iat may be from now, either way, as in the Engine API.
 const maxTokenAge = time.Minute
+
+// Credential is a secret that opens the admin listener. A token need not name it, so any client of the Engine API's
+// kind can use any credential.
+type Credential struct {
+	Name   string
+	Role   api.AdminRole
+	Secret [32]byte
+}
+
+// MainCredential returns the credential of the admin secret.
+func MainCredential(secret [32]byte) Credential {
+	return Credential{Name: api.MainAdmin, Role: api.RoleAdmin, Secret: secret}
+}
+
+// Describe returns what may be shown of a credential.
+func (c Credential) Describe() api.Admin {
+	sum := sha256.Sum256(c.Secret[:])
+	return api.Admin{Name: c.Name, Role: c.Role, Fingerprint: hex.EncodeToString(sum[:4])}
+}
+
+// SetCredentials replaces all the credentials, also for connections that are open. A zero secret lets nobody in.
+func (s *Server) SetCredentials(all ...Credential) {
+	s.credentials.Store(slices.DeleteFunc(slices.Clone(all), func(c Credential) bool { return c.Secret == [32]byte{} }))
+}
+
+func (s *Server) listAdmins(context.Context) (admins []api.Admin, _ error) {
+	for _, credential := range s.credentials.Load() {
+		admins = append(admins, credential.Describe())
+	}
+	return admins, nil
+}
 
 type tokenClaims struct {
 	jwt.RegisteredClaims
@@ -20,19 +57,49 @@ type tokenClaims struct {
 	Caller string `json:"id"`
 }
 
-// authenticate checks a request's JWT, and returns a name for whoever sent it.
-func (s *Server) authenticate(r *http.Request) (name string, err error) {
+// authenticate checks a request's JWT, and says who sent it.
+func (s *Server) authenticate(r *http.Request) (caller, error) {
 	token, found := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
-	if !found || s.secret == [32]byte{} {
-		return "", errors.New("the admin listener needs a JWT as a bearer token")
+	if !found {
+		return caller{}, errors.New("the admin listener needs a JWT as a bearer token")
 	}
-	var claims tokenClaims
-	secret := func(*jwt.Token) (any, error) { return s.secret[:], nil }
-	if _, err := jwt.ParseWithClaims(token, &claims, secret, jwt.WithValidMethods([]string{"HS256"})); err != nil {
-		return "", err
+	credential, claims, err := s.verify(token)
+	if err != nil {
+		s.noteWrongCredential("admin", "address", r.RemoteAddr)
+		return caller{}, err
 	}
-	if claims.IssuedAt == nil || time.Since(claims.IssuedAt.Time).Abs() > maxTokenAge {
-		return "", fmt.Errorf("the token's iat must be within %v of the validator's clock", maxTokenAge)
+	s.metrics.adminRequests.WithLabelValues(credential.Name).Inc()
+	return caller{admin: cmp.Or(claims.Caller, r.RemoteAddr, "admin"), proof: &proof{credential, r.RemoteAddr}}, nil
+}
+
+// proof is what the admin listener knows for itself of a caller.
+type proof struct {
+	Credential
+	address string
+}
+
+func (s *Server) verify(token string) (_ Credential, claims tokenClaims, _ error) {
+	for _, credential := range s.credentials.Load() {
+		secret := func(*jwt.Token) (any, error) { return credential.Secret[:], nil }
+		_, err := jwt.ParseWithClaims(token, &claims, secret, jwt.WithValidMethods([]string{"HS256"}))
+		if errors.Is(err, jwt.ErrSignatureInvalid) {
+			continue
+		}
+		isFresh := claims.IssuedAt != nil && time.Since(claims.IssuedAt.Time).Abs() <= maxTokenAge
+		if errors.Is(err, jwt.ErrTokenMalformed) {
+			err = errors.New("the token is no JWT")
+		} else if err == nil && !isFresh {
+			err = fmt.Errorf("the token's iat must be within %v of the validator's clock", maxTokenAge)
+		}
+		return credential, claims, err
 	}
-	return cmp.Or(claims.Caller, r.RemoteAddr, "admin"), nil
+	return Credential{}, claims, errors.New("the token's signature is by no secret that this validator has")
+}
+
+// noteWrongCredential counts a key or a token that was not accepted, and now and then logs one.
+func (s *Server) noteWrongCredential(listener string, attributes ...any) {
+	s.metrics.wrongCredentials.WithLabelValues(listener).Inc()
+	s.wrongCredentialLog.Do(func() {
+		s.log.With(attributes...).Warn("a client gave a credential that is wrong or revoked", "listener", listener)
+	})
 }

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -66,11 +65,11 @@ func (s *Server) confirmChains(ctx context.Context, params Params) (any, error) 
 	return nil, s.backend.ConfirmChains(ctx, request)
 }
 
-// sign bounds the text that an act puts in the agreed log, and credits it to the caller if it names nobody.
+// sign bounds the text that an act puts in the agreed log, and credits it to the caller.
 func sign(ctx context.Context, by *string, reason string) error {
 	if len(*by)+len(reason) > maxHaltText {
 		return errHaltText
 	}
-	*by = cmp.Or(*by, exchangeOf(ctx).caller.admin)
+	*by = Credit(ctx, *by)
 	return nil
 }

@@ -92,6 +92,9 @@ func (s *Server) serveCalls(request *fasthttp.RequestCtx, from caller) {
 	}
 	request.SetStatusCode(status)
 	request.SetContentType(contentType)
+	if len(from.token) > 0 && x.key == nil {
+		request.Response.Header.Set(api.WrongKeyHeader, "true")
+	}
 	x.replyTo(request)
 }
 
@@ -158,7 +161,7 @@ func (s *Server) serveAdmin(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	transfer := http.NewResponseController(w)
-	name, err := s.authenticate(r)
+	from, err := s.authenticate(r)
 	status := http.StatusUnauthorized
 	if forbidden := s.sites.refuse(r.Host, r.Header.Get("Origin")); forbidden != "" {
 		status, err = http.StatusForbidden, errors.New(forbidden)
@@ -169,7 +172,7 @@ func (s *Server) serveAdmin(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), status)
 		return
 	}
-	from := caller{admin: name, conn: conn}
+	from.conn = conn
 	from.conn.Serve(nil)
 	switch root := r.URL.Path == "/"; {
 	case root && r.Method == http.MethodPost:
@@ -188,6 +191,10 @@ func (s *Server) serveAdmin(w http.ResponseWriter, r *http.Request) {
 	case root && strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
 		s.serveWebSocket(w, r, from)
 	default:
+		if refusal := s.authorize(from.proof, r.URL.Path); refusal != nil {
+			http.Error(w, refusal.Message, http.StatusForbidden)
+			return
+		}
 		s.adminPages.ServeHTTP(w, r)
 	}
 }

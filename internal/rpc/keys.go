@@ -20,6 +20,8 @@ const revocationPace = 200 * time.Millisecond
 type caller struct {
 	// admin names whoever passed the admin listener's guard. It is empty on the public one.
 	admin string
+	// proof is nil on the public listener.
+	proof *proof
 	// token is what was given to the public listener as a key. It may be none.
 	token []byte
 	conn  *admit.Conn
@@ -61,6 +63,7 @@ func (s *Server) accountOf(from caller) (*admit.Account, *keyholder) {
 			holder := s.holderOf(from.token)
 			return holder.account, holder
 		}
+		s.noteWrongCredential("public")
 	}
 	return from.conn.Public(), nil
 }

@@ -15,6 +15,8 @@ type metrics struct {
 	checkSeconds prometheus.Histogram
 	calls        *prometheus.CounterVec
 	panics       *prometheus.CounterVec
+
+	wrongCredentials, adminRequests *prometheus.CounterVec
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -33,7 +35,16 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		panics: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "belay_rpc_panics_total", Help: "Calls that met a bug, and got an internal error.",
 		}, []string{"method"}),
+		wrongCredentials: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "belay_wrong_credentials_total", Help: "Requests whose key or admin token was wrong or revoked.",
+		}, []string{"listener"}),
+		adminRequests: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "belay_admin_requests_total", Help: "Requests that the admin listener let in.",
+		}, []string{"credential"}),
 	}
+	m.wrongCredentials.WithLabelValues("public")
+	m.wrongCredentials.WithLabelValues("admin")
+	m.adminRequests.WithLabelValues(api.MainAdmin)
 	m.panics.WithLabelValues(belayCheckMethod) // so that a healthy validator shows the metric too
 	m.valid = m.checks.WithLabelValues(string(api.Valid), "")
 	return m

@@ -398,25 +398,73 @@ methods:
           properties:
             name: { type: string }
             replaces: { type: string }
+      - { $ref: "#/components/contentDescriptors/attribution" }
     result: { $ref: "#/components/contentDescriptors/nothing" }
   - name: admin_removeMember
     summary: Makes a reader of a running voter, or shuts out a member that has stopped.
     tags: [{ name: admin }]
     paramStructure: by-position
-    params: [{ name: name, required: true, schema: { type: string } }]
+    params: [{ name: name, required: true, schema: { type: string } }, { $ref: "#/components/contentDescriptors/attribution" }]
     result: { $ref: "#/components/contentDescriptors/nothing" }
   - name: admin_revokeMember
     summary: Shuts out a validator that is no voter, even one that is running. Its name and certificates are refused for good.
     tags: [{ name: admin }]
     paramStructure: by-position
-    params: [{ name: name, required: true, schema: { type: string } }]
+    params: [{ name: name, required: true, schema: { type: string } }, { $ref: "#/components/contentDescriptors/attribution" }]
     result: { $ref: "#/components/contentDescriptors/nothing" }
   - name: admin_skipVoters
     summary: Stops waiting for some dead voters, on the operator's word that the others' disks are as they were left. It needs no quorum.
     tags: [{ name: admin }]
     paramStructure: by-position
-    params: [{ name: names, required: true, schema: { type: array, items: { type: string } } }]
+    params: [{ name: names, required: true, schema: { type: array, items: { type: string } } }, { $ref: "#/components/contentDescriptors/attribution" }]
     result: { $ref: "#/components/contentDescriptors/nothing" }
+  - name: admin_found
+    summary: Makes a founder of this voter, if every voter runs on an empty data folder and none has known a cluster. Call it on each.
+    tags: [{ name: admin }]
+    params: []
+    result: { $ref: "#/components/contentDescriptors/nothing" }
+  - name: admin_admins
+    summary: The credentials that this validator's admin listener accepts. It needs no quorum.
+    tags: [{ name: admin }]
+    params: []
+    result:
+      name: admins
+      schema:
+        type: array
+        items:
+          type: object
+          properties: { name: { type: string }, role: { enum: [read, halt, operate, admin] }, fingerprint: { type: string } }
+  - name: belay_chains
+    summary: What this validator calls settlement, and then each chain. It needs no quorum.
+    params: []
+    result:
+      name: chains
+      schema:
+        type: array
+        items: { type: object, properties: { chainID: { $ref: "#/components/schemas/ChainID" }, name: { type: string } } }
+  - name: belay_acts
+    summary: Up to 64 acts of operators, newest first, from below a number if one is given. Only the admin listener gives the fields from "by" on.
+    paramStructure: by-position
+    params: [{ name: before, schema: { $ref: "#/components/schemas/Quantity" } }]
+    result:
+      name: acts
+      schema:
+        type: array
+        items:
+          type: object
+          properties:
+            number: { $ref: "#/components/schemas/Quantity" }
+            at: { type: string, format: date-time }
+            method: { type: string }
+            credential: { type: string }
+            halt: { $ref: "#/components/schemas/Quantity" }
+            notice: { $ref: "#/components/schemas/Quantity" }
+            unfinished: { type: boolean }
+            by: { type: string }
+            reason: { type: string }
+            detail: { type: string }
+            validator: { type: string }
+            address: { type: string }
   - name: admin_finalizedTime
     summary: The earliest timestamp among the chains' finalized heads.
     tags: [{ name: admin }]
@@ -461,6 +509,7 @@ methods:
             anchorTimestamp: { $ref: "#/components/schemas/Quantity" }
             settledBy: { $ref: "#/components/schemas/Quantity" }
             voided: { type: array, items: { $ref: "#/components/schemas/Hash" }, description: posted blocks that the chain has left }
+      - { $ref: "#/components/contentDescriptors/attribution" }
             newAnchor: { type: boolean, description: "after a restore, go ahead though the chain's old anchor is not known" }
     result: { $ref: "#/components/contentDescriptors/nothing" }
 
@@ -577,6 +626,7 @@ methods:
 
 components:
   contentDescriptors:
+    attribution: { name: attribution, schema: { type: object, properties: { by: { type: string }, reason: { type: string } } } }
     chainID: { name: chainID, required: true, schema: { $ref: "#/components/schemas/ChainID" } }
     keyRequest:
       name: request
@@ -935,6 +985,7 @@ components:
               rpc: { type: string }
               voter: { type: boolean }
               alive: { type: boolean }
+              version: { type: string }
               slow: { type: boolean }
               applied: { $ref: "#/components/schemas/Quantity" }
         listedInVain: { type: array, items: { type: string } }

@@ -50,6 +50,7 @@ func (v *Validator) join(ctx context.Context) (snapshot *cluster.Snapshot, found
 		}
 		cancel()
 		if err == nil && snapshot.Network() != nil {
+			v.takeover.KeepSecret(v.config)
 			return snapshot, founded, chainspec.SameNetwork(recovery.WithoutLostChains(v.config.Network, snapshot.State), snapshot.Network())
 		}
 		time.Sleep(joinPause)

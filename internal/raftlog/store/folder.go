@@ -133,9 +133,6 @@ func (f *Folder) checkLog() error {
 	return nil
 }
 
-// Used reports whether a validator has had this folder before.
-func (f *Folder) Used() bool { return f.HasLog() || f.has(stateFile) }
-
 // Claim writes the owner's name in the folder if it is not there, and deletes the drafts that a crash has left.
 func (f *Folder) Claim() error {
 	drafts, err := fs.Glob(os.DirFS(f.path), draftPattern)

@@ -21,6 +21,8 @@ func (s *Server) Overloaded() bool { return false }
 
 func (s *Server) HandleAdmin(name string, m Method) { sched.Host[door]().Handle(name, m) }
 
+func (s *Server) Handle(string, Method) {}
+
 func (s *Server) Mount(string, http.Handler) {}
 
 func (s *Server) MountAdmin(pattern string, handler http.Handler) {

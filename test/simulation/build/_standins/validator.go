@@ -79,3 +79,8 @@ func (v *Validator) Archive(ctx context.Context, chain message.ChainID) error {
 func (v *Validator) HasArchived(chain message.ChainID) bool {
 	return v.replica.Load().ArchivedDigest(chain, 0) == common.Hash{1}
 }
+
+// Nobody changes a secret.
+func (v *Validator) keepAdmins(context.Context, *rpc.Server, [32]byte) func() error {
+	return func() error { return nil }
+}

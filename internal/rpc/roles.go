@@ -1,0 +1,75 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// leastRoles has the admin methods that need less than [api.RoleAdmin].
+var leastRoles = map[string]api.AdminRole{
+	"admin_admins":        api.RoleRead,
+	"admin_keys":          api.RoleRead,
+	"admin_finalizedTime": api.RoleRead,
+	"admin_lostChains":    api.RoleRead,
+
+	"admin_halt":               api.RoleHalt,
+	"admin_setFailsafeEnabled": api.RoleHalt, // To turn it off is to resume, and that is checked too.
+
+	"admin_resume":   api.RoleOperate,
+	"admin_setRoute": api.RoleOperate,
+}
+
+// maxOwnHalts bounds the halts in force of a credential that cannot resume. Every halt is kept, and every gate
+// lists those in force, so without a bound it could swamp the cluster.
+const maxOwnHalts = 128
+
+func unauthorized(format string, args ...any) *api.Error {
+	return &api.Error{Code: api.CodeUnauthorized, Message: fmt.Sprintf(format, args...)}
+}
+
+// authorize fails unless a caller may use an admin method or page. A WebSocket may have outlasted its credential.
+func (s *Server) authorize(from *proof, what string) *api.Error {
+	switch least := cmp.Or(leastRoles[what], api.RoleAdmin); {
+	case !slices.Contains(s.credentials.Load(), from.Credential):
+		return unauthorized("the credential %s has been changed or removed since this connection was opened", from.Name)
+	case !from.Role.Includes(least):
+		return unauthorized("%.64s needs the role %s, and the credential %s has the role %s",
+			what, least, from.Name, from.Role)
+	}
+	return nil
+}
+
+// MayRead reports whether a method's caller holds any admin credential that is in force.
+func MayRead(ctx context.Context) bool {
+	x := exchangeOf(ctx)
+	return x.caller.proof != nil && x.server.authorize(x.caller.proof, "admin_admins") == nil
+}
+
+// limitOwnHalts enforces maxOwnHalts.
+func (s *Server) limitOwnHalts(ctx context.Context, request api.HaltRequest) error {
+	from := exchangeOf(ctx).caller.proof
+	if from.Role.Includes(api.RoleOperate) {
+		return nil
+	}
+	halts, err := s.backend.Halts(ctx)
+	own := 0
+	for _, halt := range halts {
+		if name, _, _ := strings.Cut(halt.By, " "); name != from.Name || halt.Resumed != nil {
+			continue
+		}
+		sameScope := halt.ChainID == request.ChainID && halt.From == request.From && halt.To == request.To
+		if sameScope && halt.Key == request.Key {
+			return nil // A repeat begins no halt, and must not be told that it failed.
+		}
+		own++
+	}
+	if own >= maxOwnHalts {
+		return Refused("%s has %d halts in force, and may begin no more until some are resumed", from.Name, own)
+	}
+	return err
+}

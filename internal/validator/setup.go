@@ -1,0 +1,47 @@
+package validator
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/notes"
+)
+
+// reportSetup adds the troubles of a validator that runs, but is not set up as it should be.
+func (v *Validator) reportSetup() {
+	forgetful := notes.Of(v.config).CheckMemory()
+	v.reportTroubles(v.takeover.SecretTroubles)
+	v.reportTroubles(func() (troubles []api.Trouble) {
+		if forgetful != nil {
+			troubles = append(troubles, api.Trouble{
+				Kind: api.TroubleNoMemory, Warning: true, Name: v.config.Name,
+				Text:   fmt.Sprintf("If every voter went back to an old disk, a notice's number could be used again: %v.", forgetful),
+				Advice: "Set memory_dir to a folder that outlasts the data folder, and restart the validator.",
+			})
+		}
+		if v.fileIgnored.Load() {
+			troubles = append(troubles, api.Trouble{
+				Kind: api.TroubleConfigIgnored, Warning: true, Name: v.config.Name,
+				Text: "The configuration has been changed, and no longer loads. " +
+					"Its earlier credentials and nodes stay in force, and a restart would fail.",
+				Advice: "Run `belay doctor`, and mend what it names.",
+			})
+		}
+		return troubles
+	})
+}
+
+// chainNames serves belay_chains. A name is only this validator's own, so it needs no quorum.
+func (v *Validator) chainNames(context.Context) ([]api.ChainName, error) {
+	configured := v.current.Load().Network
+	names := configured.Names()
+	if agreed := v.replica.Load().Network(); agreed != nil {
+		for _, spec := range agreed.Chains {
+			if configured.Find(spec.ID) == nil {
+				names = append(names, api.ChainName{ChainID: spec.ID, Name: spec.Name})
+			}
+		}
+	}
+	return names, nil
+}
