@@ -51,6 +51,7 @@ stories:
 other-modules:
 	npm test --prefix clients/typescript
 	go -C tools/image test ./...
+	go -C tools/kubernetes test ./...
 	go -C audit test ./rules
 
 short-audit:

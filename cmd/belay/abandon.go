@@ -111,7 +111,7 @@ func readmitCommand() *cobra.Command {
 
 // chain returns the status of the chain that an argument names.
 func (d decree) chain(text string) (api.ChainStatus, error) {
-	id, err := parseChain(text)
+	id, err := parseChain(d.cmd.Context(), text)
 	if err != nil {
 		return api.ChainStatus{}, err
 	}

@@ -1,18 +1,12 @@
 package main
 
 import (
+	"errors"
 	"strconv"
 
-	"github.com/meridian-network/belay/message"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
-
-func parseChain(text string) (message.ChainID, error) {
-	id, err := message.ParseChainID(text)
-	if err != nil {
-		return id, misuse("%q is not a chain ID, in decimal or 0x-hex", text)
-	}
-	return id, nil
-}
 
 func parseNumber(what, text string) (uint64, error) {
 	base := 10 // so that a leading zero is not octal
@@ -26,16 +20,20 @@ func parseNumber(what, text string) (uint64, error) {
 	return n, nil
 }
 
-// chainFlag is a flag's chain ID, which is zero unless given.
-type chainFlag struct{ id message.ChainID }
+// flagValues says what each of pflag's own kinds of flag takes.
+var flagValues = map[string]string{
+	"bool": "true or false", "duration": "a time with a unit, such as 250ms, 2s, 10m or 24h", "float64": "a number",
+	"int": "a whole number", "int64": "a whole number", "uint": "a whole number", "uint64": "a whole number",
+}
 
-func (f *chainFlag) Type() string { return "CHAIN" }
-
-func (f *chainFlag) String() string { return f.id.String() }
-
-func (f *chainFlag) Set(text string) (err error) {
-	if f.id, err = parseChain(text); err == nil && f.id == (message.ChainID{}) {
-		return misuse("no chain has the ID 0")
+// flagError words a flag's wrong value without the name of the function that refused it.
+func flagError(_ *cobra.Command, err error) error {
+	wrong, ok := errors.AsType[*pflag.InvalidValueError](err)
+	if !ok {
+		return err
+	}
+	if want, known := flagValues[wrong.GetFlag().Value.Type()]; known {
+		return misuse("--%s takes %s, not %q", wrong.GetFlag().Name, want, wrong.GetValue())
 	}
 	return err
 }

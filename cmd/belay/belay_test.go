@@ -52,20 +52,20 @@ func (n network) shortFile(t *testing.T) string {
 
 func TestMisuseIsExplained(t *testing.T) {
 	for args, want := range map[string]outcome{
-		"version":                         {0, "belay "},
-		"completion bash":                 {0, "__start_belay"},
-		"__complete check --min-level c":  {0, "cross-safe"},
-		"statsu":                          {exitUsage, "Did you mean this? status"},
-		"serve":                           {exitUsage, "For example: belay serve --config"},
-		"serve --config missing.yaml":     {exitFailed, "missing.yaml: no such file"},
-		"halt":                            {exitUsage, `"reason" not set`},
-		"halt --reason x --chain 0":       {exitUsage, "no chain has the ID 0"},
-		"resume 1":                        {exitUsage, "give --config or --jwt-secret"},
-		"why one 5":                       {exitUsage, `"one" is not a chain ID`},
-		"check {":                         {exitUsage, "reading the messages"},
-		"check --min-level safe {}":       {exitUsage, `unknown level "safe"`},
-		"status --rpc http://127.0.0.1:1": {exitFailed, "belay: no answer from the validator at 127.0.0.1:1: connection refused Is it running?"},
-		"--version":                       {0, "belay "},
+		"version":                            {0, "belay "},
+		"completion bash":                    {0, "__start_belay"},
+		"__complete check --min-level c":     {0, "cross-safe"},
+		"statsu":                             {exitUsage, "Did you mean this? status"},
+		"serve":                              {exitUsage, "For example: belay serve --config"},
+		"serve --config missing.yaml":        {exitFailed, "missing.yaml: no such file"},
+		"halt":                               {exitUsage, `"reason" not set`},
+		"halt --reason x --chain 0":          {exitUsage, "no chain has the ID 0"},
+		"resume 1":                           {exitUsage, "give --config or --jwt-secret"},
+		"why one 5 --rpc http://127.0.0.1:1": {exitFailed, `"one" is not a chain ID, and asking for the chains' names failed`},
+		"check {":                            {exitUsage, "reading the messages"},
+		"check --min-level safe {}":          {exitUsage, `unknown level "safe"`},
+		"status --rpc http://127.0.0.1:1":    {exitFailed, "belay: no answer from the validator at 127.0.0.1:1: connection refused Is it running?"},
+		"--version":                          {0, "belay "},
 	} {
 		want.of(t, strings.Fields(args)...)
 	}

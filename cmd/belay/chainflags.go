@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/provision"
+	"github.com/meridian-network/belay/message"
 )
 
 // chainSettings is what init and "chains add" can be told about chains, besides their nodes.
@@ -20,6 +22,7 @@ type chainSettings struct {
 	sequencers, derived []string
 	activations         map[string]string
 	blockTimes, names   map[string]string
+	settlementID        message.ChainID
 	trusted             uint64
 	newAnchor           bool
 	voids               namedVoids
@@ -48,18 +51,18 @@ func (s *chainSettings) addFlags(cmd *cobra.Command) {
 
 // apply gives chains their names and block times, and measures the block times that were not given.
 func (s *chainSettings) apply(ctx context.Context, chains []*config.Chain, logger *slog.Logger) error {
-	names, err := byChain(chains, "name", s.names)
+	names, err := s.byChain(chains, "name", s.names)
 	if err != nil {
 		return err
 	}
-	blockTimes, err := byChain(chains, "block-time", s.blockTimes)
+	blockTimes, err := s.byChain(chains, "block-time", s.blockTimes)
 	if err != nil {
 		return err
 	}
 	for _, chain := range chains {
 		chain.Name = names[chain]
 		if text, given := blockTimes[chain]; given {
-			if chain.BlockTime, err = time.ParseDuration(text); err != nil {
+			if chain.BlockTime, err = config.ParseDuration(text); err != nil {
 				return misuse("--block-time: %q is not a time, such as 2s or 250ms", text)
 			}
 		} else if chain.BlockTime, err = provision.MeasureBlockTime(ctx, *chain, logger); err != nil {
@@ -75,11 +78,11 @@ func (s *chainSettings) markDerived(ctx context.Context, network *config.Network
 	for _, id := range s.derived {
 		named[id] = ""
 	}
-	derived, err := byChain(chains, "derived", named)
+	derived, err := s.byChain(chains, "derived", named)
 	if err != nil {
 		return err
 	}
-	activations, err := byChain(chains, "activation", s.activations)
+	activations, err := s.byChain(chains, "activation", s.activations)
 	if err != nil {
 		return err
 	}
@@ -122,10 +125,11 @@ func (s *chainSettings) findAnchors(ctx context.Context, network *config.Network
 }
 
 // byChain takes a flag's ID=VALUE pairs to the chains that they name.
-func byChain(chains []*config.Chain, flag string, pairs map[string]string) (map[*config.Chain]string, error) {
+// A name that --name gives may stand for the ID.
+func (s *chainSettings) byChain(chains []*config.Chain, flag string, pairs map[string]string) (map[*config.Chain]string, error) {
 	values := map[*config.Chain]string{}
 	for key, value := range pairs {
-		id, err := parseChain(key)
+		id, err := findChain(key, s.givenNames)
 		if err != nil {
 			return nil, err
 		}
@@ -136,6 +140,17 @@ func byChain(chains []*config.Chain, flag string, pairs map[string]string) (map[
 		values[chains[k]] = value
 	}
 	return values, nil
+}
+
+// givenNames returns settlement, and then the chains that --name names.
+func (s *chainSettings) givenNames() ([]api.ChainName, error) {
+	names := []api.ChainName{{ChainID: s.settlementID}}
+	for _, key := range slices.Sorted(maps.Keys(s.names)) {
+		if id, err := message.ParseChainID(key); err == nil {
+			names = append(names, api.ChainName{ChainID: id, Name: s.names[key]})
+		}
+	}
+	return names, nil
 }
 
 // chainSetups shows how chains are to be followed.

@@ -13,6 +13,8 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/base/jsonerror"
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -107,13 +109,13 @@ func parseMessages(text string, stdin io.Reader) (messages []message.Message, er
 		if err != nil {
 			return nil, err
 		}
-		text = string(input)
+		text = string(config.PlainText(input))
 	}
 	if !strings.HasPrefix(strings.TrimSpace(text), "[") {
 		text = "[" + text + "]"
 	}
 	if err := json.Unmarshal([]byte(text), &messages); err != nil {
-		return nil, misuse("reading the messages: %w", err)
+		return nil, misuse("reading the messages: %w", jsonerror.Plain(err))
 	}
 	return messages, nil
 }

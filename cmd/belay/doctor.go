@@ -107,6 +107,7 @@ func probes(cfg *config.Config) (all []probe) {
 	all = warningProbes(cfg.Warnings())
 	add("admin secret", func(context.Context) (string, error) { return probeSecret(cfg) })
 	add("data folder", func(context.Context) (string, error) { return cfg.DataDir, probeWritable(cfg.DataDir) })
+	all = append(all, setupProbes(cfg)...)
 	if cfg.TLS != nil {
 		add("certificate", func(context.Context) (string, error) { return probeCertificate(cfg) })
 	}

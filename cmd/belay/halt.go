@@ -27,7 +27,7 @@ When it returns, the halt is durable and in force on every validator.`,
 	var chain chainFlag
 	cmd.Flags().Var(&chain, "chain", "cover only messages from or to this chain")
 	from, to := routeFlags(cmd)
-	reason, by := cmd.Flags().String("reason", "", "why, for the record"), byFlag(cmd)
+	reason, by := cmd.Flags().String("reason", "", "why; every client can read it"), byFlag(cmd)
 	_ = cmd.MarkFlagRequired("reason")
 	return commanding(cmd, func(ctx context.Context, admin *client.Admin, r *remote, _ []string) error {
 		request := api.HaltRequest{Reason: *reason, ChainID: chain.id, From: from.id, To: to.id, By: *by}
@@ -50,7 +50,7 @@ func resumeCommand() *cobra.Command {
 		Example: "  belay resume 3 --config belay.yaml --reason \"fixed in v1.4\"",
 		Args:    cobra.ExactArgs(1),
 	}
-	reason, by := cmd.Flags().String("reason", "", "why, for the record"), byFlag(cmd)
+	reason, by := cmd.Flags().String("reason", "", "why; every client can read it"), byFlag(cmd)
 	return commanding(cmd, func(ctx context.Context, admin *client.Admin, r *remote, args []string) error {
 		number, err := parseNumber("halt's number", args[0])
 		if err != nil {
@@ -88,7 +88,7 @@ func byFlag(cmd *cobra.Command) *string {
 	if host, err := os.Hostname(); err == nil {
 		who += "@" + host
 	}
-	return cmd.Flags().String("by", who, "who, for the record")
+	return cmd.Flags().String("by", who, "who, for the record, beside the credential's name")
 }
 
 func haltsCommand() *cobra.Command {

@@ -74,7 +74,7 @@ one from a second copy. Keep the rest, ca-key.pem above all, for later members.`
 	for _, name := range []string{"settlement", "chain"} {
 		_ = cmd.MarkFlagRequired(name)
 	}
-	cmd.AddCommand(initMemberCommand(), initAgentCommand())
+	cmd.AddCommand(initMemberCommand(), initAgentCommand(), initKubernetesCommand())
 	return cmd
 }
 
@@ -144,6 +144,7 @@ func (f *initFlags) discover(ctx context.Context, logger *slog.Logger) (network 
 	if network.Settlement.Chain, err = provision.GroupOne(ctx, f.settlement, nil); err != nil {
 		return network, fmt.Errorf("--settlement: %w", err)
 	}
+	f.settlementID = network.Settlement.ID
 	if network.Chains, err = provision.Group(ctx, f.chains, f.sequencers); err != nil {
 		return network, err
 	}

@@ -35,9 +35,9 @@ To change a key with no gap, issue one under a new name, deploy it, and revoke t
 	}
 	var chain chainFlag
 	cmd.Flags().Var(&chain, "chain", "the chain whose sequencer gets the key; leave it out for an entry point")
-	by := byFlag(cmd)
+	reason, by := cmd.Flags().String("reason", "", "why, for the record"), byFlag(cmd)
 	return commanding(cmd, func(ctx context.Context, admin *client.Admin, r *remote, args []string) error {
-		issued, err := admin.IssueKey(ctx, api.KeyRequest{Name: args[0], ChainID: chain.id, By: *by})
+		issued, err := admin.IssueKey(ctx, api.KeyRequest{Name: args[0], ChainID: chain.id, By: *by, Reason: *reason})
 		if err != nil {
 			return err
 		}
@@ -78,9 +78,9 @@ func revokeKeyCommand() *cobra.Command {
 		Example: "  belay keys revoke base-sequencer --config belay.yaml",
 		Args:    cobra.ExactArgs(1),
 	}
-	by := byFlag(cmd)
+	reason, by := cmd.Flags().String("reason", "", "why, for the record"), byFlag(cmd)
 	return commanding(cmd, func(ctx context.Context, admin *client.Admin, r *remote, args []string) error {
-		if err := admin.RevokeKey(ctx, api.KeyRequest{Name: args[0], By: *by}); err != nil {
+		if err := admin.RevokeKey(ctx, api.KeyRequest{Name: args[0], By: *by, Reason: *reason}); err != nil {
 			return err
 		}
 		return r.show(map[string]string{"revoked": args[0]}, func() { r.line("The key %s is revoked on every validator.", args[0]) })

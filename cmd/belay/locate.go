@@ -12,7 +12,7 @@ import (
 
 // locate returns the message that a transaction's log makes. The index counts all logs of its block.
 func locate(ctx context.Context, c *client.Client, chainText, hashText, indexText string) (message.Message, error) {
-	chain, chainErr := parseChain(chainText)
+	chain, chainErr := parseChain(ctx, chainText)
 	hash, hashErr := parseTransaction(hashText)
 	index, indexErr := parseNumber("log index", indexText)
 	if err := errors.Join(chainErr, hashErr, indexErr); err != nil {

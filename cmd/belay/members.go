@@ -29,6 +29,9 @@ It exits 5 if that one is not ready, or if another is not heard from.`,
 		return r.showThen(outcome, node, func() { r.members(node) })
 	})
 	cmd.AddCommand(addVoterCommand(), removeMemberCommand(), replaceVoterCommand(), revokeMemberCommand(), skipVotersCommand())
+	for _, change := range cmd.Commands() {
+		attributed(change)
+	}
 	return cmd
 }
 
@@ -46,7 +49,7 @@ func (o *output) members(node api.Node) {
 	if !node.Ready {
 		o.line("IT IS NOT READY: %s", node.Problem)
 	}
-	o.row("\nNAME", "ROLE", "PEER", "APPLIED", "STATE")
+	o.row("\nNAME", "ROLE", "PEER", "APPLIED", "STATE", "VERSION")
 	for _, member := range node.Members {
 		role, state := "reader", "NOT HEARD"
 		if member.Name == node.Leader {
@@ -59,6 +62,6 @@ func (o *output) members(node api.Node) {
 		} else if member.Alive {
 			state = "alive"
 		}
-		o.row(member.Name, role, member.Peer, uint64(member.Applied), state)
+		o.row(member.Name, role, member.Peer, uint64(member.Applied), state, member.Version)
 	}
 }

@@ -61,7 +61,7 @@ restart. Run it for each validator. CHAIN is an ID, a name, or "settlement".`
 			return usageError{err}
 		}
 		err := references.EditNetwork(path, func(network *config.Network) (err error) {
-			if edited, err = configuredChain(network, args[0]); err != nil {
+			if edited, err = configuredChain(cmd.Context(), network, args[0]); err != nil {
 				return err
 			}
 			if cmd.Flags().Changed("agree") {
@@ -85,12 +85,10 @@ restart. Run it for each validator. CHAIN is an ID, a name, or "settlement".`
 	})
 }
 
-func configuredChain(network *config.Network, text string) (*config.Chain, error) {
-	id, err := parseChain(text)
-	for i, chain := range network.All() {
-		if err == nil && chain.ID == id || chain.Name == text || i == 0 && text == "settlement" {
-			return chain, nil
-		}
+func configuredChain(ctx context.Context, network *config.Network, text string) (*config.Chain, error) {
+	id, err := parseChain(ctx, text)
+	if chain := network.Find(id); err != nil || chain != nil {
+		return chain, err
 	}
 	return nil, misuse("this file has no chain %s. If `belay chains add` added it, copy its entry from the file that was given then", text)
 }

@@ -134,7 +134,7 @@ func (o *output) staleNotices(known api.LastKnown) {
 }
 
 func (o *output) describeNotice(notice api.Notice) {
-	o.line("Notice %d: %s at %s", notice.Number, notice.Cause, chainBlockText(notice.Fault))
+	o.line("Notice %d: %s at %s", notice.Number, notice.Cause, o.chainBlockText(notice.Fault))
 	if !notice.Time.IsZero() {
 		o.line("Issued %s.", timeText(notice.Time))
 	}
@@ -153,7 +153,7 @@ func (o *output) ring(blocks []api.ChainBlock) {
 		if i == 0 {
 			corner, needs = "┌>", " needs a log of"
 		}
-		o.line("  %s %s%s", corner, chainBlockText(b), needs)
+		o.line("  %s %s%s", corner, o.chainBlockText(b), needs)
 	}
 	if len(blocks) > 0 {
 		o.line("  └─ the first again")
@@ -175,12 +175,12 @@ func (o *output) falls(falls []api.Fall) {
 			safe = fmt.Sprintf("falls from %d to %d", before.Number, after.Number)
 		}
 		if fall.Via != nil {
-			via = chainBlockText(*fall.Via)
+			via = o.chainBlockText(*fall.Via)
 		}
 		lost := fmt.Sprint(uint64(fall.MessagesLost))
 		if fall.BlocksUncounted > 0 {
 			lost += "+"
 		}
-		o.row(fall.ChainID, blocks, blockText(fall.RebuildOn), lost, safe, via)
+		o.row(o.label(fall.ChainID), blocks, blockText(fall.RebuildOn), lost, safe, via)
 	}
 }

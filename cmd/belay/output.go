@@ -60,6 +60,12 @@ func (o *output) row(cells ...any) {
 
 func (o *output) line(format string, args ...any) { _, _ = fmt.Fprintf(o.table, format+"\n", args...) }
 
+// say prints the result of a command that has no table and no JSON.
+func say(cmd *cobra.Command, format string, args ...any) error {
+	_, err := fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
+	return err
+}
+
 // blockText shows a block, or a dash for none.
 func blockText(block *api.Block) string {
 	if block == nil {
@@ -68,8 +74,8 @@ func blockText(block *api.Block) string {
 	return block.String()
 }
 
-func chainBlockText(b api.ChainBlock) string {
-	return fmt.Sprintf("chain %v block %v", b.ChainID, b.Block)
+func (o *output) chainBlockText(b api.ChainBlock) string {
+	return fmt.Sprintf("chain %v block %v", o.label(b.ChainID), b.Block)
 }
 
 func actText(act api.Act) string {

@@ -154,6 +154,9 @@ func asking(cmd *cobra.Command, run func(context.Context, *client.Client, *remot
 			return err
 		}
 		defer c.Close()
+		if err := r.learnNamesFrom(c.Chains); err != nil {
+			return err
+		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), r.timeout)
 		defer cancel()
 		return run(ctx, c, r, args)
@@ -201,6 +204,9 @@ func commanding(cmd *cobra.Command, run func(context.Context, *client.Admin, *re
 			return usageError{err}
 		}
 		defer admin.Close()
+		if err := r.learnNamesFrom(admin.Chains); err != nil {
+			return err
+		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), r.timeout)
 		defer cancel()
 		return run(ctx, admin, r, args)

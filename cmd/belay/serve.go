@@ -3,13 +3,13 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/provision"
 	"github.com/meridian-network/belay/internal/validator"
@@ -17,21 +17,31 @@ import (
 
 // withConfig makes a command that works on one validator's configuration.
 func withConfig(cmd *cobra.Command, run func(*cobra.Command, *config.Config, []string) error) *cobra.Command {
-	path := configFlag(cmd, "the validator's configuration")
+	configFlag(cmd, "the validator's configuration")
 	if cmd.Args == nil {
 		cmd.Args = cobra.NoArgs
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if *path == "" {
-			return misuse("give the validator's configuration with --config")
-		}
-		cfg, err := config.Load(*path)
+		cfg, err := loadConfig(cmd)
 		if err != nil {
 			return err
 		}
 		return run(cmd, cfg, args)
 	}
 	return cmd
+}
+
+// loadConfig reads the file that --config names, and takes the chains' names from it.
+func loadConfig(cmd *cobra.Command) (*config.Config, error) {
+	path := cmd.Flag("config").Value.String()
+	if path == "" {
+		return nil, misuse("give the validator's configuration with --config")
+	}
+	cfg, err := config.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	return cfg, learnNames(cmd, func() ([]api.ChainName, error) { return cfg.Network.Names(), nil })
 }
 
 func configFlag(cmd *cobra.Command, usage string) *string {
@@ -98,22 +108,4 @@ func serve(ctx context.Context, cfg *config.Config, logger *slog.Logger) error {
 func absent(path string) bool {
 	_, err := os.Stat(path)
 	return errors.Is(err, fs.ErrNotExist)
-}
-
-func foundCommand() *cobra.Command {
-	return withConfig(&cobra.Command{
-		Use:   "found --config FILE",
-		Short: "Mark a voter's data folder as one that begins a new cluster",
-		Long: `Mark a voter's data folder as one that begins a new cluster.
-
-Do it once for each voter, before the cluster's first start, unless "belay init"
-has. Never do it for a voter that has lost its disk: that one rejoins by itself.`,
-		Example: "  belay found --config validator-0.yaml",
-	}, func(cmd *cobra.Command, cfg *config.Config, _ []string) error {
-		if err := validator.Found(cfg); err != nil {
-			return err
-		}
-		_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s is a founder of %s, in %s\n", cfg.Name, cfg.Cluster, cfg.DataDir)
-		return err
-	})
 }

@@ -61,7 +61,7 @@ func parseTransaction(text string) (common.Hash, error) {
 // chainsToSearch returns the chain that is named, or else all.
 func chainsToSearch(ctx context.Context, c *client.Client, named []string) (chains []message.ChainID, err error) {
 	if len(named) > 0 {
-		chain, err := parseChain(named[0])
+		chain, err := parseChain(ctx, named[0])
 		return []message.ChainID{chain}, err
 	}
 	status, err := c.Status(ctx)

@@ -43,7 +43,7 @@ A chain may since have included a transaction again: "belay tx" says.`,
 
 func (o *output) undone(page api.UndonePage) {
 	if f := page.Forgery; f != nil {
-		o.line("The forgery: transaction %v, at log %d of %s.", f.Transaction, f.LogIndex, chainBlockText(f.ChainBlock))
+		o.line("The forgery: transaction %v, at log %d of %s.", f.Transaction, f.LogIndex, o.chainBlockText(f.ChainBlock))
 	}
 	if len(page.Blocks) == 0 {
 		o.line("The notice replaced no block.")
@@ -52,10 +52,10 @@ func (o *output) undone(page api.UndonePage) {
 		if b.Unavailable > 0 {
 			o.line("chain %v blocks %d..%d: its nodes no longer serve block %v", b.ChainID, b.Block.Number+1-uint64(b.Unavailable), b.Block.Number, b.Block)
 		} else if len(b.Transactions) == 0 {
-			o.line("%s  no transactions", chainBlockText(b.ChainBlock))
+			o.line("%s  no transactions", o.chainBlockText(b.ChainBlock))
 		}
 		for _, hash := range b.Transactions {
-			o.line("%s  %v", chainBlockText(b.ChainBlock), hash)
+			o.line("%s  %v", o.chainBlockText(b.ChainBlock), hash)
 		}
 	}
 }

@@ -45,7 +45,7 @@ func addingVoter(cmd *cobra.Command) *cobra.Command {
 			request.Replaces = args[0]
 		}
 		r.progress("Waiting for %s to copy the log and vote...", request.Name)
-		if err := admin.Call(ctx, nil, "admin_addVoter", request); err != nil {
+		if err := admin.Call(ctx, nil, "admin_addVoter", request, attribution(r.cmd)); err != nil {
 			return err
 		}
 		return r.show(request, func() {
@@ -70,7 +70,7 @@ The cluster refuses the name and certificates of a stopped member that is remove
 		Example: "  belay members remove validator-1 --config belay.yaml",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, admin *client.Admin, r *remote, args []string) error {
-		if err := admin.Call(ctx, nil, "admin_removeMember", args[0]); err != nil {
+		if err := admin.Call(ctx, nil, "admin_removeMember", args[0], attribution(r.cmd)); err != nil {
 			return err
 		}
 		return r.show(map[string]string{"removed": args[0]}, func() {
@@ -92,7 +92,7 @@ For a voter, run "belay members remove" first.`,
 		Example: "  belay members revoke reader-0 --config belay.yaml",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, admin *client.Admin, r *remote, args []string) error {
-		if err := admin.Call(ctx, nil, "admin_revokeMember", args[0]); err != nil {
+		if err := admin.Call(ctx, nil, "admin_revokeMember", args[0], attribution(r.cmd)); err != nil {
 			return err
 		}
 		return r.show(map[string]string{"revoked": args[0]}, func() { r.line("%s is refused from now on.", args[0]) })
@@ -112,7 +112,7 @@ NAME stays a voter, and rejoins when it is started.`,
 		Example: "  belay members skip validator-2 --config belay.yaml",
 		Args:    cobra.MinimumNArgs(1),
 	}, func(ctx context.Context, admin *client.Admin, r *remote, args []string) error {
-		if err := admin.Call(ctx, nil, "admin_skipVoters", args); err != nil {
+		if err := admin.Call(ctx, nil, "admin_skipVoters", args, attribution(r.cmd)); err != nil {
 			return err
 		}
 		return r.show(map[string][]string{"skipped": args}, func() {

@@ -22,7 +22,7 @@ It exits 3 for a block that is invalid or rolled back, and 4 for one not known.`
 		Example: "  belay why 901 1520\n  belay why 901 1520:6f1c09ab\n  belay why 901 cross-safe",
 		Args:    cobra.ExactArgs(2),
 	}, func(ctx context.Context, c *client.Client, r *remote, args []string) error {
-		chain, err := parseChain(args[0])
+		chain, err := parseChain(ctx, args[0])
 		if err != nil {
 			return err
 		}
@@ -53,7 +53,7 @@ func waitText(wait api.Wait) string {
 }
 
 func (o *output) blockReport(report api.BlockReport, asked string) {
-	block := chainBlockText(api.ChainBlock{ChainID: report.ChainID, Block: report.Block})
+	block := o.chainBlockText(api.ChainBlock{ChainID: report.ChainID, Block: report.Block})
 	switch report.Standing {
 	case api.Live:
 		if report.Level == 0 {
@@ -76,10 +76,10 @@ func (o *output) blockReport(report api.BlockReport, asked string) {
 		o.line("%s", waitText(*wait))
 	}
 	for _, source := range report.UnpostedSources {
-		o.line("  it depends on %s, which is not posted", chainBlockText(source))
+		o.line("  it depends on %s, which is not posted", o.chainBlockText(source))
 	}
 	for i := 1; i < len(report.Path); i++ {
-		o.line("  it depends on %s", chainBlockText(report.Path[i]))
+		o.line("  it depends on %s", o.chainBlockText(report.Path[i]))
 	}
 	if report.Detail != "" {
 		o.line("%s", report.Detail)
@@ -102,7 +102,7 @@ func exposureCommand() *cobra.Command {
 		case 1:
 			return misuse("give a chain and a block's number, or neither")
 		}
-		chain, chainErr := parseChain(args[0])
+		chain, chainErr := parseChain(ctx, args[0])
 		number, numberErr := parseNumber("block number", args[1])
 		if err := errors.Join(chainErr, numberErr); err != nil {
 			return err

@@ -12,12 +12,7 @@ import (
 
 func (f File) open() (io.ReadCloser, error) { return os.Open(string(f)) }
 
-func (f File) replace(text []byte) error {
-	return durable.Replace(string(f), func(draft *os.File) error {
-		_, err := draft.Write(text)
-		return err
-	})
-}
+func (f File) replace(text []byte) error { return durable.ReplaceWith(string(f), text) }
 
 func (f File) replaceUnsynced(text []byte) error {
 	next := string(f) + ".next"

@@ -18,6 +18,7 @@ func (o *Operator) ServeOperations(server *rpc.Server) {
 	server.HandleAdmin("admin_finalizedTime", rpc.WithoutParams(o.finalizedTime))
 	server.HandleAdmin("admin_lostChains", rpc.WithoutParams(o.listLostChains))
 	server.HandleAdmin("admin_found", rpc.WithoutParams(o.found))
+	server.Handle("belay_chains", rpc.WithoutParams(o.ChainNames))
 	server.Handle("belay_acts", o.listActs)
 	o.serveKeys(server)
 	server.MountAdmin("GET /backup", http.HandlerFunc(o.serveBackup))

@@ -6,6 +6,7 @@
 //	abandon.go, decree.go              abandoning and readmitting a chain, voiding a block, confirming a restore
 //	addchain.go, addchain_retired.go   adding a chain
 //	members.go                         changing the voters
+//	acts.go                            the record of who did what
 //	keys.go                            sequencers' keys
 //	operations.go                      the admin listener's methods, and the backup
 package operator
@@ -50,6 +51,8 @@ type Options struct {
 
 	// Node describes this validator and its peers.
 	Node func() api.Node
+	// ChainNames says what this validator calls each chain.
+	ChainNames func(context.Context) ([]api.ChainName, error)
 	// CheckCopied refuses a new voter that lacks logs which only its peers have.
 	CheckCopied func(context.Context, api.Member) error
 }

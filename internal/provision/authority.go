@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/durable"
+	"github.com/meridian-network/belay/internal/config"
 )
 
 const (
@@ -25,10 +26,15 @@ const (
 )
 
 // WriteSecret creates a file with a new JWT secret. It never replaces one.
-func WriteSecret(path string) error {
+func WriteSecret(path string) error { return durable.Create(path, newSecret()) }
+
+// ReplaceSecret puts a new secret in the place of one, in one step.
+func ReplaceSecret(path string) error { return config.ReplaceFile(path, newSecret()) }
+
+func newSecret() []byte {
 	var secret [32]byte
 	_, _ = rand.Read(secret[:]) // it cannot fail
-	return durable.Create(path, []byte(hex.EncodeToString(secret[:])+"\n"))
+	return []byte(hex.EncodeToString(secret[:]) + "\n")
 }
 
 func writeAuthority(dir, cluster string) error {

@@ -1,7 +1,6 @@
 package provision
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/math"
 
+	"github.com/meridian-network/belay/internal/base/jsonerror"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/message"
 )
@@ -30,8 +30,8 @@ func ApplyDependencySet(path string, network *config.Network) error {
 		return err
 	}
 	var set dependencySet
-	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &set); err != nil {
-		return fmt.Errorf("%s is not a dependency set in JSON: %w", path, err)
+	if err := json.Unmarshal(config.PlainText(text), &set); err != nil {
+		return fmt.Errorf("%s is not a dependency set in JSON: %w", path, jsonerror.Plain(err))
 	}
 	var mismatches []error
 	for i := range network.Chains {

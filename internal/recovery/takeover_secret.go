@@ -1,8 +1,8 @@
 package recovery
 
 import (
-	"encoding/hex"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 
@@ -35,11 +35,7 @@ func (t *Takeover) KeepSecret(cfg *config.Config) {
 	if _, err := os.Stat(cfg.TakeoverSecretFile); !errors.Is(err, fs.ErrNotExist) {
 		return
 	}
-	err = durable.Replace(cfg.TakeoverSecretFile, func(draft *os.File) error {
-		_, err := draft.WriteString(hex.EncodeToString(secret[:]) + "\n")
-		return err
-	})
-	if err != nil {
+	if err := durable.ReplaceWith(cfg.TakeoverSecretFile, fmt.Appendf(nil, "%x\n", secret)); err != nil {
 		t.Logger.Warn("cannot make the takeover secret's file; copy the admin secret there before you rotate that",
 			"file", cfg.TakeoverSecretFile, "error", err)
 	}

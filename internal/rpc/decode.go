@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/jsonerror"
 	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/opstack"
 	"github.com/meridian-network/belay/message"
@@ -44,7 +45,7 @@ func (p Params) decodeBy(unmarshal func([]byte, any) error, required int, target
 			return malformed("parameter %d is null", i)
 		}
 		if err := unmarshal(value, targets[i]); err != nil {
-			return malformed("parameter %d: %.200v", i, err)
+			return malformed("parameter %d: %.200v", i, jsonerror.Plain(err))
 		}
 	}
 	return nil

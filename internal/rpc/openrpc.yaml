@@ -638,6 +638,7 @@ components:
           name: { type: string }
           chainID: { $ref: "#/components/schemas/ChainID" }
           by: { type: string }
+          reason: { type: string }
           hash: { $ref: "#/components/schemas/Hash" }
     nothing: { name: nothing, schema: { type: "null" } }
   schemas:

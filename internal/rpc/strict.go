@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/jsonerror"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -37,7 +38,7 @@ func decodeObject(text []byte, target any) error {
 	case errors.Is(err, json.ErrUnknownName):
 		return fmt.Errorf("unknown field %.100q", fieldAt(wrong.JSONPointer))
 	case wrong.Err == nil:
-		wrong.Err = errors.New("the value has the wrong type")
+		wrong.Err = errors.New("give " + jsonerror.Wanted(wrong.GoType))
 	}
 	if wrong.JSONPointer == "" {
 		return wrong.Err

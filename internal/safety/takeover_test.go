@@ -21,7 +21,7 @@ func foundedWith(t *testing.T, networkKey byte, keys ...ed25519.PrivateKey) *saf
 		Key: [32]byte{networkKey}, Settlement: safety.ChainSpec{ID: idOf(9)}, Chains: []safety.ChainSpec{{ID: idOf(0)}},
 	})
 	for _, key := range keys {
-		state = mustApply(t, state, &safety.TakeoverKey{Key: safety.PublicKeyOf(key)})
+		state, _ = state.Apply(&safety.TakeoverKey{Key: safety.PublicKeyOf(key)}) // Only the first is news.
 	}
 	return viaCheckpoint(t, state)
 }
@@ -82,7 +82,8 @@ func TestSettlementAndNoClockOrdersTakeovers(t *testing.T) {
 func TestARestoreOffersOnlyATakeoverThatAllOldVotersHeed(t *testing.T) {
 	first, second := operatorKey(1), operatorKey(2)
 	backup := foundedWith(t, 1, first)
-	waiting := restoredAt(t, backup, second, 100, 5000)
+	unchanged := restoredAt(t, backup, second, 100, 5000)
+	waiting := unchanged.WithNewKey(safety.PublicKeyOf(second))
 	drill := mustApply(t, backup, &safety.Restored{NoticeBase: 5000})
 	drill = drill.WithTakeover(safety.PublicKeyOf(second), &api.Block{Number: 100}, true)
 	for name, c := range map[string]struct {
@@ -91,7 +92,9 @@ func TestARestoreOffersOnlyATakeoverThatAllOldVotersHeed(t *testing.T) {
 	}{
 		"a log with no key":                       {foundedWith(t, 1), false},
 		"a log with another key":                  {backup, false},
-		"a log with both":                         {foundedWith(t, 1, first, second), true},
+		"a log that had this key first":           {foundedWith(t, 1, second, first), true},
+		"a log that had another first":            {foundedWith(t, 1, first, second), false},
+		"a restored log that has kept its key":    {mustApply(t, unchanged, unchanged.Confirmation()), false},
 		"a restored log whose old voters may run": {waiting, false},
 		"a restored log that was confirmed":       {mustApply(t, waiting, waiting.Confirmation()), true},
 		"a drill's log":                           {drill, false},
@@ -142,8 +145,27 @@ func TestARestoredClusterHeedsTheSecretOfAnOlderBackup(t *testing.T) {
 	if !ends(live) {
 		t.Error("the cluster ignores a takeover that a restore would wait out")
 	}
-	if ends(viaCheckpoint(t, live.WithoutFormerKeys())) {
+	if ends(viaCheckpoint(t, live.WithNewKey(safety.PublicKeyOf(second)))) {
 		t.Error("a secret that the operator has had forgotten stops the cluster")
+	}
+}
+
+// The voters had a second secret by the newer backup. A cluster that was restored from the older never hears of that.
+func TestNoRestoreOffersATakeoverThatTheHeirOfAnOlderBackupIgnores(t *testing.T) {
+	first, second := operatorKey(1), operatorKey(2)
+	live := restoredAt(t, foundedWith(t, 1, first), first, 100, 5000)
+	live, offered := mustApply(t, live, live.Confirmation()), 0
+	for _, key := range []ed25519.PrivateKey{first, second} {
+		next := restoredAt(t, foundedWith(t, 1, first, second), key, 200, 6000)
+		if next.SignTakeover(key) == nil {
+			continue
+		}
+		if offered++; !settle(t, live, takeoverOf(t, next, key)).TakenOver() {
+			t.Error("the running cluster ignores a takeover that the restore would wait out")
+		}
+	}
+	if offered == 0 {
+		t.Error("no secret gives a takeover")
 	}
 }
 
@@ -226,7 +248,7 @@ func TestOneOfTwoClustersStopsThoughTheLaterNamesTooLowAHead(t *testing.T) {
 	}{
 		"the first has posted nothing":             {settle(t, live, low), true},
 		"the second finds the first's takeover":    {settle(t, live, own, low), false},
-		"the second does not heed the first's key": {settle(t, live, own, lowByOther), true},
+		"the second does not heed the first's key": {settle(t, live.WithNewKey(safety.PublicKeyOf(other)), own, lowByOther), true},
 		"the first's takeover is then dropped":     {reorganize(t, settle(t, live, own, low), low), true},
 		"a stranger posts an old takeover again":   {settle(t, live, spent), false},
 		"the same, after one more restore":         {settle(t, heir, spent, own), false},

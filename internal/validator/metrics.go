@@ -54,6 +54,7 @@ var (
 	leaderDesc  = desc("belay_leader", "1 if this validator leads the agreed log.")
 	expiryDesc  = desc("belay_certificate_expiry_timestamp_seconds", "When this validator's certificate, or its authority's, expires; +Inf without TLS.")
 	aliveDesc   = desc("belay_member_alive", "1 if this validator hears a member.", "member", "voter")
+	versionDesc = desc("belay_member_info", "1 for the version that a member last said that it runs.", "member", "version")
 	slowDesc    = desc("belay_member_slow", "1 if a member digests more slowly than the others.", "member")
 	fillDesc    = desc("belay_backfill_ratio", "Part of a chain's history that is indexed; 1 once there is no more to fetch.", "chain")
 	defiantDesc = desc("belay_consumed_while_halted", "Messages in blocks, not yet final, that a chain sealed against a halt in force.", "chain")
@@ -71,6 +72,7 @@ func (v stateCollector) Collect(out chan<- prometheus.Metric) {
 	g.flag(leaderDesc, node.Leader == node.Name)
 	for _, member := range node.Members {
 		g.flag(aliveDesc, member.Alive, member.Name, strconv.FormatBool(member.Voter))
+		g.set(versionDesc, 1, member.Name, member.Version)
 		g.flag(slowDesc, member.Slow, member.Name)
 	}
 	for _, p := range v.backfill() {

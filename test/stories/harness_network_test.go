@@ -84,6 +84,8 @@ type node struct {
 	client     *client.Client
 	admin      *client.Admin
 
+	// program, unless empty, is a build of belay to run in place of this one.
+	program string
 	process *exec.Cmd
 	exited  chan struct{}
 	said    proctest.Transcript // through its restarts

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -102,7 +103,7 @@ func (v *node) writeConfig() {
 func (v *node) launch(env ...string) {
 	v.writeConfig()
 	process, exited := exec.Command(os.Args[0]), make(chan struct{})
-	if other := os.Getenv("BELAY_BIN"); other != "" {
+	if other := cmp.Or(v.program, os.Getenv("BELAY_BIN")); other != "" {
 		process = exec.Command(other, "serve", "--config", v.configPath)
 	}
 	process.Env = append(env, configVariable+"="+v.configPath, "GORACE=atexit_sleep_ms=0")

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/chaintest"
 )
@@ -270,4 +272,28 @@ func TestTakeoverStopsAClusterThatWasUpgradedInPlace(t *testing.T) {
 		c.S.Add(takeoverIn(t, successor.takeOver(backup)))
 		c.nodes[0].awaitTakenOver()
 	})
+}
+
+func TestTakeover_RotatingTheAdminSecretNeitherAddsASignerNorLosesOne(t *testing.T) {
+	n, old := alone(t)
+	kept, rotated := filepath.Join(old.home(), config.DefaultTakeoverSecretFile), config.Secret(strings.Repeat("77", 32))
+	must(t, os.WriteFile(old.config.JWTSecretFile, []byte(rotated), 0o600))
+	waitFor(t, "the old secret to be refused", func() bool {
+		_, err := old.admin.Admins(t.Context())
+		return errors.Is(err, client.ErrUnauthorized)
+	})
+	old.admin = old.adminWith(rotated)
+	old.stop()
+	_, backup := old.start().finalizeAndBackUp()
+
+	heir := n.elsewhere()
+	must(t, os.WriteFile(heir.config.JWTSecretFile, []byte(rotated), 0o600))
+	if said := heir.takeOver(backup); !strings.Contains(said, "takeover=\n") {
+		t.Errorf("the new admin secret signs a takeover: %s", said)
+	}
+	heir.start().warnsOf(api.TroubleTakeoverSecret)
+	heir.stop()
+	heir.config.TakeoverSecretFile = kept
+	n.S.Add(takeoverIn(t, heir.takeOver(backup)))
+	old.awaitTakenOver()
 }

@@ -69,3 +69,11 @@ func syncFolderOf(path string) error {
 	}
 	return errors.Join(folder.Sync(), folder.Close())
 }
+
+// ReplaceWith is [Replace] for contents that are at hand.
+func ReplaceWith(path string, content []byte) error {
+	return Replace(path, func(draft *os.File) error {
+		_, err := draft.Write(content)
+		return err
+	})
+}

@@ -65,11 +65,12 @@ export function drawMembers({ node, trouble }) {
   };
   draw(byID("members"), [node, trouble], () => [
     node.problem && h("p.bad", `⚠ ${node.problem}`),
-    table(["Name", "Role", "Health", "Applied"], members.map((member) => h("tr", cells(
+    table(["Name", "Role", "Health", "Applied", "Version"], members.map((member) => h("tr", cells(
       member.name === node.name ? h("b", { title: "the validator that serves this page" }, member.name) : member.rpc ? consoleLink(member) : member.name,
       member.name === node.leader ? "leader" : member.voter ? "voter" : "reader",
       health(member),
-      Number(member.applied) || "–")))),
+      Number(member.applied) || "–",
+      member.version ?? "–")))),
   ]);
 }
 

@@ -5,6 +5,7 @@ import { byID, decimal, learnNames, chainNamed } from "./view.js";
 import { drawBanners, drawSummary, drawMembers, drawHalts } from "./health.js";
 import { drawDiagnosis, drawNodes } from "./diagnosis.js";
 import { drawRoutes } from "./routes.js";
+import { drawActs } from "./acts.js";
 import { drawTimeline } from "./timeline.js";
 import { drawLanes } from "./lanes.js";
 import { drawCascade, drawNotices } from "./cascade.js";
@@ -24,6 +25,7 @@ const state = {
   trouble: null, // why it is not now
   diagnosis: [],
   halts: [],
+  acts: [], // newest first
   routes: [],
   exposures: [],
   notices: [], // oldest first
@@ -86,13 +88,14 @@ async function pollBlock() {
 }
 
 const pollNode = async () => (state.node = await call("belay_node"));
+const pollActs = async () => (state.acts = await call("belay_acts"));
 const pollHalts = async () => (state.halts = (await call("belay_halts")) ?? []);
 
 // A call that fails leaves its panel as it was; the banner says that it is old.
 async function poll() {
   setTimeout(drawAll, pollMs); // so that a slow side call cannot delay a banner
   await Promise.allSettled([pollStatus(), pollNode()]);
-  if (!state.trouble) await Promise.allSettled([pollNotices(), pollBlock(), pollHalts()]);
+  if (!state.trouble) await Promise.allSettled([pollNotices(), pollBlock(), pollHalts(), pollActs()]);
   else if (state.trouble.reached) await Promise.allSettled([pollLastKnown()]);
   setTimeout(poll, pollMs);
   drawAll();
@@ -130,7 +133,7 @@ function drawAll() {
   drawMembers(state);
   drawDiagnosis(state);
   if (!state.status) return;
-  for (const panel of [drawSummary, drawLanes, drawCascade, drawTimeline, drawNotices, drawTransaction, drawBlock, drawRoutes, drawNodes, drawHalts]) panel(state);
+  for (const panel of [drawSummary, drawLanes, drawCascade, drawTimeline, drawNotices, drawTransaction, drawBlock, drawRoutes, drawNodes, drawActs, drawHalts]) panel(state);
 }
 
 async function choose() {

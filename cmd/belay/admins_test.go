@@ -1,0 +1,67 @@
+package main
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/meridian-network/belay/api"
+)
+
+func TestThePersonOnCallCanOnlyHaltAndSecretsRotateWithNoRestart(t *testing.T) {
+	t.Parallel()
+	path := newNetwork(t).shortFile(t)
+	with := func(args string) []string { return append(strings.Fields(args), "--config", path) }
+	copyOf := func(name string) string {
+		secret, err := os.ReadFile(filepath.Join(filepath.Dir(path), name))
+		must(t, err)
+		file := filepath.Join(t.TempDir(), name)
+		must(t, os.WriteFile(file, secret, 0o600))
+		return " --jwt-secret " + file
+	}
+	served := background(t, with("serve")...)
+	outcome{0, "ACT AT"}.eventuallyOf(t, with("acts")...)
+	outcome{exitFailed, "want one of [read halt"}.of(t, with("admins add on-call --role halter")...)
+	outcome{0, "has the role halt"}.of(t, with("admins add on-call --role halt")...)
+	onCall, first := copyOf("admin-on-call.hex"), copyOf("jwt.hex")
+	outcome{0, "on-call halt"}.eventuallyOf(t, with("admins"+onCall)...)
+
+	halt := begin(t, with("halt --reason theft --by the-cfo"+onCall)...)
+	outcome{exitFailed, "needs the role operate"}.of(t, with("resume "+halt.String()+onCall)...)
+	outcome{0, "belay_"}.of(t, with("keys issue gateway --by ada --reason launch")...)
+	outcome{0, `on-call "the-cfo" "theft" halt, giving halt ` + halt.String()}.of(t, with("acts"+onCall)...)
+	outcome{0, `admin "ada" "launch" issueKey {"name":"gateway"}`}.of(t, with("acts --last 1")...)
+
+	outcome{0, "has a new secret"}.of(t, with("admins rotate admin")...)
+	outcome{0, "refuses on-call"}.of(t, with("admins remove on-call")...)
+	for _, old := range []string{first, onCall} {
+		outcome{exitFailed, "credentials refused"}.eventuallyOf(t, with("admins"+old)...)
+	}
+	outcome{0, "is lifted"}.of(t, with("resume "+halt.String())...)
+	if said := served.said.String(); !strings.Contains(said, "method=admin_halt credential=on-call by=the-cfo reason=theft") {
+		t.Errorf("the log lacks the halt:\n%s", said)
+	}
+}
+
+func TestAWrongKeyShowsInTheReplyAndTheMetrics(t *testing.T) {
+	t.Parallel()
+	path := newNetwork(t).shortFile(t)
+	background(t, "serve", "--config", path)
+	outcome{0, "VERSION"}.eventuallyOf(t, "members", "--config", path)
+	listen := load(t, path).Listen
+	for address, flagged := range map[string]string{listen.RPC: "true", listen.Admin: ""} {
+		call := strings.NewReader(`{"jsonrpc":"2.0","id":1,"method":"belay_node"}`)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+address, call)
+		must(t, err)
+		request.Header.Set("Authorization", "Bearer belay_WRONG")
+		response, err := http.DefaultClient.Do(request)
+		must(t, err)
+		if response.Body.Close(); response.Header.Get(api.WrongKeyHeader) != flagged {
+			t.Errorf("the reply has %v", response.Header)
+		}
+	}
+	wantMetrics(t, path,
+		`belay_wrong_credentials_total{listener="public"} 1`, `belay_wrong_credentials_total{listener="admin"} 1`)
+}
