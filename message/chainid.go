@@ -27,7 +27,8 @@ func ParseChainID(text string) (ChainID, error) {
 	}
 	n, err := parse(text)
 	if err != nil {
-		return ChainID{}, fmt.Errorf("%w: chain ID: %w", ErrMalformed, err)
+		return ChainID{}, fmt.Errorf("%w: a chain ID has up to 256 bits, in decimal or in 0x-hex with no leading zero",
+			ErrMalformed)
 	}
 	return n.Bytes32(), nil
 }

@@ -104,12 +104,12 @@ func (f *initFlags) run(cmd *cobra.Command, dir string) error {
 	if err := f.voidWhatWasLeft(cmd, &network, false, out.logger()); err != nil {
 		return err
 	}
-	agents, err := planAgents(&network, f.agents)
+	agents, err := f.planAgents(&network)
 	if err != nil {
 		return err
 	}
 	references.Contract([]any{&network, agents})
-	engines, err := enginesByChain(&network, f.engines)
+	engines, err := f.enginesByChain(&network)
 	if err != nil {
 		return err
 	}

@@ -11,9 +11,9 @@ import (
 )
 
 // planAgents gives an agent to each chain that --agent names.
-func planAgents(network *config.Network, places map[string]string) (agents []*provision.Agent, err error) {
+func (f *initFlags) planAgents(network *config.Network) (agents []*provision.Agent, err error) {
 	chains := network.All()[1:] // Settlement has none.
-	placeOf, err := byChain(chains, "agent", places)
+	placeOf, err := f.byChain(chains, "agent", f.agents)
 	if err != nil {
 		return nil, err
 	}
@@ -34,8 +34,8 @@ const stockAgentAdvice = "First copy the node's secret for the Engine API to " +
 	"obey.dry_run. See docs/op-stack.md."
 
 // enginesByChain reads --engine, once the chains have their agents.
-func enginesByChain(network *config.Network, given map[string]string) (map[message.ChainID]string, error) {
-	urls, err := byChain(network.All()[1:], "engine", given)
+func (f *initFlags) enginesByChain(network *config.Network) (map[message.ChainID]string, error) {
+	urls, err := f.byChain(network.All()[1:], "engine", f.engines)
 	engines := map[message.ChainID]string{}
 	for chain, url := range urls {
 		if chain.Agent == nil {
@@ -78,6 +78,10 @@ reads then needs an agent too, which only obeys.`,
 		if *replica && *engine == "" {
 			return misuse("--replica needs --engine")
 		}
+		references := config.References{}
+		if err := references.Expand(node, "."); err != nil {
+			return usageError{err}
+		}
 		chain, err := provision.GroupOne(cmd.Context(), []string{*node}, nil)
 		if err != nil {
 			return fmt.Errorf("--node: %w", err)
@@ -91,6 +95,7 @@ reads then needs an agent too, which only obeys.`,
 		if err != nil {
 			return usageError{err}
 		}
+		references.Contract(agent)
 		agent.Config.RollupNode = *rollup
 		if err := writeAgent(agent, args[0], *engine); err != nil {
 			return err

@@ -18,7 +18,8 @@ func TestCommandsTakeAChainsNameWhereverTheyTakeItsID(t *testing.T) {
 	cfg.Network.Chains[0].Name, cfg.Network.Chains[1].Name = "alpha", "beta"
 	save(t, path, cfg)
 	background(t, "serve", "--config", path)
-	hash, m := n.a.emit()
+	source, m := n.a.emit()
+	hash := source.Hash.Hex() // A test chain's transaction has its block's hash.
 	n.b.consume(m)
 	for _, step := range []struct {
 		args string

@@ -509,8 +509,8 @@ methods:
             anchorTimestamp: { $ref: "#/components/schemas/Quantity" }
             settledBy: { $ref: "#/components/schemas/Quantity" }
             voided: { type: array, items: { $ref: "#/components/schemas/Hash" }, description: posted blocks that the chain has left }
-      - { $ref: "#/components/contentDescriptors/attribution" }
             newAnchor: { type: boolean, description: "after a restore, go ahead though the chain's old anchor is not known" }
+      - { $ref: "#/components/contentDescriptors/attribution" }
     result: { $ref: "#/components/contentDescriptors/nothing" }
 
   - name: interop_checkAccessList

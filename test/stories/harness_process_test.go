@@ -204,6 +204,6 @@ func restore(backupPath, configPath string) error {
 	}
 	r := recovery.Restoration{Config: cfg, By: "a story", Logger: slog.Default(), Approve: approve}
 	r.Takeover, r.Drill = printTakeover, os.Getenv(drillVariable) != ""
-	r.Copy = os.Getenv(copyVariable)
+	r.Copy, r.ForgetSecrets = os.Getenv(copyVariable), os.Getenv(forgetVariable) != ""
 	return r.FromBackup(context.Background(), backup)
 }

@@ -100,7 +100,7 @@ func (v *node) haltsStep() uint64 {
 	var numbers [2]uint64
 	for k := range numbers {
 		var err error
-		numbers[k], err = v.admin.Halt(v.t.Context(), api.HaltRequest{Reason: "a story", Route: api.Route{From: v.C.ID}})
+		numbers[k], err = v.admin.Halt(v.t.Context(), api.HaltRequest{Reason: "a story", From: v.C.ID})
 		must(v.t, err)
 	}
 	return numbers[1] - numbers[0]

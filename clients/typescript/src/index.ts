@@ -1,6 +1,7 @@
 // A viem client for a cluster of Belay's validators. It fails closed: where it has no answer,
 // it gives the verdict retry, and tells a sequencer to leave messages out.
 import { createClient, createTransport, type EIP1193RequestFn, rpcSchema, type Transport } from 'viem'
+import { getActs } from './admin.js'
 import { announce, type Rewind } from './announce.js'
 import { check } from './check.js'
 import { Cluster, type Options } from './cluster.js'
@@ -11,6 +12,7 @@ import type { ChainExposure, Route, RouteStatus } from './routes.js'
 import { beforeSeal, type Declaration, declareLinks, type Draft, gate } from './seal.js'
 import { type Check, decode, type Notice } from './wire.js'
 
+export { type Act, type Admin, createBelayAdmin } from './admin.js'
 export { SentBlocks } from './announce.js'
 export { BlockDraft } from './draft.js'
 export { toMessage } from './wire.js'
@@ -59,6 +61,10 @@ function actions(cluster: Cluster) {
     announceLost: (lost: Lost) => announceLost(cluster, lost),
     /** Tells Belay which blocks a block that has just been published consumes from. It needs that chain's key, and no second try. */
     declareLinks: (declaration: Declaration) => declareLinks(cluster, declaration),
+    /** Returns a page of what operators have done, newest first. `createBelayAdmin` gives the reasons too. */
+    getActs: ({ before }: { before?: bigint } = {}) => getActs(cluster, before),
+    /** Returns what a validator calls settlement, and then each chain. */
+    getChains: async () => decode<{ chainID: bigint; name?: string }[]>(await cluster.call('belay_chains')),
     /** Returns the next few notices after a number. There are more until it returns none. */
     getNotices: async ({ after }: { after: bigint }) => decode<Notice[]>(await cluster.call('belay_notices', [after])),
     /** The same for the notices that are kept from before a restore. They are history, and no orders. */
