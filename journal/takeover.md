@@ -36,3 +36,5 @@ The signed log is in no public answer, and not in the agreed log. Otherwise whoe
 So a cluster now keeps them (`TestARestoredClusterHeedsTheSecretOfAnOlderBackup`), and only `--forget-old-secrets` drops them.
 
 **Tests.** `test/stories/takeover_old_voters_test.go`, `TestRestore_MostVotersThatRecoverGaveUpConfirmNothingWhenTheyWake`, and on real geth `TestAPrintedTakeoverStopsTheOldCluster`.
+
+Later, the key was parted from the admin secret, and a cluster came to heed only one: see [rotation and takeovers](who-did-what.md#rotation-and-takeovers).

@@ -52,6 +52,7 @@ So this holds for any system that waits only the promised time. A takeover that 
 **The takeover is signed with a secret that the running cluster never had, or was told to forget.** The cluster must ignore it, or any stranger or thief could stop it.
 The restore has an older backup and no store. It sees the same as in a world where that backup's own cluster was the last, and heeds the secret.
 A cluster that forgot no secret would escape half of this, but a thief could then stop it for ever. Its operator would found a new one, which is the same two worlds again.
+A cluster now [keeps one key for life](who-did-what.md#rotation-and-takeovers), so only an operator who has it forgotten, or restores a backup that has no key, can meet this.
 
 **A node of settlement trails through blocks that the cluster has never seen.** In one world settlement stalled, and is making those blocks now, so the voters must serve within 20 s.
 In the other it made them long ago, and then the takeover. The replies are the same. Timestamps keep no pace, and no promise may rest on a wall clock. So such a node counts as lying.
