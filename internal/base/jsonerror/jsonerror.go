@@ -16,6 +16,9 @@ import (
 // forType ends the errors of go-ethereum's hashes and addresses.
 var forType = regexp.MustCompile(` for \w+\.[A-Z]\w*`)
 
+// initials finds the capital with which the decoder begins a field that has no tag.
+var initials = regexp.MustCompile(`\b[A-Z]`)
+
 // Plain returns an error that says what was wanted, and names no type.
 func Plain(err error) error {
 	wrong, ok := errors.AsType[*json.UnmarshalTypeError](err)
@@ -24,7 +27,7 @@ func Plain(err error) error {
 	}
 	plain := fmt.Sprintf("give %s (got %s)", Wanted(wrong.Type), wrong.Value)
 	if wrong.Field != "" {
-		plain = fmt.Sprintf("field %q: %s", wrong.Field, plain)
+		plain = fmt.Sprintf("field %q: %s", initials.ReplaceAllStringFunc(wrong.Field, strings.ToLower), plain)
 	}
 	return errors.New(strings.Replace(err.Error(), wrong.Error(), plain, 1))
 }
