@@ -44,7 +44,12 @@ func (v *Validator) Diverge() {
 // SuccessorsTakeover returns the log that a restore of this cluster would print, just after settlement had a head.
 func (v *Validator) SuccessorsTakeover(head api.Block) []byte {
 	head.Number++
-	return v.replica.Load().WithTakeover(safety.PublicKeyOf(v.takeover.Key), &head, false).SignTakeover(v.takeover.Key)
+	saved := v.replica.Load().State
+	restored, err := saved.Apply(&safety.Restored{NoticeBase: raftlog.Beyond(saved.LatestNotice())})
+	if err != nil {
+		return nil
+	}
+	return restored.WithTakeover(safety.PublicKeyOf(v.takeover.Key), &head, false).SignTakeover(v.takeover.Key)
 }
 
 // Foresee names the kind of a record, and says what it would do now. Faults are aimed by it, and nothing is judged by it.
