@@ -38,7 +38,7 @@ func decodeObject(text []byte, target any) error {
 	case errors.Is(err, json.ErrUnknownName):
 		return fmt.Errorf("unknown field %.100q", fieldAt(wrong.JSONPointer))
 	case wrong.Err == nil:
-		wrong.Err = errors.New("give " + jsonerror.Wanted(wrong.GoType))
+		wrong.Err = errors.New("the value has the wrong type: give " + jsonerror.Wanted(wrong.GoType))
 	}
 	if wrong.JSONPointer == "" {
 		return wrong.Err
