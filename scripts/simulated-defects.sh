@@ -81,8 +81,8 @@ defect 'A halt is acknowledged unconfirmed' quorum/change.go $'if snapshot, err 
 defect 'A diverged validator answers' quorum/read.go ' && !a.Health.Diverged()' ''
 defect 'A noted digest is never offered again' recovery/lost_digests.go 'return n.reached[head] == head' 'return false'
 defect 'Cross-safe ignores settlement' check/evidence.go $'api.CrossSafe:\n\t\treturn e.SettlementStands()' $'api.CrossSafe:\n\t\treturn true'
-defect 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error) {\n\tsnapshot, err := v.quorum.ReadAsOf(ctx, asked)' \
-	$'([]api.Notice, error) {\n\tsnapshot, err := v.replica.Load(), error(nil)'
+defect 'Notices are served unconfirmed' validator/read.go $'v.quorum.Read(ctx)\n\tif err != nil {\n\t\treturn nil, err\n\t}\n\treturn v.noticesIn(' \
+	$'v.replica.Load(), error(nil)\n\t_ = err\n\treturn v.noticesIn('
 
 # The gate, with one of its steps left out.
 defect 'Nothing waits for a sign of life' verdict/nodes.go 'w.MovedSince = since' '_ = since'

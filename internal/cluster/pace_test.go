@@ -46,7 +46,7 @@ func (v *nearVoters) Send(to string, _ peer.Channel, data []byte) {
 		return
 	}
 	request, _ := decodeBarrierMessage(data)
-	reply := BarrierMessage{Reply: true, ID: request.ID, Index: max(request.Index, v.mark.Load())}
+	reply := BarrierMessage{Reply: true, ID: request.ID, Mark: max(request.Index, v.mark.Load())}
 	time.AfterFunc(nearTrip, func() { v.handler.Receive(to, reply.encode()) })
 }
 

@@ -41,7 +41,7 @@ func countReplies(replies []exchange, snapshot *Snapshot, earlier []*Snapshot) (
 	secure := func(s *Snapshot) {
 		reached := 0
 		for _, r := range replies {
-			if r.mark >= s.Index {
+			if max(r.mark, r.stated) >= s.Index {
 				reached++
 			}
 		}

@@ -49,6 +49,21 @@ func (a *Access) ReadAsOf(ctx context.Context, arrived time.Time) (*cluster.Snap
 	return nil, a.ErrUnconfirmed()
 }
 
+// ReadNotice returns a snapshot from which a notice that has just been published may be pushed. It may not be the
+// latest, so no question may be answered from it.
+func (a *Access) ReadNotice(ctx context.Context, notice cluster.Published) (*cluster.Snapshot, error) {
+	defer admit.Pause(ctx).Resume()
+	ctx, cancel := context.WithDeadline(ctx, notice.At.Add(check.QuorumTimeout))
+	defer cancel()
+	if a.Ready() {
+		a.Confirmer.DemandSince(notice.At)
+		if snapshot, err := a.Confirmer.AwaitSpread(ctx, notice); err == nil && a.Usable(snapshot) {
+			return snapshot, nil
+		}
+	}
+	return nil, a.ErrUnconfirmed()
+}
+
 // ReadChain is Read, for a question about one chain.
 func (a *Access) ReadChain(ctx context.Context, id message.ChainID) (*cluster.Snapshot, int, error) {
 	snapshot, err := a.Read(ctx)
