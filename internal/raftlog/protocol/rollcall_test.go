@@ -49,7 +49,25 @@ func TestRollCallReplacesASilentLeaderInAFewRoundTrips(t *testing.T) {
 	}
 }
 
-func TestRollCallIsOnlyForAVotersUrgentRecord(t *testing.T) {
+func TestRollCallIsOnlyForAnUrgentRecord(t *testing.T) {
+	t.Parallel()
+	w, leader, rest := settled(t, 3, ms)
+	leader.pause(timeout / 2)
+	w.validators[3].append("a digest")
+	w.result(rest[0].append("a digest"))
+	w.wantNoElection()
+}
+
+func TestRollCallServesAReadersUrgentRecord(t *testing.T) {
+	t.Parallel()
+	w, leader, _ := settled(t, 3, ms)
+	leader.pause(time.Minute)
+	if took := w.result(w.validators[3].append("urgent")).took; took > timeout/3 {
+		w.fail("a reader's urgent record took %v", took)
+	}
+}
+
+func TestRollCallCannotBeKeptUpByAReader(t *testing.T) {
 	t.Parallel()
 	w, leader, rest := settled(t, 3, ms)
 	reader := w.validators[3]
@@ -61,6 +79,7 @@ func TestRollCallIsOnlyForAVotersUrgentRecord(t *testing.T) {
 		w.after(ms, func() { w.named(m.To).receive(m.From, m.Encode()) })
 		return true
 	}
+	w.run(20 * timeout)
 	leader.pause(timeout / 2)
 	reader.append("urgent")
 	w.result(rest[0].append("a digest"))
