@@ -102,7 +102,7 @@ func (n *Node) Replicate(ctx context.Context, primary string, lag time.Duration)
 func (n *Node) copyJournal(ctx context.Context, primary string, lag time.Duration) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	patience := silence + 4*n.plan.Workload.Network.LinkDelay
+	patience := silence + 4*n.plan.Workload.Network.LongestDelay()
 	watchdog := time.AfterFunc(patience, cancel)
 	defer watchdog.Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprint(primary, journalPath, "?from=", n.copied), nil)

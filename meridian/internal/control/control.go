@@ -112,7 +112,7 @@ func newOrder(e workload.Event, at time.Time) Order {
 
 // burst begins on all chains at one moment, so it waits until all of them answer at once.
 func (n Network) burst(ctx context.Context, e workload.Event) (Outcome, error) {
-	for asked := (time.Time{}); time.Since(asked) > rollCall+4*n.Plan.Workload.Network.LinkDelay; {
+	for asked := (time.Time{}); time.Since(asked) > rollCall+4*n.Plan.Workload.Network.LongestDelay(); {
 		asked = time.Now()
 		var group errgroup.Group
 		for _, url := range n.Chains {

@@ -25,8 +25,8 @@ const (
 // delayLine holds packets in user space, since not every kernel has netem. The router sends
 // it packets through a TUN device, and it writes them back there when their time has come.
 type delayLine struct {
-	tun  *os.File
-	base time.Duration
+	tun                  *os.File
+	base, betweenRegions time.Duration
 	// overflows counts the packets that found their lane full.
 	overflows atomic.Int64
 
@@ -42,7 +42,7 @@ type packet struct {
 	data []byte
 }
 
-func newDelayLine(base time.Duration) (*delayLine, error) {
+func newDelayLine(base, betweenRegions time.Duration) (*delayLine, error) {
 	tun := &netlink.Tuntap{
 		LinkAttrs: netlink.NewLinkAttrs(),
 		Mode:      netlink.TUNTAP_MODE_TUN, Flags: netlink.TUNTAP_NO_PI, Queues: 1, NonPersist: true,
@@ -63,7 +63,7 @@ func newDelayLine(base time.Duration) (*delayLine, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &delayLine{tun: tun.Fds[0], base: base, extra: map[netip.Addr]time.Duration{}}
+	d := &delayLine{tun: tun.Fds[0], base: base, betweenRegions: betweenRegions, extra: map[netip.Addr]time.Duration{}}
 	go d.take()
 	return d, nil
 }
@@ -105,7 +105,12 @@ func (d *delayLine) loses() bool {
 func (d *delayLine) delayOf(data []byte) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.base + d.extra[netip.AddrFrom4([4]byte(data[12:]))] + d.extra[netip.AddrFrom4([4]byte(data[16:]))]
+	from, to := [4]byte(data[12:]), [4]byte(data[16:])
+	delay := d.base + d.extra[netip.AddrFrom4(from)] + d.extra[netip.AddrFrom4(to)]
+	if regionOf(from) != regionOf(to) {
+		delay += d.betweenRegions
+	}
+	return delay
 }
 
 // take sorts packets into a lane for each delay, so that every lane is first in, first out.

@@ -54,8 +54,8 @@ type Host struct {
 }
 
 // NewNetwork makes the caller's network namespace a router, which holds every packet between
-// hosts for linkDelay. The caller must have been started with Isolated.
-func NewNetwork(linkDelay time.Duration) (*Network, error) {
+// hosts for linkDelay, and for regionDelay more between regions. The caller must have been started with Isolated.
+func NewNetwork(linkDelay, regionDelay time.Duration) (*Network, error) {
 	if !IsIsolated() {
 		return nil, errors.New("refusing to change the machine's own network")
 	}
@@ -64,19 +64,22 @@ func NewNetwork(linkDelay time.Duration) (*Network, error) {
 		sysctl("conf/default/rp_filter", "0"), narrowLoopback(hubAddr)); err != nil {
 		return nil, err
 	}
-	line, err := newDelayLine(linkDelay)
+	line, err := newDelayLine(linkDelay, regionDelay)
 	if err != nil {
 		return nil, fmt.Errorf("make the delay line: %w", err)
 	}
-	return &Network{line: line, rules: map[rule]int{}}, nil
+	if regionDelay > 0 {
+		err = delayBetweenRegions()
+	}
+	return &Network{line: line, rules: map[rule]int{}}, err
 }
 
-// AddHost adds a host that reaches all the others.
-func (n *Network) AddHost() (*Host, error) {
+// AddHost adds a host that reaches all the others, in one of four regions.
+func (n *Network) AddHost(region int) (*Host, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	i := len(n.hosts)
-	h := &Host{Addr: netip.AddrFrom4([4]byte{127, 77, byte(1 + i/250), byte(1 + i%250)})}
+	h := &Host{Addr: netip.AddrFrom4([4]byte{127, 77, byte(region<<regionShift + 1 + i/250), byte(1 + i%250)})}
 	if err := onSpareThread(func() (err error) { h.ns, err = netns.New(); return }); err != nil {
 		return nil, fmt.Errorf("make a network namespace: %w", err)
 	}

@@ -31,8 +31,8 @@ func must[T any](v T, err error) T {
 }
 
 func threeHosts(linkDelay time.Duration) (n *Network, a, b, c *Host) {
-	n = must(NewNetwork(linkDelay))
-	return n, must(n.AddHost()), must(n.AddHost()), must(n.AddHost())
+	n = must(NewNetwork(linkDelay, 0))
+	return n, must(n.AddHost(0)), must(n.AddHost(0)), must(n.AddHost(0))
 }
 
 func wantOpen(t *testing.T, l Link, least time.Duration) {
@@ -67,6 +67,17 @@ func TestOverlappingCutsHealOneByOne(t *testing.T) {
 	must(0, healBoth())
 	wantOpen(t, Link{a, b}, 0)
 	wantOpen(t, Link{b, a}, 0)
+}
+
+func TestOnlyPacketsThatLeaveTheirRegionAreDelayed(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	n := must(NewNetwork(0, time.Hour))
+	a, beside, far := must(n.AddHost(1)), must(n.AddHost(1)), must(n.AddHost(2))
+	wantOpen(t, Link{a, beside}, 0)
+	wantCut(t, Link{a, far})
+	wantCut(t, Link{far, a})
 }
 
 func TestDelaysAddUp(t *testing.T) {

@@ -20,6 +20,7 @@ const (
 	// When a rule is added or deleted, the kernel takes an address that it leaves out to match any.
 	// So the rule with no addresses has a priority of its own, or it would be mistaken for a host's.
 	priorityDelayAll = 400
+	priorityRegions  = 500
 )
 
 // rule drops or delays the packets between two addresses. No address means any.

@@ -17,7 +17,7 @@ type Run struct {
 	SettlementNodes     Nodes
 	// NodeLag is how far behind the workload keeps every replica.
 	NodeLag Time
-	// LinkDelay is one way, between all processes.
+	// LinkDelay is one way, between the processes that are furthest apart.
 	LinkDelay Time `json:",omitempty"`
 	// AbandonAfter is the validators' abandon_after, or zero for never.
 	AbandonAfter        Time

@@ -26,7 +26,7 @@ var direct = &http.Client{Transport: &http.Transport{IdleConnTimeout: 10 * time.
 
 // call makes one attempt at a validator's method. No fault of the network is in its way.
 func (r *run) call(ctx context.Context, n *node, s service, result any, method string, params ...any) error {
-	timeout := callTimeout + 8*r.Workload.Network.LinkDelay
+	timeout := callTimeout + 8*r.Workload.Network.LongestDelay()
 	if method == "admin_abandonChain" {
 		timeout += time.Second // Belay asks settlement a second later, in case the chain has just posted.
 	}

@@ -20,7 +20,7 @@ const firstDoor = 3
 
 // NeedsIsolation reports whether a workload cuts or slows the network, or mounts file systems.
 func NeedsIsolation(w *workload.Workload) bool {
-	return w.Network.LinkDelay > 0 || slices.ContainsFunc(w.Events, touchesNetwork) || needsVolumes(w)
+	return w.Network.LongestDelay() > 0 || slices.ContainsFunc(w.Events, touchesNetwork) || needsVolumes(w)
 }
 
 func touchesNetwork(e workload.Event) bool {
@@ -70,7 +70,7 @@ func isolatedNetwork(w *workload.Workload) (*fault.Network, error) {
 	for i := range doors(w) {
 		syscall.CloseOnExec(firstDoor + i)
 	}
-	return fault.NewNetwork(w.Network.LinkDelay)
+	return fault.NewNetwork(w.Network.LinkDelay, w.Network.RegionDelay)
 }
 
 // openDoor leads the door with that index to an address inside, and returns its address outside.

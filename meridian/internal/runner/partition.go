@@ -82,7 +82,7 @@ func (r *run) partition(_ context.Context, f *firing) (func() error, error) {
 	}
 	f.record.Applied = history.Now()
 	for _, l := range []fault.Link{links[0], links[len(links)-1]} {
-		if _, arrived, err := fault.Probe(l, r.Workload.Network.LinkDelay+probeSilence); arrived || err != nil {
+		if _, arrived, err := fault.Probe(l, r.Workload.Network.LongestDelay()+probeSilence); arrived || err != nil {
 			return heal, errors.Join(errors.New("a probe did not vanish in the cut"), err)
 		}
 	}

@@ -48,7 +48,7 @@ func (r *run) place() error {
 		return err
 	}
 	if r.network != nil {
-		if r.witness, err = r.network.AddHost(); err != nil {
+		if r.witness, err = r.network.AddHost(0); err != nil {
 			return err
 		}
 	}
@@ -90,7 +90,7 @@ func (r *run) settle(n *node) (ip string, err error) {
 		return resolve(host)
 	case r.network != nil:
 		if owner := n.owner(); owner.program.Host == nil {
-			if owner.program.Host, err = r.network.AddHost(); err != nil {
+			if owner.program.Host, err = r.network.AddHost(n.name.Region()); err != nil {
 				return "", err
 			}
 		}

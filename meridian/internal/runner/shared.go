@@ -15,7 +15,7 @@ import (
 func (o *Options) mayShare(name workload.Node) bool {
 	w := o.Workload
 	anyMayBeHarmed := o.endless || o.Supervise
-	everyLinkIsHarmed := w.Network.LinkDelay > 0 || stages(w, workload.LosePackets)
+	everyLinkIsHarmed := w.Network.LongestDelay() > 0 || stages(w, workload.LosePackets)
 	named := slices.ContainsFunc(w.Events, func(e workload.Event) bool { return e.Names(name) })
 	return name.ServesBlocks() && !anyMayBeHarmed && !everyLinkIsHarmed && !named
 }

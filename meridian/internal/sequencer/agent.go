@@ -22,7 +22,7 @@ func (s *sequencer) handToBatcher(ctx context.Context, number uint64) bool {
 	if len(s.options.Agents) == 0 {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, agentPatience+4*s.plan.Workload.Network.LinkDelay)
+	ctx, cancel := context.WithTimeout(ctx, agentPatience+4*s.plan.Workload.Network.LongestDelay())
 	defer cancel()
 	for {
 		err := s.readThroughAgent(ctx, number)

@@ -14,6 +14,8 @@ const (
 	// maxCatchUp is how long a sequencer may stay behind its schedule. After that it is simply too
 	// slow: its load no longer counts as offered, and the run is not valid.
 	maxCatchUp = 20 * time.Second
+	// One that a workload puts hours behind must make them up at backlogSpeed times real time.
+	backlogSpeed = 10
 	// These bound what a chain that is catching up submits ahead of the block in hand, beyond one block.
 	blocksAhead   = 16
 	messagesAhead = 2048
@@ -109,7 +111,8 @@ func (r *round) submit(ctx context.Context, quota int, first bool) {
 
 func (r *round) recordOffered() {
 	r.mu.Lock()
-	timely := time.Since(r.pace.Due(r.block.Number)) <= maxLag && time.Since(r.punctualAt) < maxCatchUp+r.pace.BlockTime
+	mayBeBehind := max(maxCatchUp, r.plan.Workload.Network.Unposted/backlogSpeed) + r.pace.BlockTime
+	timely := time.Since(r.pace.Due(r.block.Number)) <= maxLag && time.Since(r.punctualAt) < mayBeBehind
 	r.mu.Unlock()
 	messages := 0
 	for _, b := range r.bundles {

@@ -72,6 +72,18 @@ func (n Node) Index() int {
 	return index
 }
 
+// Regions is how many there are.
+const Regions = 3
+
+// Region returns where the node runs. Each role's nodes take the regions in turn, so a chain, its agent, and the
+// validator that it asks first share one. A chain's replicas take the regions after its own.
+func (n Node) Region() int {
+	if n.Role() == RoleReplica {
+		return (n.Primary().Region() + 1 + n.Index()) % Regions
+	}
+	return n.Index() % Regions
+}
+
 // IsValidator reports whether the node is a voter or a reader, or stands for one.
 func (n Node) IsValidator() bool {
 	return n.Role() == RoleVoter || n.Role() == RoleReader || n == Leader || n == Follower
