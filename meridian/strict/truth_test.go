@@ -292,3 +292,26 @@ func TestAConsumerOfAReappearedLogMayFallOnlyIfItCameBeforeTheNotice(t *testing.
 		s.want(t, ruleContained, broken)
 	}
 }
+
+// A consumer is rolled back, and its source is then replaced. Its batch lands before Belay has reported that.
+func TestADoomedBlockMayReturnUntilANoticeCallsItInvalid(t *testing.T) {
+	for _, c := range []struct {
+		posted bool
+		shown  float64
+		broken bool
+	}{{true, 5.5, false}, {true, 4.5, true}, {true, 6.5, true}, {false, 5.5, true}} {
+		s := newSketch(t)
+		source, consumer := s.build(0), s.build(1, 0)
+		s.publish(1, source, consumer)
+		s.rewind(2, 1)
+		s.notice(3, api.CauseRollback, consumer)
+		s.publish(4, s.buildEmpty(0))
+		if c.posted {
+			s.post(5, consumer)
+		}
+		s.status(c.shown, 1, api.Heads{LocalUnsafe: named(consumer)})
+		s.via = map[*history.Block]*api.ChainBlock{consumer: {ChainID: s.run.Chains[0].ID, Block: *named(source)}}
+		s.notice(6, api.CauseRollback, source, consumer)
+		s.want(t, ruleUndone, c.broken)
+	}
+}

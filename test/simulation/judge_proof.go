@@ -61,9 +61,10 @@ func (w *world) judgeProof(k claim) {
 func (w *world) whyUnproved(b *block) string {
 	c := b.chain
 	builtSince := nextBlockAmong(w.blocks[b.madeBefore:], c, b.sidesteppedAt) != never
+	postedSince := c.head.firstPostedAt > b.sidesteppedAt // Settlement may have dropped that batch again.
 	switch {
 	case b.departures != 1 || b.announcedAt > 0 || b.postedRival() != nil:
-	case b.merelyLeftFor == c.head && !builtSince && !b.isAboveLastingLowHead():
+	case b.merelyLeftFor == c.head && !builtSince && !postedSince && !b.isAboveLastingLowHead():
 		return "a block falls for a sibling or a return that has no child, and is not posted"
 	case b.droppedAfterBreak && b.holds(c.head) && w.nextBlockAfter(c, b.leftAt) == never:
 		return "a block falls for a low head after a break"

@@ -90,7 +90,7 @@ func (m *machine) compareWithTruth() *lack {
 	for _, reported := range status.Chains {
 		c := m.chainWith(reported.ChainID)
 		found := m.compareChain(c, reported)
-		if found != nil && !m.waitsForTheDead(c, reported) && !m.waitsForDeadNodesWord(c, reported, status) {
+		if found != nil && !m.waitsForTheDead(c, reported) {
 			return found
 		}
 		waits = cmp.Or(waits, found)

@@ -106,11 +106,7 @@ func (w *world) reviveTheDead() {
 			continue
 		}
 		w.note("an operator brings %s back", c.name)
-		if w.restoration.count > 0 {
-			w.count("path: a restored cluster waits until a dead chain is brought back")
-		} else {
-			w.count("path: finality waits until a dead derived chain is brought back")
-		}
+		w.count("path: a restored cluster waits until a dead chain is brought back")
 		for _, n := range c.nodes {
 			n.affliction, n.faultyUntil = affliction{}, now()
 		}
