@@ -81,6 +81,36 @@ func benchmarkCheckpoint(b *testing.B, state *safety.State, heap uint64) {
 	b.ReportMetric(float64(heap)/1e6, "heap-MB")
 }
 
+// BenchmarkDeepRollback has no chain post for a time, and one roll all of that back. Every other chain then obeys.
+func BenchmarkDeepRollback(b *testing.B) {
+	for _, chains := range []int{12, 120} {
+		for _, unposted := range []time.Duration{time.Hour, 12 * time.Hour} {
+			if chains > 12 && unposted > time.Hour && !*longStall {
+				continue
+			}
+			b.Run(fmt.Sprintf("chains=%d/unposted=%v", chains, unposted), func(b *testing.B) {
+				heap, depth := heapBytes(), uint64(unposted.Seconds())/blockSeconds
+				start := newLoad(b, chains, 0)
+				for range depth {
+					start.round()
+				}
+				heap = heapBytes() - heap
+				var told, obeyed time.Duration
+				for b.Loop() {
+					l, began := *start, time.Now()
+					l.apply(l.rollback(0, depth))
+					told += time.Since(began)
+					l.rebuild()
+					obeyed += time.Since(began)
+				}
+				b.ReportMetric(told.Seconds()*1000/float64(b.N), "ms-to-notice")
+				b.ReportMetric(obeyed.Seconds()*1000/float64(b.N), "ms-to-rebuild")
+				b.ReportMetric(float64(heap)/1e6, "heap-MB")
+			})
+		}
+	}
+}
+
 func heapBytes() uint64 {
 	var stats runtime.MemStats
 	runtime.GC()

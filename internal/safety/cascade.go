@@ -22,9 +22,10 @@ func (t *step) rollBack(i int, first uint64, cause api.Cause) {
 		return
 	}
 	rolledBack := &fate{Cause: cause, Origin: c.name(first), Notice: t.nextNotice()}
+	gone := make([]*block, 0, c.top()-first+1)
 	for n, known := first, c.known(); n <= c.top(); n++ {
 		if b := c.at(n); n <= known || b.Fate != nil {
-			c.remember(&block{
+			gone = append(gone, &block{
 				Block: b.Block, Time: b.Time, Messages: b.Messages, Fate: cmp.Or(c.fateOf(b.Block), rolledBack),
 				Shown: b.Shown, ShownBy: b.ShownBy, Serial: b.Serial, Lived: b.Lived, Parent: c.at(n - 1).Hash, Links: t.linksOf(i, n), Moment: t.moment, Unsure: b.Unsure,
 				WasSafe: b.WasSafe,
@@ -34,6 +35,7 @@ func (t *step) rollBack(i int, first uint64, cause api.Cause) {
 			c.putBackAhead(b)
 		}
 	}
+	c.rememberAll(gone)
 	// No answer has named a block whose header was never read, so it goes without a notice.
 	if first <= min(c.live(), c.known()) {
 		t.cascade(map[int]uint64{i: first}, rolledBack)

@@ -141,13 +141,7 @@ func (s *State) crossSafeUnder(ceiling func(*chain) uint64) Cut {
 func (t *step) promote() {
 	for i, height := range t.level(api.CrossUnsafe) {
 		c := &t.chains[i]
-		c.edged = c.edged.within(height, c.live()) // It is quicker at one go.
-		for n := c.Heads[api.CrossUnsafe] + 1; n <= height; n++ {
-			// It can never be on a cycle now, and edges would be most of a checkpoint.
-			if len(c.at(n).Edges) > 0 {
-				c.update(n, func(b *block) { b.Edges = nil })
-			}
-		}
+		t.dropEdgesUpTo(c, height)
 		c.Heads[api.CrossUnsafe] = height
 	}
 	for i, height := range t.level(api.CrossSafe) {
@@ -179,7 +173,7 @@ func (s *State) Vouch(observed []Observation) Cut {
 			}
 		}
 	}
-	s.lowered[api.CrossUnsafe].resume(s, cut, floor)
+	s.lowerForAnswer(cut, floor, s.lowered[api.CrossUnsafe])
 	return cut
 }
 
@@ -195,9 +189,9 @@ func (s *State) VouchCrossUnsafe(observed []Observation) Cut {
 	switch {
 	case whole:
 	case aboveSafe:
-		s.lower(cut, s.cutOf(func(c *chain) uint64 { return c.Heads[api.CrossSafe] }))
+		s.lowerForAnswer(cut, s.cutOf(func(c *chain) uint64 { return c.Heads[api.CrossSafe] }), lowering{})
 	default:
-		s.lower(cut, s.cutOf((*chain).final))
+		s.lowerForAnswer(cut, s.cutOf((*chain).final), lowering{})
 	}
 	return cut
 }

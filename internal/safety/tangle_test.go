@@ -8,7 +8,6 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // ofOneTimestamp gives some chains so many blocks each, with no digests.
@@ -93,9 +92,6 @@ func TestVouchingDoesNotReadATangleThatCannotRise(t *testing.T) {
 }
 
 func TestTheDigestThatLetsATangleRiseDoesNotReadIt(t *testing.T) {
-	if known.Bug(t, "D-tangle", `the digest read the tangle`) {
-		return
-	}
 	if readsTheBacklog(t, tangled(t, 100), digestOf(0, 101, nil)) {
 		t.Error("the digest read the tangle")
 	}
@@ -103,16 +99,13 @@ func TestTheDigestThatLetsATangleRiseDoesNotReadIt(t *testing.T) {
 
 // The tangle has risen, and then the nodes of one of its chains no longer show its top. Any chain's check may have to know this.
 func TestVouchingDoesNotReadATangleWhoseTopIsInDoubt(t *testing.T) {
-	if known.Bug(t, "D-tangle", `it read the tangle`) {
-		return
-	}
-	const n = 100
+	const n = 1000
 	s := ofOneTimestamp(t, 3, n+1)
 	for k := uint64(1); k <= n; k++ {
 		s = unaudited(t, s, consuming(0, k, edgeTo(2, 1, k, 0)), consuming(1, k, edgeTo(2, 0, k+1, 0)))
 	}
 	s = unaudited(t, s, consuming(0, n+1), consuming(2, 1))
-	hide(s, n, 0, 1)
+	hide(s, n-tangleBlocks-2, 0, 1) // It takes that many steps to know a tangle.
 	wantVouched(t, s, []Observation{{Through: n}, {Through: n}, {Through: 1}}, Cut{0, 0, 1})
 }
 
