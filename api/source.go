@@ -82,6 +82,8 @@ const (
 	ProblemBacklog ProblemKind = "backlog"
 	// ProblemAwaitsSettlement: a block is about to fall, and settlement has yet to show whether it is posted, or displaced.
 	ProblemAwaitsSettlement ProblemKind = "awaits-settlement"
+	// ProblemAwaitsNextBlock: a notice waits for a new block, as a sign that nodes have not frozen.
+	ProblemAwaitsNextBlock ProblemKind = "awaits-next-block"
 	// ProblemInDoubt: the nodes show something that may be a rollback, and is no proof of one.
 	ProblemInDoubt ProblemKind = "in-doubt"
 	// ProblemUnreadRival: a batch differs from the published blocks, and no node serves the header that would prove it.
@@ -96,4 +98,5 @@ const (
 var ProblemKinds = [...]ProblemKind{
 	ProblemSilent, ProblemNoAgreement, ProblemUnrecordable, ProblemUnreadable, ProblemOversize, ProblemBacklog,
 	ProblemAwaitsSettlement, ProblemInDoubt, ProblemUnreadRival, ProblemNoSafeHead, ProblemSafeInvalid,
+	ProblemAwaitsNextBlock,
 }

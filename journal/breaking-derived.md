@@ -64,5 +64,5 @@ A node now takes back only what it had said, or by a fresh reply.
 
 Refusing a retirement that would undo a block was the other option for the second. It fails for consumers that are digested after the retirement, as they are while their chains catch up.
 
-The price is that a dead chain with only the tag holds up its consumers' finality until an operator acts. The simulation's operator brings its nodes back, as after a restore.
+The price is that a dead chain with only the tag holds up its consumers' finality until an operator acts. The simulation's operator voids the block that the status names.
 The tests are `TestDerived_AnAbandonFinalizesNothingThatOnlyTheTagHasCalledSafe`, `TestDerived_AnAbandonNeitherPostsNorUndoesWhatOnlyTheTagHasCalledSafe` and `TestDerived_RetiringADeadChainAfterARestoreUndoesNoConsumer`.

@@ -50,8 +50,8 @@ guard 'A validator need not catch up with the voters' cluster/tally.go '!t.reach
 guard 'A restarted voter counts before it has recovered' cluster/barrier.go 'serving.RosterAt, index)' '0*serving.RosterAt, index)' internal/cluster .
 guard 'A halt is acknowledged unconfirmed' quorum/change.go $'if snapshot, err = a.Read(ctx); err != nil {\n\t\treturn nil, ErrOutcomeUnknown' \
 	$'if snapshot = a.Replica.Load(); false {\n\t\treturn nil, ErrOutcomeUnknown' test/stories HaltIsNotAcknowledged
-guard 'Notices are served unconfirmed' validator/read.go $'([]api.Notice, error) {\n\tsnapshot, err := v.quorum.ReadAsOf(ctx, asked)' \
-	$'([]api.Notice, error) {\n\tsnapshot, err := v.replica.Load(), error(nil)' test/stories CutOffFromTheQuorum
+guard 'Notices are served unconfirmed' validator/read.go $'v.quorum.Read(ctx)\n\tif err != nil {\n\t\treturn nil, err\n\t}\n\treturn v.noticesIn(' \
+	$'v.replica.Load(), error(nil)\n\t_ = err\n\treturn v.noticesIn(' test/stories CutOffFromTheQuorum
 guard 'A notice needs no seal' safety/seal.go 'before.Rules() >= Rules2' 'false' test/stories APlainStartKeepsNoRollback
 guard 'A recovery keeps an unsealed notice' recovery/saved_log.go 'state, _ = unsealed.Drop(state)' '' test/stories ACountOfAnotherNotice
 guard "Log copy: a start ignores the archive's count" raftlog/counts.go ', l.cfg.Counted)' ')' test/stories ThoughTheWholeMachineWentBack
@@ -268,9 +268,9 @@ guard 'Gate: frozen nodes of settlement count as read' verdict/unposted.go ' && 
 guard "Gate: one of settlement's nodes is enough for it to count as read" verdict/unposted.go 'count >= settlement.Agree' 'count >= 1' internal/verdict .
 guard 'Gate: one node of settlement holds up a rollback for ever' verdict/unposted.go 'count >= settlement.Agree' 'count >= len(read)' internal/verdict .
 guard "Gate: settlement's word counts however old it is" verdict/unposted.go 'now.Add(MaxLag-momentAge)' 'now.Add(-time.Hour)' internal/verdict .
-guard 'Gate: silent settlement is waited for for ever' verdict/unposted.go 'outage.Lasted >= max(overdueUnreachedLasts, patience-s.outages)' 'patience < 0' internal/verdict .
+guard 'Gate: silent settlement is waited for for ever' verdict/unposted.go 'outage.counts() && outage.Lasted >= patience-s.outages' 'patience < 0' internal/verdict .
 guard 'Gate: a pause counts as waiting for settlement' verdict/unposted.go 'if Age(l.listened.looked, now) > MaxLag {' 'if false {' internal/verdict .
-guard 'Gate: settlement counts as unreached at once' verdict/unposted.go 'outage.Lasted >= max(overdueUnreachedLasts, patience-s.outages)' 'outage.Lasted > 0*patience' internal/verdict .
+guard 'Gate: settlement counts as unreached at once' verdict/unposted.go 'outage.counts() && outage.Lasted >= patience-s.outages' 'outage.Lasted > 0*patience' internal/verdict .
 guard 'Gate: a validator that is cut off declares an outage' verdict/unposted.go 'listened[len(listened)-quorum]' 'listened[len(listened)-1]' internal/verdict .
 guard 'Gate: a batch that has been seen counts for nothing' verdict/unposted.go 'settlement.Seen != nil &&' 'false &&' internal/verdict .
 guard 'Gate: a node that trails far counts as healthy' verdict/unposted.go 'else if r.Asked.Sub(s.shown) > MaxLag' 'else if false' internal/verdict .
@@ -293,12 +293,12 @@ guard "Gate: a refutation waits for settlement's latest block" verdict/proof.go 
 guard 'Gate: a refutation does not wait for a conflict' verdict/proof.go 'c.InDoubt(max(b.Number, f.Unbuilt)) || c.Pending() || ' '' internal/verdict .
 guard 'Gate: an announced block refutes' verdict/proof.go 'c.InDoubt(max(b.Number, f.Unbuilt)) || ' '' internal/verdict .
 guard 'Gate: a proof fells a consumer that came after settlement was read' verdict/rule.go 'earlier(left.knownAsOf(), left.unpostedAsOf)' 'left.knownAsOf()' internal/verdict .
-guard 'Gate: a consumer that comes during an outage holds its source up' verdict/unposted.go 's.Outage.Lasted < overdueUnreachedLasts' 'true' internal/verdict .
+guard 'Gate: a consumer that comes during an outage holds its source up' verdict/unposted.go '!s.Outage.counts()' 'true' internal/verdict .
 guard 'Gate: distant settlement is never recorded' verdict/rule.go 'read.distant = true' '' internal/verdict .
 guard 'Gate: one pause makes a node distant' verdict/reading.go 'next.distance = min(' 'next.distance = max(' internal/verdict .
 guard "Gate: a distant node's replies from before the suspicion count" verdict/nodes.go 'later(w.due, w.Now.Add(-MaxLag-readingTrips*r.distance))' 'w.Now.Add(-MaxLag - readingTrips*r.distance)' internal/verdict .
 guard 'Gate: nodes that contradict finality are waited for' verdict/unposted.go ' || r.Replaces(agreed.At(agreed.Final))' '' internal/verdict .
-guard 'Gate: a low head waits as long as a rival for an outage' verdict/unposted.go 'patience = overdueUnreachedLasts' '' internal/verdict .
+guard 'Gate: a low head waits as long as a rival for an outage' verdict/unposted.go 'patience = 0' '' internal/verdict .
 
 # The gate: batches that have been read, and consumers of announced blocks.
 guard 'Gate: a batch stays seen after the log has dropped it' ingest/watch/seen.go 'slices.ContainsFunc(b.unagreed, undone)' 'undone == nil' internal/ingest/watch .

@@ -158,6 +158,8 @@ var problemAdvice = map[api.ProblemKind]string{
 	api.ProblemOversize:     "raise tuning.max_block_logs and limits.memory_mb on every validator, or have the chain drop that block",
 	api.ProblemAwaitsSettlement: "see that settlement makes blocks, and that its nodes serve their receipts, which `belay doctor` tests. " +
 		"Until then Belay cannot see whether the block is posted",
+	api.ProblemAwaitsNextBlock: "wait for that block. If the chain will build none, " +
+		"`belay chains abandon CHAIN --force --reason TEXT` frees the other chains",
 	api.ProblemInDoubt: "compare the heads in `belay nodes`. If the chain has dropped those blocks, " +
 		"its sequencer can say so with `belay_announceRewind`, or an operator can void the first",
 	api.ProblemNoSafeHead: "repair its rollup nodes, which `belay doctor` tests",

@@ -43,6 +43,9 @@ func (a arrivals) by(at time.Time) (newest uint64) {
 // undo gives a record that rolls back the blocks from one up.
 func (l *look) undo(first api.Block, record safety.Record) {
 	l.Record = record
+	if first.Number > l.agreed.Live {
+		return // The chain only obeys. That fells no consumer, and a trial of a deep one would be costly at every look.
+	}
 	if _, err := l.state.Apply(record); errors.Is(err, safety.ErrNewConsumer) {
 		l.close(first)
 	}

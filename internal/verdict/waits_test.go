@@ -184,3 +184,23 @@ func TestAChainThatGoesBackToManyAnnouncedBlocksIsFollowedInTime(t *testing.T) {
 		t.Error("after 10 s, the chain's new block is not agreed")
 	}
 }
+
+// The node answers every poll. Only its connection is replaced, just as its head comes down.
+func TestALowHeadIsReportedThoughItsConnectionWasCut(t *testing.T) {
+	if known.Bug(t, "C-cut-socket", `after a cut, the rollback is not reported`) {
+		return
+	}
+	reported := func(cut bool) bool {
+		s := newStepScene(t, 0, 0)
+		if s.head = s.blocks[2]; cut {
+			s.nodes.Readings[0].Breaks++
+		}
+		return s.await(cascadeTime) != nil
+	}
+	if !reported(false) {
+		t.Fatal("it is not reported even with no cut")
+	}
+	if !reported(true) {
+		t.Error("after a cut, the rollback is not reported")
+	}
+}

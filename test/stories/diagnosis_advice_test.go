@@ -233,3 +233,17 @@ func TestDiagnosis_AChainThatRunsAheadGetsNoSourceBlamed(t *testing.T) {
 		v.waysOut(n.A)
 	}
 }
+
+func TestDiagnosis_ASendingBackSaysWhichBlockItWaitsFor(t *testing.T) {
+	n, v := alone(t, func(v *node) { v.follows(v.S).BlockTime = time.Hour })
+	a1 := n.A.Add(hello)
+	n.S.Add(post(a1))
+	v.shows("cross-safe", a1)
+
+	replace(a1)
+	v.explains(api.ProblemAwaitsNextBlock, "after settlement's next block")
+	n.keepProducing(n.S, 500*time.Millisecond)
+	v.owes(n.A, "A1")
+	waits := func(p api.Problem) bool { return p.Kind == api.ProblemAwaitsNextBlock }
+	waitFor(t, "the problem to end", func() bool { return !slices.ContainsFunc(v.status().Chains[0].Problems, waits) })
+}

@@ -13,15 +13,21 @@ import (
 // A rewinds, and builds a rival late or never. Settlement's node hangs shortly before it would have been read.
 func TestLowHead_SettlementHangsAsALowHeadEnds(t *testing.T) {
 	for name, c := range map[string]struct {
-		rival bool
-		hangs time.Duration
-	}{"no rival": {false, 8900 * time.Millisecond}, "a rival": {true, 8 * time.Second}} {
+		rival           bool
+		hangs, distance time.Duration
+	}{
+		"no rival": {hangs: 8500 * time.Millisecond},
+		"a rival":  {rival: true, hangs: 8 * time.Second},
+		// The low head is seen that much later, so settlement surely hangs before it is due to be read.
+		"at the last moment": {hangs: 9200 * time.Millisecond, distance: 250 * time.Millisecond},
+	} {
 		t.Run(name, func(t *testing.T) {
-			if !c.rival && known.Bug(t, "C-settlement-hangs", `LATE: B\d+ is invalid: after 1[0-2]`) {
+			if c.distance > 0 && known.Bug(t, "C-settlement-hangs", `LATE: B\d+ is invalid: after 1[0-2]`) {
 				return
 			}
 			p := newPaced(t, 1).run()
 			a, b := p.source()
+			delay(p.validators[0].endpoints[p.A], chaintest.Everything, c.distance)
 			cause := p.rewinds(a)
 			p.validators[0].endpoints[p.S].HoldFrom(cause.Add(c.hangs), chaintest.Everything)
 			if c.rival {

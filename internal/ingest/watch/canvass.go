@@ -220,13 +220,13 @@ func (c *canvass) outage(live []*canvassed, now time.Time) verdict.Outage {
 			others = append(others, t)
 		}
 	}
-	c.listener.with(func(l *verdict.Listener, now time.Time) { count(l.Testify(now), c.votes(nil)) })
+	count(c.testify(), c.votes(nil))
 	asked := now
 	for _, p := range live {
 		switch follows := len(p.word.Sources) > 0; {
 		case c.Health.PeerIsCutOff(p.addr):
 			if follows {
-				count(verdict.Testimony{Unreached: p.word.Settlement.Unreached}, false)
+				count(verdict.Testimony{Unreached: p.word.Settlement.Unreached, Silent: p.word.Settlement.Silent}, false)
 			}
 			continue
 		case p.asked.IsZero() || p.err != nil && !errors.Is(p.err, cluster.ErrPeerGone):

@@ -106,9 +106,16 @@ func (e *Exchange) word() (said word) {
 	for _, w := range e.watchers() {
 		said.Sources = append(said.Sources, w.Word(time.Now()))
 	}
-	e.listener.with(func(l *verdict.Listener, now time.Time) { said.Settlement = l.Testify(now) })
+	said.Settlement = e.testify()
 	said.Seen, said.PeersSaw = e.settlement().Sightings(e.replica.Load().State), e.relayed.Load()
 	return said
+}
+
+// testify returns this validator's word on whether settlement is reached.
+func (e *Exchange) testify() (t verdict.Testimony) {
+	e.listener.with(func(l *verdict.Listener, now time.Time) { t = l.Testify(now) })
+	t.Silent = !t.Reaches && e.settlement().silentToAll(time.Now())
+	return t
 }
 
 func (e *Exchange) serveWord(w http.ResponseWriter, _ *http.Request) {

@@ -136,6 +136,11 @@ func (w *Watcher) CountsAsReached(now time.Time) bool {
 	return w.hearingWith(now, (*poller).throttled) == reached
 }
 
+// silentToAll reports whether too few nodes answer this validator, or any peer by its last word. A refusal is an answer.
+func (w *Watcher) silentToAll(now time.Time) bool {
+	return w.hearingWith(now, (*poller).throttled) == deaf && w.lenders.best(now, false).hearing == deaf
+}
+
 // Word returns what the validator has to tell its peers.
 func (w *Watcher) Word(now time.Time) Word {
 	return Word{Hearing: w.hearing(now), Passes: w.lenders.best(now, false).hearing, Lows: w.Nodes().Lows(now)}
