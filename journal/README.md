@@ -108,6 +108,8 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [Auditing several nodes](audit.md): one world with every arrangement, and forbidding a retry on a busy machine.
 - [Capacity, return and history](capacity.md): finding a validator's limit, and what set it.
 - [Hunting with chaos](hunting-with-chaos.md): three times the faults, power loss, and a slow disk.
+- [The late notices that were looked at again](late-notices-left.md): one more cure, and why the others stay.
+- [Hours of unposted blocks](unposted-hours.md): what it costs to hold them, and to roll them all back.
 - [Judging doubts](judging-doubts.md): how the four judges time a wait, and forbid a notice that has no proof.
 - [Reviewing the judges](reviewing-the-judges.md): which allowances the contract bears out, and the wrong answer that one hid.
 - [Simulating whole clusters](simulation.md): the real validator under a seeded scheduler, and what still has a stand-in.

@@ -13,3 +13,9 @@ It does not account for a rival that follows a low head in two steps. `rivalCame
 
 **Narrowed.** A rival that ends a long low head gets the half second, and not the 3 s. That at first looked only at the node's last head, and so failed if the head had fallen in two steps, or the rival was built upon at once.
 `TestLowHead_SettlementHangsAfterALowHeadInTwoSteps` shows the first, and met the second by chance: `TestARivalThatIsBuiltUponAtOnceIsStillOverdueAfterALowHead`.
+
+**Narrowed again.** The half second is gone where settlement is *silent*: too few nodes have answered any validator for a second. Silence is only noticed after that second, so it had been waited for twice.
+Nodes that answer but disagree still get the half second, as healthy ones do that for a moment.
+
+In rough runs, a hang at 8.5 s now gives the notice at 9.6 or 9.7 s, and one at 8.9 s at 10.0 or 10.1. What is left is the two worlds above.
+The marked case was moved to 9.2 s, behind a node 250 ms away, as at 8.9 s it would pass by chance.

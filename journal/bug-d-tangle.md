@@ -35,3 +35,12 @@ Both were measured with 520,000 blocks, on a busy machine.
 - If the top of a tangle that has risen is in doubt, finding what can be vouched for comes down all of it, which took 0.3 s, and checks wait for that. `TestVouchingDoesNotReadATangleWhoseTopIsInDoubt` is expected to fail.
 
 A cure needs the core to keep a tangle as one piece, and to spread one record's work over several. That is a large change to it, and was not tried.
+
+## Since closed
+
+Neither needed the tangle kept as one piece, as neither needs to be exact (`tangle.go`).
+
+- **Edges are dropped only to save room.** If over 64 blocks of a chain rise at once, they leave the index at one go, and keep their edges until they are final. That is no more than they held before they rose.
+- **A smaller cut is only a retry.** When vouching has lowered a chain 64 times within one timestamp, that chain goes straight to its floor. An honest chain has no such run of blocks, so it loses only what rests on the colluders.
+
+A rollback of a tangle's top still comes down all of it, exactly, as does the warning before it. Its notice must count those blocks anyway.

@@ -59,3 +59,30 @@ With 35 ms on every link, the clients' too, the median cascade was 354 ms in a r
 
 In a rough profile of three validators with 120 chains, applying took 0.04 of a core in all, Raft and its heartbeats 0.07, the other heartbeats 0.015, and checkpoints 0.005.
 At peak, applying and fingerprints took under 0.01. A checkpoint of 120 chains with 15 minutes unfinalized takes 0.4 s, beside the log and not in its way.
+
+## Between regions
+
+`regions.yaml` is peak in three regions, 70 ms apart. The aim was four round trips, 280 ms, and the last chain was told after up to 385.
+
+**A push does not need the whole barrier.** It must only be sure that nobody confirms an older state afterwards, which is the barrier's second condition. A request shows its sender's mark as well as a reply does.
+So each validator tells the voters of a notice as it applies it. The leader's request then reaches a follower with the commit, and two of three marks are known with no round trip.
+
+What is left is half a trip to the leader, one for the record, one for its seal, half to a follower, and half back to the leader's region: 3 or 3.5.
+
+The two builds differed only in that. They ran side by side, three times, on 16 virtual cores each of an AMD EPYC with no AVX-512. The host withheld 502, 263 and 23 core-seconds. All six runs were valid, with no violation.
+
+| Worst cascade of each run, ms | A whole round | Only the marks |
+|---|---|---|
+| Announced in the leader's region | 385, 266, 264 | 285, 227, 225 |
+| In another | 318, 294, 300 | 283, 261, 257 |
+| A follower is cut off | 280, 257, 309 | 247, 221, 222 |
+| The leader is cut off | 735, 781, 743 | 681, 805, 637 |
+| A check's p50 | 87, 81, 78 | 87, 81, 78 |
+| A check's p99 | 548, 875, 330 | 643, 662, 323 |
+
+So it gains half a trip, where we had guessed a whole one. The leader had applied the seal half a trip before the others, and its own push was what reached most chains.
+
+**A lost leader costs six or seven trips more.** The roll call waits two trips and 50 ms, and the voters then back a candidate and elect it. Even one trip of silence and one of voting would miss the aim.
+The checks' p99 was not traced. Each run has two partitions in a minute, and an invalid or cross-safe answer also needs a node in another region.
+
+Delaying only the links between voters would have been simpler to simulate. But then every client and node would be near all three, and no network looks like that.

@@ -31,3 +31,10 @@ A record goes to a new leader as soon as that is known, as it did before.
 **A wrong guess.** The caller's own stalls were at first remembered like the leader's. A voter that had been paused would then have waited 50 ms for a leader that was killed 2 s later.
 Its own stall matters only while the answer may be lying unread.
 Round trips and stalls were also added at first. But a stall lengthens the round trips too, and on a host that stole 100 core-seconds in a run, the new leader came after 27 to 55 ms.
+
+## Readers, within a ration
+
+An announcement that reached only readers waited a whole timeout for a silent leader. Voters now heed the readers too, but all of them together for one timeout in fifty.
+So a stolen key can have the roll called 2% of the time, and can use up the honest readers' turn, which leaves them where they were.
+Passing the announcement to a voter was the other option. It needs a new call between peers, and the reader may pick the silent leader.
+`TestRollCallServesAReadersUrgentRecord` and `TestRollCallCannotBeKeptUpByAReader` hold the two sides.

@@ -84,7 +84,7 @@ func TestMember_AReaderThatHasStoppedAllChecksCanBeRevoked(t *testing.T) {
 		for sleep.For(ctx, lookPace) {
 			for _, v := range voters {
 				request := []byte{0}
-				for _, field := range []uint64{1, f.of(v.config.Name).Generation, 1 << 60} {
+				for _, field := range []uint64{1, f.of(v.config.Name).Generation, 1 << 60, 0, 0} {
 					request = binary.BigEndian.AppendUint64(request, field)
 				}
 				f.mesh.Send(v.config.Name, peer.Barrier, request)
