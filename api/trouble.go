@@ -77,4 +77,9 @@ const (
 	TroubleCopying             TroubleKind = "copying"
 	TroubleLogCopyFailing      TroubleKind = "log-copy-failing"
 	TroubleCertificateExpiring TroubleKind = "certificate-expiring"
+	TroubleReadingsDiffer      TroubleKind = "readings-differ"
+	TroublePanicked            TroubleKind = "panicked"
+	TroubleArchiveDamaged      TroubleKind = "archive-damaged"
+	TroubleIndexFailing        TroubleKind = "index-failing"
+	TroubleIndexOverBudget     TroubleKind = "index-over-budget"
 )

@@ -114,7 +114,7 @@ groups:
           summary: "{{ $labels.name }} is slow, and the other validators are doing its share."
           runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayvalidatorslow
       - alert: BelayReadingsDiffer
-        expr: increase(belay_digest_mismatches_total[1h]) > 0
+        expr: belay_trouble{kind="readings-differ"}
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} found that two readings of one block differ: some validator computes wrongly."
@@ -126,10 +126,10 @@ groups:
           summary: "The state of {{ $labels.instance }} differs from its peers'."
           runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaydiverged
       - alert: BelayMethodPanicked
-        expr: belay_rpc_panics_total > 0
+        expr: belay_trouble{kind="panicked"}
         labels: { severity: ticket }
         annotations:
-          summary: "A call of {{ $labels.method }} on {{ $labels.instance }} met a bug."
+          summary: "A call to {{ $labels.instance }} met a bug."
           runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaymethodpanicked
       - alert: BelayEndpointSilent
         expr: >
@@ -162,19 +162,19 @@ groups:
           summary: "{{ $labels.instance }} cannot use the archive's store."
           runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayarchivefailing
       - alert: BelayArchiveDamaged
-        expr: increase(belay_archive_damaged_total[10m]) > 0
+        expr: belay_trouble{kind="archive-damaged"}
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} found an object in the archive damaged or gone."
           runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayarchivedamaged
       - alert: BelayIndexDiskFailing
-        expr: increase(belay_index_unwritten_total[10m]) > 0 or increase(belay_index_damaged_total[10m]) > 0
+        expr: belay_trouble{kind="index-failing"}
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} cannot write its log index, or read it back."
           runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayindexdiskfailing
       - alert: BelayIndexOverBudget
-        expr: belay_index_over_budget_bytes > 0
+        expr: belay_trouble{kind="index-over-budget"}
         for: 15m
         labels: { severity: ticket }
         annotations:
@@ -203,6 +203,7 @@ groups:
       - alert: BelayWarning
         expr: >
           max by (cluster, chain, chain_name, kind, name) (belay_trouble{warning="true",
+          kind!~"readings-differ|panicked|archive-damaged|index-failing|index-over-budget",
           kind!~"abandoned|dissenting|validator-down|validator-slow|archive-failing|log-copy-failing|certificate-expiring"})
         for: 15m
         labels: { severity: ticket }

@@ -127,6 +127,7 @@ func TestDigest_NoSoundBlockFallsThoughTheFaultyValidatorsPeersArePaused(t *test
 		others[0].wake()
 		others[1].wake()
 		faulty.raisesAlarmAbout(consumer)
+		faulty.logs("kind=readings-differ")
 		others[0].standsOnceHealed(consumer, others[1])
 	})
 }
