@@ -105,10 +105,11 @@ func TestTheAgentRefusesABadFile(t *testing.T) {
 		start: "give at least one",
 		start + "batcher: {listen: 127.0.0.1:0, hold: 1h}":  "batcher.hold",
 		start + "batcher: {listen: 127.0.0.1:0, sole: yes}": "unknown field",
-		start + "obey: {dry_run: true}":                     "give engine.url",
-		start + "filter: {listen: 127.0.0.1:0}":             "belay.urls",
-		start + "engine: {listen: 127.0.0.1:0}":             "block_time",
-		start + "validators: {listen: 127.0.0.1:0}":         "key_file",
+		start + "obey:":                             "dry_run: false",
+		start + "obey: {dry_run: true}":             "give engine.url",
+		start + "filter: {listen: 127.0.0.1:0}":     "belay.urls",
+		start + "engine: {listen: 127.0.0.1:0}":     "block_time",
+		start + "validators: {listen: 127.0.0.1:0}": "key_file",
 	} {
 		file := filepath.Join(t.TempDir(), "agent.yaml")
 		must(t, os.WriteFile(file, []byte(text), 0o600))

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -71,6 +72,18 @@ func (a *Agent) fillStockDefaults() {
 	if a.Obey != nil {
 		fill(&a.Obey.BatchWait, defaultBatchWait)
 	}
+}
+
+// refuseBareObey fails if the key obey has nothing under it, as when dry_run was deleted. That would turn obeying off.
+func refuseBareObey(text []byte) error {
+	keys, err := decode[map[string]any](text)
+	if err != nil {
+		return err
+	}
+	if value, given := (*keys)["obey"]; given && value == nil {
+		return errors.New("obey: give it dry_run: false in order to obey, or take the key out")
+	}
+	return nil
 }
 
 func (p *problems) stockParts(a *Agent) {
