@@ -1,6 +1,9 @@
 package api
 
 import (
+	"encoding/json"
+	"errors"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
@@ -22,11 +25,47 @@ type TransactionReport struct {
 	// Next is set if there are more messages. It is how many to skip, to get them.
 	Next hexutil.Uint64 `json:"next,omitzero"`
 	// Unsearched counts the undone blocks that might hold a transaction which was not
-	// found: the nodes no longer serve them, or they are too many.
+	// found. They are not recorded, and the nodes no longer serve them, or they are too many.
 	Unsearched hexutil.Uint64 `json:"unsearched,omitzero"`
-	// Incomplete is set if the transaction was not found, and may have been undone all the same: some undone blocks
-	// are unsearched, or so old that Belay has forgotten them.
+	// UnsearchedChains lists the chains on which the sent messages may have deliveries that are not given.
+	UnsearchedChains []message.ChainID `json:"unsearchedChains,omitempty"`
+	// Incomplete is set if the report lacks something. A live transaction may lack deliveries. An undone one lacks its
+	// messages. One that was not found may have been undone all the same.
 	Incomplete bool `json:"incomplete,omitempty"`
+}
+
+// Settles reports whether a wait for a level is over: the transaction has reached it, or has been undone.
+func (r TransactionReport) Settles(level Level) bool {
+	reached := r.Standing == Live && r.Block != nil && r.Block.Level >= max(level, LocalUnsafe)
+	return reached || r.Standing == RolledBack || r.Standing == InvalidBlock
+}
+
+// TransactionOptions is the last parameter of belay_transaction.
+type TransactionOptions struct {
+	// Skip is how many messages to leave out.
+	Skip hexutil.Uint64 `json:"skip,omitzero"`
+	// WaitMS asks the validator to wait up to that many milliseconds for the transaction to reach MinLevel, or to be
+	// undone. With no MinLevel, any level will do.
+	WaitMS   Milliseconds `json:"wait,omitzero"`
+	MinLevel Level        `json:"minLevel,omitzero"`
+}
+
+// Milliseconds is a span of time. In JSON it is a number, and is also read from a quantity in 0x-hex.
+type Milliseconds uint64
+
+// UnmarshalJSON implements [json.Unmarshaler].
+func (ms *Milliseconds) UnmarshalJSON(text []byte) error {
+	if json.Unmarshal(text, (*uint64)(ms)) != nil && json.Unmarshal(text, (*hexutil.Uint64)(ms)) != nil {
+		return errors.New("give a whole number of milliseconds")
+	}
+	return nil
+}
+
+// Delivery is a transaction that consumed a message, in a block that still stands.
+type Delivery struct {
+	ChainID     message.ChainID `json:"chainID"`
+	Transaction common.Hash     `json:"transaction"`
+	Block       Block           `json:"block"`
 }
 
 // Role is what a transaction did with a message.
@@ -44,7 +83,7 @@ type MessageReport struct {
 	// LogIndex is the place in its block of the transaction's own log.
 	LogIndex hexutil.Uint64 `json:"logIndex"`
 	Role     Role           `json:"role"`
-	// Message is nil if the log is malformed.
+	// Message is nil if the log is malformed, or is of a large block that the nodes have dropped.
 	Message  *message.Message `json:"message,omitempty"`
 	Standing Standing         `json:"status"`
 	// Level, Waiting and Notice are as in a [BlockReport].
@@ -55,13 +94,15 @@ type MessageReport struct {
 	Reason Reason `json:"reason,omitzero"`
 	// AccessList is what a relayer's transaction must declare, to consume a sent message that is live.
 	AccessList []common.Hash `json:"accessList,omitempty"`
+	// Deliveries is nil for a consumed message, and empty for one that was sent and is undone, or has not been delivered.
+	Deliveries []Delivery `json:"deliveries,omitzero"`
 }
 
 // UndonePage is the result of belay_undone: some of the transactions that a notice undid.
 // They come chain by chain, in the notice's order, and from each chain's last replaced block down.
 type UndonePage struct {
 	// Forgery is the transaction that consumed a wrong message, if that caused
-	// the notice and the nodes still serve its block. Only the first page has it.
+	// the notice and its block is known. Only the first page has it.
 	Forgery *Forgery      `json:"forgery,omitempty"`
 	Blocks  []UndoneBlock `json:"blocks"`
 	// Next is the cursor of the next page, or nil after the last.
@@ -81,7 +122,7 @@ type Forgery struct {
 type UndoneBlock struct {
 	ChainBlock
 	Transactions []common.Hash `json:"transactions"`
-	// Unavailable counts the blocks, from this one down, that the nodes no longer serve.
+	// Unavailable counts the blocks, from this one down, that are neither recorded nor served by the nodes.
 	Unavailable hexutil.Uint64 `json:"unavailable,omitzero"`
 }
 

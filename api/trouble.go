@@ -42,6 +42,8 @@ const (
 	TroubleIgnoresHalt TroubleKind = "ignores-halt"
 	// TroubleValidatorSlow: the other validators have done that one's share for over a minute.
 	TroubleValidatorSlow TroubleKind = "validator-slow"
+	// TroubleTransfersBehind: the record of transfers lags, passes over blocks, or cannot be written.
+	TroubleTransfersBehind TroubleKind = "transfers-behind"
 	// TroubleListedInVain: the validator's configuration lists a voter that is none.
 	TroubleListedInVain TroubleKind = "listed-in-vain"
 	// TroubleRestored: the cluster waits for admin_confirmChains, or for an operator to void one of two posted blocks.

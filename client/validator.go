@@ -29,6 +29,8 @@ type validator struct {
 	url   string
 	host  string
 	pool  *pool
+	// waits has the connections of calls that wait for a transaction, so that those leave other calls theirs.
+	waits *pool
 	// streams is for what fasthttp cannot do: WebSockets, and a backup.
 	streams *http.Client
 	// token, if set, makes the credentials for a request.
@@ -56,7 +58,8 @@ func newValidator(index int, address string, options Options) (*validator, error
 	if secure {
 		dial = (&tls.Dialer{Config: options.TLS}).DialContext
 	}
-	v.pool = newPool(func(ctx context.Context) (net.Conn, error) { return dial(ctx, "tcp", v.host) })
+	connect := func(ctx context.Context) (net.Conn, error) { return dial(ctx, "tcp", v.host) }
+	v.pool, v.waits = newPool(connect), newPool(connect)
 	v.streams = &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: options.TLS.Clone()}}
 	if options.Key != "" {
 		v.token = func() (string, error) { return options.Key, nil }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -20,17 +21,21 @@ import (
 const rationPause = 500 * time.Millisecond
 
 func txCommand() *cobra.Command {
-	return asking(&cobra.Command{
+	var level api.Level
+	cmd := asking(&cobra.Command{
 		Use:   "tx [CHAIN] HASH",
-		Short: "Follow a transaction: its messages, and whether it was undone",
+		Short: "Follow a transaction: its messages, their deliveries, and whether it was undone",
 		Long: `Show each message that a transaction sent or consumed, with its level and what it
-waits for, or the notice that undid it. A sent message comes with the access list
-that a relayer needs. With no chain, every chain is searched.
+waits for, or the notice that undid it. A sent message comes with the transactions
+that delivered it, and with the access list that a relayer needs. With no
+chain, every chain is searched.
 
-It exits 3 for a transaction that was undone, and 4 for one not found. If undone
-blocks could not be searched, it says that the answer is incomplete, and exits 4.`,
-		Example: "  belay tx 0x5c50…\n  belay tx 901 0x5c50… --json",
-		Args:    cobra.RangeArgs(1, 2),
+It exits 3 for a transaction that was undone. It exits 4 for one that was not found
+or has not reached the level in time, and if the answer is incomplete.`,
+		Example: `  belay tx 0x5c50…
+  belay tx 901 0x5c50… --json
+  belay tx 901 0x5c50… --wait-for cross-safe --timeout 10m`,
+		Args: cobra.RangeArgs(1, 2),
 	}, func(ctx context.Context, c *client.Client, r *remote, args []string) error {
 		hash, err := parseTransaction(args[len(args)-1])
 		if err != nil {
@@ -41,14 +46,50 @@ blocks could not be searched, it says that the answer is incomplete, and exits 4
 			return err
 		}
 		report, err := searchChains(ctx, c, chains, hash)
+		if level != 0 && err == nil {
+			report, err = awaitLevel(ctx, c, chains, report, level)
+		}
 		for err == nil && report.Next != 0 {
 			report, err = withNextPage(ctx, c, report)
 		}
 		if err != nil {
 			return err
 		}
-		return r.showThen(outcomes[report.Standing], report, func() { r.transaction(report) })
+		outcome, short := outcomes[report.Standing], level != 0 && !report.Settles(level)
+		if report.Incomplete || short {
+			outcome = cmp.Or(outcome, exitRetry)
+		}
+		return r.showThen(outcome, report, func() {
+			if r.transaction(report); short {
+				r.line("\nIt did not become %v in time. --timeout gives it longer.", level)
+			}
+		})
 	})
+	cmd.Flags().Func("wait-for", "first wait, within --timeout, until it reaches a `LEVEL` or is undone",
+		func(name string) error { return level.UnmarshalText([]byte(name)) })
+	return cmd
+}
+
+// awaitLevel follows a transaction from its first report. When the time is up, it returns the latest.
+func awaitLevel(
+	ctx context.Context, c *client.Client, chains []message.ChainID, report api.TransactionReport, level api.Level,
+) (_ api.TransactionReport, err error) {
+	for len(chains) > 1 && report.Block == nil && sleep.For(ctx, rationPause) {
+		if report, err = searchChains(ctx, c, chains, report.Hash); isRefusal(err) {
+			return report, err
+		}
+	}
+	if report.Settles(level) || ctx.Err() != nil {
+		return report, nil
+	}
+	latest, err := c.AwaitTransaction(ctx, report.ChainID, report.Hash, level)
+	if latest.Standing != "" {
+		report = latest
+	}
+	if ctx.Err() != nil {
+		err = nil
+	}
+	return report, err
 }
 
 func parseTransaction(text string) (common.Hash, error) {
@@ -118,6 +159,12 @@ func withNextPage(ctx context.Context, c *client.Client, report api.TransactionR
 		err = errors.New("the transaction's block changed while its messages were being read; ask again")
 	}
 	page.Messages = append(report.Messages, page.Messages...) //nolint:gocritic // The earlier page is done with.
+	page.Incomplete = page.Incomplete || report.Incomplete
+	for _, chain := range report.UnsearchedChains {
+		if !slices.Contains(page.UnsearchedChains, chain) {
+			page.UnsearchedChains = append(page.UnsearchedChains, chain)
+		}
+	}
 	return page, err
 }
 
@@ -132,11 +179,17 @@ func (o *output) transaction(report api.TransactionReport) {
 		return
 	}
 	o.blockReport(*report.Block, "")
-	if len(report.Messages) == 0 {
+	if len(report.Messages) == 0 && !report.Incomplete {
 		o.line("It neither sent nor consumed a message.")
 	}
 	for _, m := range report.Messages {
 		o.message(m)
+	}
+	if len(report.UnsearchedChains) > 0 {
+		o.line("\nThe answer is incomplete: there may be deliveries on the chains %v.", report.UnsearchedChains)
+		o.line("They are silent, or the record of transfers lacks some of their blocks.")
+	} else if report.Incomplete {
+		o.line("\nThe answer is incomplete: the nodes have dropped that block, and its messages are not recorded.")
 	}
 }
 
@@ -167,7 +220,12 @@ func (o *output) message(m api.MessageReport) {
 	if m.Waiting != nil {
 		o.line("  %s", waitText(*m.Waiting))
 	}
-	if len(m.AccessList) > 0 {
+	for _, d := range m.Deliveries {
+		o.line("  Delivered on chain %v, in block %v, by transaction %v", d.ChainID, d.Block, d.Transaction)
+	}
+	if len(m.Deliveries) > 0 {
+		o.line("  To consume it again, declare this access list for %v:", message.Inbox)
+	} else if len(m.AccessList) > 0 {
 		o.line("  To relay it, declare this access list for %v:", message.Inbox)
 	}
 	for _, entry := range m.AccessList {

@@ -22,14 +22,16 @@ func TestTxFollowsALongTransactionPastADeadChain(t *testing.T) {
 	outcome{exitUsage, "not a transaction's hash"}.of(t, with("tx", "901")...)
 
 	n.a.endpoint.Hold(chaintest.Everything)
-	outcome{0, "The transaction stands"}.eventuallyOf(t, with("tx", hash)...)
+	outcome{exitRetry, "The transaction stands"}.eventuallyOf(t, with("tx", hash)...)
+	outcome{exitRetry, "there may be deliveries on the chains [901]"}.eventuallyOf(t, with("tx", "902", hash)...)
 }
 
-func TestTxAndUndoneFailOnceANodeHasDroppedTheUndoneBlock(t *testing.T) {
+func TestTxAndUndoneFailOnceANodeHasDroppedAnUnrecordedBlock(t *testing.T) {
 	n := newNetwork(t)
 	path := n.shortFile(t)
 	with := func(args ...string) []string { return append(args, "--config", path) }
 	background(t, with("serve")...)
+	n.b.endpoint.SpoilTransactions()
 	lost := n.b.Add(chaintest.Emit("hello"))
 	outcome{0, "cross-unsafe"}.eventuallyOf(t, with("why", "902", lost.Hash.Hex())...)
 	n.b.Move(lost.Parent.Child())
@@ -40,4 +42,22 @@ func TestTxAndUndoneFailOnceANodeHasDroppedTheUndoneBlock(t *testing.T) {
 	outcome{exitFailed, `"incomplete":`}.eventuallyOf(t, with("undone", "1", "--json")...)
 	outcome{exitRetry, "the answer is incomplete"}.eventuallyOf(t, with("tx", lost.Hash.Hex())...)
 	outcome{exitRetry, `"incomplete":`}.eventuallyOf(t, with("tx", lost.Hash.Hex(), "--json")...)
+}
+
+func TestTxWaitsForALevelAndFollowsATransferUntilItIsUndone(t *testing.T) {
+	n := newNetwork(t)
+	path := n.shortFile(t)
+	with := func(args ...string) []string { return append(args, "--config", path) }
+	background(t, with("serve")...)
+	source := n.a.Add(chaintest.Emit("hello"))
+	delivery := n.b.Add(chaintest.Consume(source.Message(0)))
+	sent, delivered := source.Hash.Hex(), delivery.Hash.Hex()
+	outcome{0, "by transaction " + delivered}.eventuallyOf(t, with("tx", sent, "--wait-for", "cross-unsafe")...)
+	tooHigh := with("tx", "901", sent, "--wait-for", "cross-safe", "--timeout", "1s")
+	outcome{exitRetry, "It did not become cross-safe in time"}.eventuallyOf(t, tooHigh...)
+	outcome{exitUsage, "safest"}.of(t, with("tx", sent, "--wait-for", "safest")...)
+
+	n.b.Move(delivery.Parent.Child())
+	outcome{exitInvalid, "UNDONE"}.eventuallyOf(t, with("tx", "902", delivered, "--wait-for", "finalized")...)
+	outcome{0, "To relay it"}.eventuallyOf(t, with("tx", "901", sent)...)
 }

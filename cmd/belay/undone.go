@@ -10,15 +10,15 @@ import (
 	"github.com/meridian-network/belay/client"
 )
 
-var errIncomplete = errors.New("the answer is incomplete: the chains' nodes, or Belay, no longer have some of the replaced blocks")
+var errIncomplete = errors.New("the answer is incomplete: some of the replaced blocks are not recorded, and their nodes have dropped them")
 
 func undoneCommand() *cobra.Command {
 	return patient(asking(&cobra.Command{
 		Use:   "undone NOTICE",
 		Short: "List the transactions that a notice undid",
 		Long: `List the transactions that a notice undid, and name the one that held a forgery.
-That works for as long as the chains' nodes serve the replaced blocks.
-After that it lists what it can, says that the answer is incomplete, and fails.
+They come from the record of transfers, or else from the chains' nodes. If neither
+has a block, it lists what it can, says that the answer is incomplete, and fails.
 
 A chain may since have included a transaction again: "belay tx" says.`,
 		Example: "  belay undone 42",
@@ -50,7 +50,7 @@ func (o *output) undone(page api.UndonePage) {
 	}
 	for _, b := range page.Blocks {
 		if b.Unavailable > 0 {
-			o.line("chain %v blocks %d..%d: its nodes no longer serve block %v", b.ChainID, b.Block.Number+1-uint64(b.Unavailable), b.Block.Number, b.Block)
+			o.line("chain %v blocks %d..%d: not recorded, and its nodes no longer serve block %v", b.ChainID, b.Block.Number+1-uint64(b.Unavailable), b.Block.Number, b.Block)
 		} else if len(b.Transactions) == 0 {
 			o.line("%s  no transactions", o.chainBlockText(b.ChainBlock))
 		}

@@ -186,6 +186,8 @@ func (p *problems) tuning(t Tuning) {
 	p.require(t.ElectionTimeout == 0 || t.ElectionTimeout >= minElection && t.ElectionTimeout <= maxElection,
 		"tuning.election_timeout", "want %v to %v, not %v", minElection, maxElection, t.ElectionTimeout)
 	p.require(t.IndexBudgetMB > 0 && t.IndexBudgetMB < 1<<40, "tuning.index_budget_mb", "%d is out of range", t.IndexBudgetMB)
+	p.require(t.TransfersBudgetMB >= 16 && t.TransfersBudgetMB < 1<<40,
+		"tuning.transfers_budget_mb", "%d is out of range; the least is 16", t.TransfersBudgetMB)
 	for field, limit := range map[string]int64{
 		"max_block_logs":          t.MaxBlockLogs,
 		"client_reads_per_second": t.ClientReadsPerSecond, "client_read_mb_per_second": t.ClientReadMBPerSecond,

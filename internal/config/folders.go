@@ -15,3 +15,6 @@ func (c *Config) MemoryPath() string {
 	}
 	return filepath.Join(c.MemoryDir, filepath.Base(c.Path))
 }
+
+// TransfersDir is the folder of the record of transfers.
+func (c *Config) TransfersDir() string { return filepath.Join(c.DataDir, "transfers") }

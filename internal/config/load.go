@@ -164,6 +164,7 @@ func (c *Config) fillDefaults() {
 	fill(&c.Listen.Peer, cmp.Or(own.Peer, loopback(PeerPort)))
 	fill(&c.Network.ExpiryWindow, message.DefaultExpiryWindowSeconds*time.Second)
 	fill(&c.Tuning.IndexBudgetMB, 64<<10)
+	fill(&c.Tuning.TransfersBudgetMB, 4<<10)
 	fill(&c.Tuning.HeadPollsPerSecond, 500)
 }
 

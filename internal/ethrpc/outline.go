@@ -2,10 +2,10 @@ package ethrpc
 
 import "github.com/ethereum/go-ethereum/common"
 
-// A block's [Logs] have Payloads only if they are at most MaxPayloads, and its receipts are at most about 1.5 MB.
+// A block's [Logs] have Payloads only if they are at most MaxPayloads, and its receipts are at most about a megabyte.
 const (
 	MaxPayloads      = 2048
-	maxPayloadSlices = 24
+	maxPayloadSlices = 16
 )
 
 // Payload is the message that a log sends or consumes, less its position.

@@ -13,6 +13,7 @@ import (
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/transfers"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -22,9 +23,12 @@ type Explainer struct {
 	Replica    *cluster.Replica
 	Quorum     *quorum.Access
 	Checker    *check.Checker
+	Transfers  *transfers.Record
 
 	sources atomic.Pointer[Sources]
-	tallies tallies
+	// These count the questions about transactions that are under way.
+	publicWaiters, keyedWaiters atomic.Int64
+	tallies                     tallies
 }
 
 // Sources is what an [Explainer] needs of the chains.

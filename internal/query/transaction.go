@@ -19,6 +19,7 @@ import (
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/transfers"
 	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
 )
@@ -66,66 +67,78 @@ func (e *Explainer) nodesOf(i int) (*ethrpc.Chain, error) {
 	return nil, quorum.ErrNoQuorum
 }
 
-// Transaction reports on the messages that a transaction sent or consumed, less the first skip.
-// Nothing is indexed by transaction, so the chain's nodes are asked where it is.
-func (e *Explainer) Transaction(ctx context.Context, chain message.ChainID, hash common.Hash, skip uint64) (api.TransactionReport, error) {
-	report := api.TransactionReport{ChainID: chain, Hash: hash, Standing: api.Unknown, Messages: []api.MessageReport{}}
+// transaction reports on the messages that a transaction sent or consumed, less the first skip. Only undone blocks are
+// indexed by transaction, so the chain's nodes are asked where it is.
+func (e *Explainer) transaction(ctx context.Context, chain message.ChainID, hash common.Hash, skip uint64) (api.TransactionReport, error) {
+	unknown := api.TransactionReport{ChainID: chain, Hash: hash, Standing: api.Unknown, Messages: []api.MessageReport{}}
 	snapshot, i, err := e.Quorum.ReadChain(ctx, chain)
 	if err != nil {
-		return report, err
+		return unknown, err
 	}
 	nodes, err := e.nodesOf(i)
 	if err != nil {
-		return report, err
+		return unknown, err
 	}
-	undone := snapshot.Chain(i).Undone()
-	var found located
-	if err := lookUpFor(ctx, func(ctx context.Context) (err error) {
-		found, err = findTransaction(ctx, nodes, hash, skip, undone)
-		return lookupError(chain, err)
-	}); err != nil {
-		return report, err
+	at := transfers.Moment{State: snapshot.State, Index: snapshot.Index}
+	found, err := (&search{e.Transfers, nodes, at, i, hash, skip}).run(ctx)
+	var deliveries *delivered
+	if err == nil && !found.partial {
+		deliveries, err = e.findDeliveries(ctx, at, found.receipt.Logs)
 	}
-	state := snapshot.State
+	if err != nil {
+		return unknown, err
+	}
+	report, state := unknown, snapshot.State
 	if !e.inquire(ctx, func(q *inquiry) {
-		if state, err = q.State, nil; found.header.Hash != (common.Hash{}) {
+		if report, state, err = unknown, q.State, nil; found.header.Hash != (common.Hash{}) {
 			err = q.explainTransaction(i, found, &report)
 		}
 		if err == nil && report.Standing != api.Live {
-			err = q.knowsAllBlocks(i)
+			err = q.knowsAllBlocks(i, q.Hears)
+		} else if err == nil && deliveries != nil {
+			q.addDeliveries(deliveries, &report)
 		}
 	}) {
-		return report, quorum.ErrNoQuorum
+		return unknown, quorum.ErrNoQuorum
 	}
 	if err == nil && report.Standing != api.Live {
 		err = lookUpFor(ctx, func(ctx context.Context) error { return confirmNotLive(ctx, nodes, state.Chain(i), hash, found.named) })
 	}
-	report.Unsearched, report.Logs = hexutil.Uint64(found.unsearched), hexutil.Uint64(found.receipt.Count)
-	report.Incomplete = report.Block == nil && (found.unsearched > 0 || forgetsUndoneBlocks(state, i))
 	if next := skip + uint64(len(found.receipt.Logs)); next < found.receipt.Count {
 		report.Next = hexutil.Uint64(next)
+	}
+	if report.Block == nil {
+		report.Unsearched = hexutil.Uint64(found.unsearched)
+		fellSince := state.Chain(i).LastNotice() != snapshot.Chain(i).LastNotice()
+		report.Incomplete = found.unsearched > 0 || e.forgetsUndoneBlocks(state, i)
+		if err == nil && (fellSince || (found.unsearched > 0 && found.collecting)) {
+			err = errCollecting
+		}
 	}
 	return report, err
 }
 
-// forgetsUndoneBlocks reports whether a notice may have undone a block of a chain that the state no longer has.
-func forgetsUndoneBlocks(state *safety.State, i int) bool {
+var errCollecting = &api.Error{Code: api.CodeRetry, Message: "the transactions of undone blocks are still being recorded"}
+
+// forgetsUndoneBlocks reports whether a notice may have undone a block of a chain that neither the state nor the record has.
+func (e *Explainer) forgetsUndoneBlocks(state *safety.State, i int) bool {
 	notices, allKept := state.Notices(0)
 	c := state.Chain(i)
 	forgotten := func(f api.Fall) bool {
-		return f.ChainID == c.ID() && f.FirstReplaced != nil && c.UndoneBy(*f.FirstReplaced) == 0 && !c.Has(*f.FirstReplaced)
+		replaced := f.ChainID == c.ID() && f.FirstReplaced != nil
+		return replaced && c.UndoneBy(*f.FirstReplaced) == 0 && !c.Has(*f.FirstReplaced) && !e.Transfers.HasFall(f)
 	}
 	return !allKept || slices.ContainsFunc(notices, func(n api.Notice) bool { return slices.ContainsFunc(n.Chains, forgotten) })
 }
 
 // knowsAllBlocks fails if a chain may have live blocks that the agreed state lacks, beyond the few by which it trails nodes that are heard.
-func (q *inquiry) knowsAllBlocks(i int) error {
+func (q *inquiry) knowsAllBlocks(i int, hears func(chain int) bool) error {
 	switch c := q.State.Chain(i); {
 	case c.Behind():
 		return quorum.ErrCatchingUp
 	case c.Pending():
 		return &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("chain %s has posted blocks that are yet to be recorded, and may hold that transaction", c.ID())}
-	case !c.Abandoned() && !q.Hears(i): // Frozen nodes answer, and have the agreed head, for it stopped with them.
+	case !c.Abandoned() && !hears(i): // Frozen nodes answer, and have the agreed head, for it stopped with them.
 		return &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("chain %s is silent, and may have put that transaction in a newer block", c.ID())}
 	}
 	return nil
@@ -153,68 +166,6 @@ func confirmNotLive(ctx context.Context, nodes *ethrpc.Chain, c safety.Chain, ha
 	}
 }
 
-// located is a transaction in its block. The header is zero if it was not found.
-type located struct {
-	// named is the block that the nodes have it in, or zero if it is not on their branch.
-	named      common.Hash
-	header     ethrpc.Header
-	receipt    ethrpc.Receipt
-	unsearched int
-}
-
-// findTransaction looks on the nodes' branch, and then in the blocks that have left it. A node finds
-// a transaction by its hash only on its branch, but for a while it still serves the others by theirs.
-func findTransaction(ctx context.Context, nodes *ethrpc.Chain, hash common.Hash, skip uint64, undone []api.Block) (located, error) {
-	block, err := nodes.BlockOf(ctx, hash)
-	if err != nil && !errors.Is(err, ethrpc.ErrNotFound) {
-		return located{}, err
-	}
-	// Unless the later reads wait for the ration, an eager client spends all of it on that first one.
-	for waited := time.Duration(0); ; waited += rationPause {
-		found, err := readTransaction(ctx, nodes, hash, skip, block, undone)
-		if !errors.Is(err, ethrpc.ErrRationed) || waited >= rationPatience || !sleep.For(ctx, rationPause) {
-			found.named = block
-			return found, err
-		}
-	}
-}
-
-// readTransaction reads a transaction's receipt from its block or, if that is zero, from whichever undone block has it.
-func readTransaction(ctx context.Context, nodes *ethrpc.Chain, hash common.Hash, skip uint64, block common.Hash, undone []api.Block) (found located, err error) {
-	if block == (common.Hash{}) {
-		if block, found.unsearched, err = searchBlocks(ctx, nodes, hash, undone); block == (common.Hash{}) {
-			return found, err
-		}
-	}
-	hashes, err := nodes.Transactions(ctx, block)
-	index := slices.Index(hashes, hash)
-	if index < 0 {
-		return found, errors.Join(err, ethrpc.ErrBadReply)
-	}
-	if found.header, err = nodes.Header(ctx, block); err == nil {
-		found.receipt, err = nodes.Receipt(ctx, found.header, index, skip)
-	}
-	return found, err
-}
-
-// searchBlocks returns the first block that holds a transaction, or else how many blocks it could not look in.
-func searchBlocks(ctx context.Context, nodes *ethrpc.Chain, hash common.Hash, blocks []api.Block) (block common.Hash, unsearched int, err error) {
-	unsearched = len(blocks)
-	for k, transactions := 0, 0; k < min(len(blocks), maxSearchedBlocks) && transactions < maxSearchedTransactions; k++ {
-		switch hashes, err := nodes.TransactionsOrPass(ctx, blocks[k].Hash); {
-		case errors.Is(err, ethrpc.ErrNotFound):
-		case err != nil:
-			return common.Hash{}, 0, err
-		case slices.Contains(hashes, hash):
-			return blocks[k].Hash, 0, nil
-		default:
-			transactions += len(hashes)
-			unsearched--
-		}
-	}
-	return common.Hash{}, unsearched, nil
-}
-
 // explainTransaction says where a transaction's block and messages stand, all in one state.
 func (q *inquiry) explainTransaction(i int, found located, report *api.TransactionReport) error {
 	block, err := q.explain(i, found.header.Block())
@@ -222,12 +173,22 @@ func (q *inquiry) explainTransaction(i int, found located, report *api.Transacti
 		return err
 	}
 	block.ParentHash, block.Timestamp = found.header.Parent, hexutil.Uint64(found.header.Time)
-	report.Block, report.Standing, report.Messages = &block, block.Standing, report.Messages[:0]
+	forgotten := block.Standing == api.Unknown && block.Block.Number <= q.State.Chain(i).Height(api.Finalized)
+	if f := found.fate; forgotten && f != nil {
+		block.Standing, block.Cause, block.Notice = f.Standing, f.Cause, hexutil.Uint64(f.Notice)
+	}
+	report.Block, report.Standing, report.Incomplete = &block, block.Standing, found.partial
+	report.Logs = hexutil.Uint64(found.receipt.Count)
 	for _, log := range found.receipt.Logs {
 		var m api.MessageReport
 		switch {
 		case log.Malformed:
 			m = api.MessageReport{Role: api.Consumed, Standing: api.InvalidBlock, Reason: api.ReasonMalformed}
+		case found.partial && log.Consumes:
+			m = api.MessageReport{Role: api.Consumed, Standing: api.Unknown}
+		case found.partial:
+			m = explainSent(log.Message, &block)
+			m.Message, m.AccessList = nil, nil
 		case log.Consumes:
 			m = q.explainConsumed(log.Message, &block)
 		default:
@@ -241,6 +202,7 @@ func (q *inquiry) explainTransaction(i int, found located, report *api.Transacti
 
 func explainSent(m message.Message, in *api.BlockReport) api.MessageReport {
 	report := api.MessageReport{Role: api.Sent, Message: &m, Standing: in.Standing, Level: in.Level, Waiting: in.Waiting, Notice: in.Notice}
+	report.Deliveries = []api.Delivery{}
 	if in.Standing == api.Live {
 		report.AccessList = message.AccessList(m.Claim())
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -12,6 +13,7 @@ import (
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/transfers"
 )
 
 // The bounds of a page of undone transactions.
@@ -21,7 +23,7 @@ const (
 )
 
 // Undone lists a page of the transactions that a notice undid. It follows parent links down from
-// each chain's last replaced block, so it needs only the notice, and nodes that still serve the blocks.
+// each chain's last replaced block, in the record of transfers or else on the nodes.
 func (e *Explainer) Undone(ctx context.Context, number uint64, cursor *api.UndoneCursor) (page api.UndonePage, err error) {
 	snapshot, err := e.Quorum.Read(ctx)
 	if err != nil {
@@ -31,10 +33,22 @@ func (e *Explainer) Undone(ctx context.Context, number uint64, cursor *api.Undon
 	if number == 0 || !kept || len(notices) == 0 {
 		return page, rpc.Refused("there is no notice %d; those from %d to %d are kept", number, snapshot.OldestNotice(), snapshot.LatestNotice())
 	}
+	at := transfers.Moment{State: snapshot.State, Index: snapshot.Index}
+	var collecting bool
+	awaitRecord(ctx, func() bool {
+		collecting = slices.ContainsFunc(notices[0].Chains, func(f api.Fall) bool {
+			i, known := snapshot.IndexOf(f.ChainID)
+			return known && e.Transfers.Collecting(i, at)
+		})
+		return collecting && cursor == nil
+	})
 	err = lookUpFor(ctx, func(ctx context.Context) (err error) {
 		page, err = e.undonePage(ctx, snapshot, notices[0], cursor)
 		return err
 	})
+	if err == nil && page.Incomplete && collecting && time.Since(notices[0].Time) < transfers.MaxCollecting {
+		err = errCollecting
+	}
 	return page, err
 }
 
@@ -79,20 +93,15 @@ func (e *Explainer) listUndone(ctx context.Context, snapshot *cluster.Snapshot, 
 	if k < 0 {
 		return listed, nil, rpc.Refused("the cursor is not of that notice")
 	}
-	i, _ := snapshot.IndexOf(at.ChainID)
-	nodes, err := e.nodesOf(i)
-	if err != nil {
-		return listed, nil, err
-	}
-	var header ethrpc.Header
-	hashes, err := nodes.Transactions(ctx, at.Block.Hash)
-	if err == nil {
-		header, err = nodes.Header(ctx, at.Block.Hash)
-	} else if errors.Is(err, ethrpc.ErrNotFound) {
-		listed.Unavailable = hexutil.Uint64(at.Block.Number - falls[k].FirstReplaced.Number + 1)
-		return listed, firstOf(falls[k+1:]), nil
-	}
-	if err != nil {
+	hashes, parent, err := e.transactionsOf(ctx, snapshot, at.ChainBlock)
+	if errors.Is(err, ethrpc.ErrNotFound) {
+		i, _ := snapshot.IndexOf(at.ChainID)
+		below, known := snapshot.Chain(i).ParentOf(at.Block)
+		if listed.Unavailable, parent = 1, below.Hash; !known {
+			listed.Unavailable = hexutil.Uint64(at.Block.Number - falls[k].FirstReplaced.Number + 1)
+			return listed, firstOf(falls[k+1:]), nil
+		}
+	} else if err != nil {
 		return listed, nil, lookupError(at.ChainID, err)
 	}
 	rest := hashes[min(uint64(at.Skip), uint64(len(hashes))):]
@@ -101,11 +110,30 @@ func (e *Explainer) listUndone(ctx context.Context, snapshot *cluster.Snapshot, 
 	case len(rest) > room:
 		at.Skip += hexutil.Uint64(room)
 	case at.Block.Number > falls[k].FirstReplaced.Number:
-		at.Block, at.Skip = api.Block{Number: at.Block.Number - 1, Hash: header.Parent}, 0
+		at.Block, at.Skip = api.Block{Number: at.Block.Number - 1, Hash: parent}, 0
 	default:
 		return listed, firstOf(falls[k+1:]), nil
 	}
 	return listed, &at, nil
+}
+
+// transactionsOf returns the hashes of a block's transactions, and of its parent.
+func (e *Explainer) transactionsOf(
+	ctx context.Context, snapshot *cluster.Snapshot, b api.ChainBlock,
+) (hashes []common.Hash, parent common.Hash, err error) {
+	if contents := e.Transfers.Contents(b); contents != nil {
+		return contents.Transactions(), contents.Parent, nil
+	}
+	i, _ := snapshot.IndexOf(b.ChainID)
+	nodes, err := e.nodesOf(i)
+	if err != nil {
+		return nil, parent, err
+	}
+	if hashes, err = nodes.Transactions(ctx, b.Block.Hash); err != nil {
+		return nil, parent, err
+	}
+	header, err := nodes.Header(ctx, b.Block.Hash)
+	return hashes, header.Parent, err
 }
 
 var errForgeryLost = errors.New("the block with the wrong message is forgotten, or no longer served")
@@ -116,13 +144,22 @@ func (e *Explainer) forgeryOf(ctx context.Context, snapshot *cluster.Snapshot, n
 		return nil, nil
 	}
 	i, _ := snapshot.IndexOf(notice.Fault.ChainID)
-	if snapshot.Chain(i).UndoneBy(notice.Fault.Block) == 0 {
-		return nil, errForgeryLost
-	}
 	log, refuted := snapshot.Chain(i).RefutedLog(notice.Fault.Block)
+	if snapshot.Chain(i).UndoneBy(notice.Fault.Block) == 0 {
+		fate := e.Transfers.Fate(notice.Fault)
+		if fate == nil {
+			return nil, errForgeryLost
+		}
+		log, refuted = fate.RefutedLog, fate.Refuted
+	}
 	nodes, err := e.nodesOf(i)
 	if !refuted || err != nil {
 		return nil, err
+	}
+	if contents := e.Transfers.Contents(notice.Fault); contents != nil {
+		if hash, known := contents.Emitter(log); known {
+			return &api.Forgery{ChainBlock: notice.Fault, Transaction: hash, LogIndex: hexutil.Uint64(log)}, nil
+		}
 	}
 	if _, err := nodes.Transactions(ctx, notice.Fault.Block.Hash); errors.Is(err, ethrpc.ErrNotFound) {
 		return nil, errForgeryLost

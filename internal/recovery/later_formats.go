@@ -12,6 +12,7 @@ import (
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/notes"
+	"github.com/meridian-network/belay/internal/transfers"
 )
 
 // A validator or a command looks at all that it has stored before it changes any of it, and stops at a later format.
@@ -19,9 +20,11 @@ import (
 
 const archiveCheckTimeout, archiveCheckPace = 30 * time.Second, 5 * time.Second
 
-// checkFiles fails if a later release has written a validator's log index, or any of its side files.
+// checkFiles fails if a later release has written a validator's log index, its record of transfers,
+// or any of its side files.
 func checkFiles(cfg *config.Config) error {
-	return errors.Join(notes.Of(cfg).CheckFormat(), logindex.CheckFormat(cfg.IndexDir()))
+	return errors.Join(notes.Of(cfg).CheckFormat(), logindex.CheckFormat(cfg.IndexDir()),
+		transfers.CheckFormat(cfg.TransfersDir()))
 }
 
 // CheckArchive fails if a later release has written the archive. The store may be down, so the validator starts

@@ -123,10 +123,21 @@ methods:
     params:
       - $ref: "#/components/contentDescriptors/chainID"
       - { name: hash, required: true, schema: { $ref: "#/components/schemas/Hash" } }
-      - { name: skip, description: How many messages to leave out., schema: { $ref: "#/components/schemas/Quantity" } }
+      - name: options
+        description: A quantity is short for options with only that skip.
+        schema:
+          anyOf:
+            - $ref: "#/components/schemas/Quantity"
+            - type: object
+              properties:
+                skip: { $ref: "#/components/schemas/Quantity" }
+                minLevel: { $ref: "#/components/schemas/Level" }
+                wait:
+                  description: How many milliseconds to wait for minLevel, or for the transaction to be undone. At most 30,000 count.
+                  anyOf: [{ type: integer, minimum: 0 }, { $ref: "#/components/schemas/Quantity" }]
     result: { name: report, schema: { $ref: "#/components/schemas/TransactionReport" } }
   - name: belay_undone
-    summary: A page of the transactions that a notice undid, for as long as the nodes serve its blocks.
+    summary: A page of the transactions that a notice undid.
     paramStructure: by-position
     params:
       - { name: notice, required: true, schema: { $ref: "#/components/schemas/Quantity" } }
@@ -916,9 +927,19 @@ components:
               notice: { $ref: "#/components/schemas/Quantity" }
               reason: { type: string, description: What a check gives for a consumed message that is not valid. }
               accessList: { type: array, items: { $ref: "#/components/schemas/Hash" } }
+              deliveries:
+                description: The transactions that consumed a sent message, and still stand.
+                type: array
+                items:
+                  type: object
+                  properties:
+                    chainID: { $ref: "#/components/schemas/ChainID" }
+                    transaction: { $ref: "#/components/schemas/Hash" }
+                    block: { $ref: "#/components/schemas/Block" }
         next: { $ref: "#/components/schemas/Quantity" }
+        unsearchedChains: { type: array, items: { $ref: "#/components/schemas/ChainID" } }
         unsearched: { $ref: "#/components/schemas/Quantity" }
-        incomplete: { type: boolean, description: "It was not found, and may have been undone all the same." }
+        incomplete: { type: boolean, description: "It lacks deliveries or messages, or it was not found and may have been undone." }
     UndoneCursor:
       type: object
       properties:

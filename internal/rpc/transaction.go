@@ -1,7 +1,9 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -13,11 +15,20 @@ import (
 func (s *Server) transaction(ctx context.Context, params Params) (any, error) {
 	var chain message.ChainID
 	var hash common.Hash
-	var skip hexutil.Uint64
-	if err := params.Decode(2, &chain, &hash, &skip); err != nil {
+	var last json.RawMessage
+	if err := params.Decode(2, &chain, &hash, &last); err != nil {
 		return nil, err
 	}
-	return s.backend.Transaction(ctx, chain, hash, uint64(skip))
+	// A quantity is short for options with only that skip.
+	var asked api.TransactionOptions
+	var target any = &asked.Skip
+	if bytes.HasPrefix(last, []byte("{")) {
+		target = &asked
+	}
+	if err := params.Decode(2, &chain, &hash, target); err != nil {
+		return nil, err
+	}
+	return s.backend.Transaction(ctx, chain, hash, asked)
 }
 
 func (s *Server) undone(ctx context.Context, params Params) (any, error) {

@@ -58,7 +58,7 @@ func takeNoMoreThanThePublicsCores(t *testing.T, call string) {
 }
 
 // Transaction takes as long, to read from a node.
-func (b *laborious) Transaction(ctx context.Context, _ message.ChainID, _ common.Hash, _ uint64) (api.TransactionReport, error) {
+func (b *laborious) Transaction(ctx context.Context, _ message.ChainID, _ common.Hash, _ api.TransactionOptions) (api.TransactionReport, error) {
 	return api.TransactionReport{}, admit.Lookup(ctx, func() { _, _ = b.Exposure(ctx, message.ChainID{}, 0) })
 }
 

@@ -38,6 +38,14 @@ func (v Chain) ParentOf(b api.Block) (parent api.Block, known bool) {
 	return api.Block{Number: b.Number - 1, Hash: gone.Parent}, true
 }
 
+// LogsOfGone counts the logs of a block that is gone. It is 0 unless the block was digested.
+func (v Chain) LogsOfGone(b api.Block) uint64 {
+	if gone := v.c.findGone(b); gone != nil {
+		return gone.Logs
+	}
+	return 0
+}
+
 // RefutedLog returns the log whose message made a block invalid, if that is why it is, and it is still remembered.
 func (v Chain) RefutedLog(b api.Block) (log uint32, refuted bool) {
 	f := v.c.fateOf(b)

@@ -108,6 +108,13 @@ func (e *Endpoint) Tamper(calls Calls, change func(reply string) string) {
 	e.replaceFault(&fault{calls: calls, tamper: change, over: make(chan struct{})})
 }
 
+// SpoilTransactions makes each block's list of transactions unreadable until the fault ends. Its header stays sound.
+func (e *Endpoint) SpoilTransactions() {
+	e.Tamper("eth_getBlockByHash", func(reply string) string {
+		return strings.Replace(reply, `"transactions":[`, `"transactions":[0,`, 1)
+	})
+}
+
 // Heal ends what Hold or Tamper began.
 func (e *Endpoint) Heal() { e.replaceFault(nil) }
 

@@ -8,7 +8,7 @@
 //
 //	Abandon, Access, Anchor, Announcement, Archive, Batch, Cascade, Check, Conflict, Declaration, Derived,
 //	Diagnosis, Digest, Disk, Forgery, Halt, Isolation, LowHead, Member, Node, Notice, OPStack, Report,
-//	Restore, Rollback, Route, Settlement, Takeover, Upgrade
+//	Restore, Rollback, Route, Settlement, Takeover, Transfer, Upgrade
 //
 // The files harness_*_test.go hold what several files use. Stories in *_timed_test.go run with `make attacks`,
 // and those of Isolation with `make floods`.

@@ -137,18 +137,20 @@ func TestReport_ATransactionHasNoLevelThatItsBlockLacks(t *testing.T) {
 
 func TestReport_ASearchOutlastsTheRationAndSaysWhatItCouldNotRead(t *testing.T) {
 	n, v := alone(t)
+	v.endpoints[n.A].SpoilTransactions()
 	blocks := grow(n.A, 45)
 	v.shows("cross-unsafe", blocks...)
 	replace(blocks[0])
 	v.told("rollback A1: A0")
 	n.A.Forget(blocks[1])
+	v.endpoints[n.A].Heal()
 	v.followsTransaction(blocks[0], "rolled-back; sent rolled-back by 1")
 	v.followsTransaction(blocks[1], "unknown, 1 unsearched")
 	var want []string
 	for _, b := range slices.Backward(blocks[2:]) {
 		want = append(want, b.String())
 	}
-	v.undid(1, strings.Join(want, " ")+" (2 unavailable)")
+	v.undid(1, strings.Join(want, " ")+" (1 unavailable) A1")
 }
 
 func TestReport_ANoticeNamesTheTransactionThatHeldAForgery(t *testing.T) {
@@ -166,13 +168,13 @@ func TestReport_ANoticeNamesTheTransactionThatHeldAForgery(t *testing.T) {
 func TestReport_ALargeUndoneBlockGoesOnInTheNextPage(t *testing.T) {
 	const transactions = 2500
 	n, v := alone(t)
-	b := n.A.Add(hello)
-	v.shows("cross-unsafe", b)
-	replace(b)
-	v.told("rollback A1: A0")
+	b := n.A.Head().Child(hello)
 	v.endpoints[n.A].Tamper(chaintest.Calls(b.Hash.Hex()), func(reply string) string {
 		return strings.Replace(reply, `"transactions":[`, `"transactions":[`+strings.Repeat(`"`+b.Hash.Hex()+`",`, transactions-1), 1)
 	})
+	v.shows("cross-unsafe", n.A.Move(b))
+	replace(b)
+	v.told("rollback A1: A0")
 	if page, err := v.client.Undone(t.Context(), 1, nil); err == nil && len(page.Blocks[0].Transactions) != 1000 {
 		t.Errorf("a page has %d transactions", len(page.Blocks[0].Transactions))
 	}
@@ -351,6 +353,7 @@ func TestReport_ATransactionOfAForgottenBlockGetsAnIncompleteAnswer(t *testing.T
 		})
 		return report
 	}
+	v.endpoints[n.A].SpoilTransactions()
 	forger := n.A.Add(consume(forged(n.B.Add(hello).Message(0))))
 	v.shows("invalid", forger)
 	replace(forger)

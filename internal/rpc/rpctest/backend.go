@@ -232,7 +232,7 @@ func (b *Backend) Block(_ context.Context, chain message.ChainID, number *uint64
 }
 
 // Transaction implements [rpc.Backend]. Every transaction consumed a message that was rolled back, and sent one.
-func (b *Backend) Transaction(_ context.Context, chain message.ChainID, hash common.Hash, skip uint64) (api.TransactionReport, error) {
+func (b *Backend) Transaction(_ context.Context, chain message.ChainID, hash common.Hash, asked api.TransactionOptions) (api.TransactionReport, error) {
 	var m message.Message
 	m.Identifier.Position = message.Position{ChainID: chain, BlockNumber: 7, Timestamp: 14, LogIndex: 1}
 	waiting := &api.Wait{For: api.NeedPosting, ChainID: chain, Number: 7}
@@ -240,8 +240,9 @@ func (b *Backend) Transaction(_ context.Context, chain message.ChainID, hash com
 		{Role: api.Consumed, Message: &m, Standing: api.RolledBack, Reason: api.ReasonRolledBack, Notice: 2},
 		{LogIndex: 1, Role: api.Sent, Message: &m, Standing: api.Live, Level: api.CrossUnsafe, Waiting: waiting, AccessList: message.AccessList(m.Claim())},
 	}
-	block := api.BlockReport{ChainID: chain, Block: *Block(7), Standing: api.Live, Level: api.CrossUnsafe, Waiting: waiting}
-	return api.TransactionReport{ChainID: chain, Hash: hash, Standing: api.Live, Block: &block, Logs: 2, Messages: messages[min(skip, 2):]}, nil
+	messages[1].Deliveries = []api.Delivery{{ChainID: chain, Transaction: common.Hash{0x7b}, Block: *Block(8)}}
+	block := api.BlockReport{ChainID: chain, Block: *Block(7), Standing: api.Live, Level: max(api.CrossUnsafe, asked.MinLevel), Waiting: waiting}
+	return api.TransactionReport{ChainID: chain, Hash: hash, Standing: api.Live, Block: &block, Logs: 2, Messages: messages[min(asked.Skip, 2):]}, nil
 }
 
 // Undone implements [rpc.Backend]. Every notice has two pages.

@@ -28,7 +28,7 @@ export async function search(quest, status) {
 
 export function drawTransaction({ quest }) {
   draw(byID("messages"), [quest?.hash, quest?.found], () => {
-    if (!quest) return h("p.soft", "Was a transfer undone? Give its transaction's hash.");
+    if (!quest) return h("p.soft", "Was a transfer delivered, or undone? Give its transaction's hash.");
     if (!quest.found) return h("p.soft", "Searching…");
     const { report, problem, unsearched, incomplete } = quest.found;
     if (problem) return h("p.bad", `⚠ ${problem}`);
@@ -41,8 +41,11 @@ export function drawTransaction({ quest }) {
       h("div.standing", standing(report.block)),
       h("p", "It is in ", chainBlockLink(report.block), "."),
       report.block.waiting && h("p", wait(report.block.waiting, report.chainID, report.block.block)),
-      report.messages.length === 0 && h("p.soft", "It neither sent nor consumed a message."),
+      report.messages.length === 0 && !report.incomplete && h("p.soft", "It neither sent nor consumed a message."),
       h("div.list", report.messages.map(message)),
+      report.incomplete && h("p.bad", "⚠ This is incomplete: ", report.unsearchedChains
+        ? `there may be deliveries on chain ${report.unsearchedChains.map((chain) => label(chain)).join(", ")}.`
+        : "the nodes have dropped that block, and its messages are not recorded."),
       report.next && h("p.soft", `These are ${report.messages.length} of ${Number(report.logs)}. `, h("code", "belay tx"), " shows all."),
     ];
   });
@@ -62,5 +65,7 @@ function message(m) {
       `log ${Number(from.logIndex)} of chain ${label(from.chainID)}, block ${Number(from.blockNumber)}`) : "a message"),
     h("div.state", standing(m)),
     from && m.waiting && h("div.soft", wait(m.waiting, from.chainID, { number: from.blockNumber })),
+    m.deliveries?.map((d) => h("div.delivery", "Delivered in ", chainBlockLink(d), " by ", h("code", d.transaction))),
+    m.status === "live" && m.deliveries?.length === 0 && h("div.soft", "No delivery was found."),
     m.accessList && h("details", h("summary", "Access list, for a relayer"), m.accessList.map((entry) => h("div", h("code", entry)))));
 }

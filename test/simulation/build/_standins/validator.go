@@ -89,3 +89,6 @@ func (v *Validator) HasArchived(chain message.ChainID) bool {
 func (v *Validator) keepAdmins(context.Context, *rpc.Server, [32]byte) func() error {
 	return func() error { return nil }
 }
+
+// No promise rests on the record of transfers, and its store needs real files.
+func (v *Validator) keepTransfers(context.Context) {}

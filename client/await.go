@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+)
+
+const (
+	// transactionHold is how long one validator is asked to wait. So one that stops costs that, and the timeout.
+	transactionHold = 10 * time.Second
+	// transactionPause parts two requests, even if nobody will hold them.
+	transactionPause = 500 * time.Millisecond
+)
+
+// AwaitTransaction returns a transaction's report once it has reached a level, or has been undone: its Standing says
+// which. It waits for a transaction that is in no block yet, and through the loss of validators. If ctx ends first, it
+// returns the last report that it got, if any, with an error.
+func (c *Client) AwaitTransaction(
+	ctx context.Context, chain message.ChainID, hash common.Hash, level api.Level,
+) (api.TransactionReport, error) {
+	report, err := c.Transaction(ctx, chain, hash, 0)
+	options := api.TransactionOptions{MinLevel: level, WaitMS: api.Milliseconds(transactionHold.Milliseconds())}
+	body, badLevel := encodeRequest("belay_transaction", chain, hash, options)
+	if badLevel != nil {
+		return report, badLevel
+	}
+	// Each validator has a turn, as one may be unable to vouch for a level that another can.
+	for turn, order := 0, c.router.trustedFirst(); !definite(err) && (err != nil || !report.Settles(level)); turn++ {
+		pause, held := time.After(transactionPause), make(chan returned, 1)
+		go func() {
+			v := order[turn%len(order)]
+			held <- v.callThrough(v.waits, transactionHold+c.options.Timeout, body)
+		}()
+		var next api.TransactionReport
+		select {
+		case got := <-held:
+			if err = got.into(&next); err == nil {
+				report = next
+			}
+		case <-ctx.Done():
+			return report, errors.Join(ctx.Err(), err)
+		}
+		if !next.Settles(level) {
+			select {
+			case <-pause:
+			case <-ctx.Done():
+				return report, errors.Join(ctx.Err(), err)
+			}
+		}
+	}
+	return report, err
+}

@@ -1,0 +1,70 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/rpc/admit"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
+)
+
+const (
+	maxTransactionWaitMS = 30_000
+	// maxWaiters bounds the questions that wait, of clients with keys and again of the others. Any more are answered at once.
+	maxWaiters = 1024
+	// A question that waits looks at the agreed state every waiterPace. It asks the nodes again only if that shows
+	// news, and then no sooner than lookUpPause after the last time.
+	waiterPace, lookUpPause = 100 * time.Millisecond, 300 * time.Millisecond
+)
+
+// Transaction reports on the messages that a transaction sent or consumed. If it is asked to, it first waits for the
+// transaction to reach a level, or to be undone.
+func (e *Explainer) Transaction(
+	ctx context.Context, chain message.ChainID, hash common.Hash, asked api.TransactionOptions,
+) (api.TransactionReport, error) {
+	waiters := &e.keyedWaiters
+	if rpc.Keyless(ctx) {
+		waiters = &e.publicWaiters
+	}
+	defer waiters.Add(-1)
+	if waiters.Add(1) > maxWaiters {
+		asked.WaitMS = 0
+	}
+	deadline := time.Now().Add(time.Duration(min(asked.WaitMS, maxTransactionWaitMS)) * time.Millisecond)
+	for {
+		before, last := e.Replica.Load().State, !time.Now().Before(deadline)
+		report, err := e.transaction(ctx, chain, hash, uint64(asked.Skip))
+		refusal, _ := errors.AsType[*api.Error](err)
+		mayChange := (err == nil && !report.Settles(asked.MinLevel)) || (refusal != nil && refusal.Code == api.CodeRetry)
+		if last || !mayChange || ctx.Err() != nil {
+			return report, err
+		}
+		turn := admit.Pause(ctx)
+		for pause := lookUpPause; sleep.For(ctx, min(pause, time.Until(deadline))); pause = waiterPace {
+			if err != nil || !time.Now().Before(deadline) || hasNews(before, e.Replica.Load().State, report, asked.MinLevel) {
+				break
+			}
+		}
+		turn.Resume()
+	}
+}
+
+// hasNews reports whether a new report might settle a wait for a level, as one did not.
+func hasNews(before, now *safety.State, report api.TransactionReport, level api.Level) bool {
+	i, known := before.IndexOf(report.ChainID)
+	if !known {
+		return true
+	}
+	c := now.Chain(i)
+	if report.Standing != api.Live {
+		return *c.Heads().LocalUnsafe != *before.Chain(i).Heads().LocalUnsafe || c.Top() != before.Chain(i).Top()
+	}
+	return c.Height(max(level, api.LocalUnsafe)) >= report.Block.Block.Number || !c.IsLive(report.Block.Block)
+}

@@ -1,0 +1,179 @@
+package transfers
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"os"
+	"runtime/debug"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+	"golang.org/x/sys/unix"
+
+	"github.com/meridian-network/belay/internal/base/format"
+)
+
+const (
+	formatVersion = 1
+	// reservedBytes of the file system are left to the agreed log and the log index.
+	reservedBytes = 256 << 20
+	// bbolt rewrites a value whenever a neighbour is added, so a longer one gets a bucket to itself.
+	maxInlineBytes = 2048
+	checksumBytes  = 4
+)
+
+var (
+	errDamaged = errors.New("a file of the record of transfers is damaged")
+	errNoRoom  = fmt.Errorf("the disk has under %d MB free", reservedBytes>>20)
+	// errEnough is how a [visitor] ends a scan.
+	errEnough = errors.New("no more entries are wanted")
+
+	entriesBucket, longValueKey = []byte("entries"), []byte("value")
+	castagnoli                  = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// CheckFormat fails if a later release has written the record in a folder.
+func CheckFormat(dir string) (err error) {
+	entries, _ := os.ReadDir(dir) // There may be no record yet.
+	for _, entry := range entries {
+		err = errors.Join(err, format.CheckMark(dir, entry.Name(), formatVersion))
+	}
+	return err
+}
+
+// visitor is lent an entry. It may return errEnough, or errDamaged.
+type visitor func(key, value []byte) error
+
+// file is one bbolt database of a [series].
+type file struct {
+	path  string
+	db    *bolt.DB
+	bytes atomic.Int64
+}
+
+func prepareFolder(dir string) error {
+	var disk unix.Statfs_t
+	if err := errors.Join(os.MkdirAll(dir, 0o700), unix.Statfs(dir, &disk)); err != nil {
+		return err
+	}
+	if disk.Bavail*uint64(disk.Bsize) < reservedBytes {
+		return errNoRoom
+	}
+	return nil
+}
+
+func openFile(path string, fullBytes int64) (*file, error) {
+	f := &file{path: path}
+	err := guard(func() (err error) {
+		f.db, err = bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second, NoStatistics: true})
+		return err
+	})
+	_, ofSystem := errors.AsType[syscall.Errno](err)
+	switch {
+	case ofSystem || errors.Is(err, bolterrors.ErrTimeout):
+		return nil, err
+	case err != nil:
+		return nil, fmt.Errorf("%w: %s", errDamaged, path)
+	}
+	f.db.AllocSize = int(fullBytes / 32)
+	return f, f.measure()
+}
+
+// guard turns a panic into errDamaged. bbolt has no checksums: it panics at a damaged page, or reads beyond its file.
+func guard(use func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if recover() != nil {
+			err = errDamaged
+		}
+	}()
+	return use()
+}
+
+func (f *file) measure() error {
+	info, err := os.Stat(f.path)
+	if errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	} else if err == nil {
+		f.bytes.Store(info.Size())
+	}
+	return err
+}
+
+// scan lends visit each entry whose key has a prefix, in order.
+func (f *file) scan(prefix []byte, visit visitor) error {
+	scan := func(tx *bolt.Tx) (err error) {
+		bucket := tx.Bucket(entriesBucket)
+		if bucket == nil {
+			return nil
+		}
+		cursor := bucket.Cursor()
+		for key, value := cursor.Seek(prefix); err == nil && bytes.HasPrefix(key, prefix); key, value = cursor.Next() {
+			if value == nil {
+				value = bucket.Bucket(key).Get(longValueKey)
+			}
+			err = visit(key, value)
+		}
+		return err
+	}
+	return guard(func() error { return f.db.View(scan) })
+}
+
+func (f *file) write(entries map[string][]byte) error {
+	write := func(tx *bolt.Tx) error {
+		bucket, err := tx.CreateBucketIfNotExists(entriesBucket)
+		for _, key := range slices.Sorted(maps.Keys(entries)) {
+			if err == nil {
+				err = putIn(bucket, []byte(key), entries[key])
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %w", errDamaged, err) // Nothing has touched the disk yet.
+		}
+		return nil
+	}
+	return errors.Join(guard(func() error { return f.db.Update(write) }), f.measure())
+}
+
+func putIn(bucket *bolt.Bucket, key, value []byte) error {
+	old := bucket.Get(key)
+	if bytes.Equal(old, value) {
+		return nil
+	}
+	if inline := old != nil || (len(value) <= maxInlineBytes && bucket.Bucket(key) == nil); inline {
+		return bucket.Put(key, value)
+	}
+	own, err := bucket.CreateBucketIfNotExists(key)
+	if err != nil {
+		return err
+	}
+	return own.Put(longValueKey, value)
+}
+
+// remove reports no error. A file that stays is found again at the next start.
+func (f *file) remove() {
+	_ = f.db.Close()
+	_ = os.Remove(f.path)
+}
+
+// seal appends a checksum of all that follows an offset.
+func seal(value []byte, from int) []byte {
+	return binary.BigEndian.AppendUint32(value, crc32.Checksum(value[from:], castagnoli))
+}
+
+// unseal returns what was sealed, which is never empty.
+func unseal(sealed []byte) ([]byte, error) {
+	end := len(sealed) - checksumBytes
+	if end <= 0 || crc32.Checksum(sealed[:end], castagnoli) != binary.BigEndian.Uint32(sealed[end:]) {
+		return nil, errDamaged
+	}
+	return sealed[:end], nil
+}

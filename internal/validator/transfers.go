@@ -1,0 +1,31 @@
+package validator
+
+import (
+	"context"
+
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/transfers"
+)
+
+func (v *Validator) newTransfers() *transfers.Record {
+	agreed := func() (*safety.State, uint64) {
+		snapshot := v.replica.Load()
+		return snapshot.State, snapshot.Index
+	}
+	nodes := func(chain int) transfers.Nodes {
+		if chains := v.following.Load().chains(); chain < len(chains) {
+			return chains[chain].RPC
+		}
+		return nil
+	}
+	return transfers.New(transfers.Options{
+		Dir: v.config.TransfersDir(), BudgetBytes: v.config.Tuning.TransfersBudgetMB << 20, Agreed: agreed, Nodes: nodes,
+		Peers: v.health.Peers, Rank: v.health.Rank, Transport: v.transport, Logger: v.logger,
+	}, v.peerMux)
+}
+
+// keepTransfers begins once the validator follows the chains.
+func (v *Validator) keepTransfers(ctx context.Context) {
+	v.reportTroubles(v.Transfers.Troubles)
+	v.Transfers.Run(ctx)
+}
