@@ -141,7 +141,7 @@ audit-all: build
 model: needs
 	spec/check.sh
 
-%/node_modules: %/package-lock.json | needs
+%/node_modules: %/package-lock.json | $(if $(shell command -v npm),,needs)
 	npm ci --prefix $(@D) --no-audit --no-fund
 
 clients/typescript/dist: clients/typescript/node_modules FORCE
@@ -160,9 +160,8 @@ release: dist/belay-$(VERSION)-linux-amd64.tar.gz dist/belay-$(VERSION)-linux-ar
 
 dist/belay-$(VERSION)-linux-%.tar.gz: FORCE
 	rm -rf $(@:.tar.gz=)
-	CGO_ENABLED=0 GOOS=linux GOARCH=$* go build -buildvcs=true -trimpath -ldflags '-s -w' -o $(@:.tar.gz=)/ ./cmd/belay ./meridian
-	cp -r LICENSE docs deploy $(@:.tar.gz=)/
-	tar -czf $@ -C dist --owner=0 --group=0 --exclude='*.go' --exclude=testdata $(@F:.tar.gz=)
+	CGO_ENABLED=0 GOOS=linux GOARCH=$* go build -buildvcs=true -trimpath -ldflags '-s -w' -o $(@:.tar.gz=)/bin/ ./cmd/belay ./meridian
+	scripts/pack-release.sh $(@:.tar.gz=)
 
 # A container image, which needs no container engine to build. `docker load -i dist/belay-image.tar` names it belay:latest.
 IMAGE_ARCH ?= $(shell go env GOARCH)

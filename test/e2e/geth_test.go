@@ -186,12 +186,17 @@ func (g *geth) catchUp(with *geth) {
 }
 
 // seal executes the calls in a new block.
-func (g *geth) seal(timestamp uint64, calls ...call) (b block) {
-	ctx, nonce := g.t.Context(), sure(g.NonceAt(g.t.Context(), user, nil))
+func (g *geth) seal(timestamp uint64, calls ...call) block {
+	nonce := sure(g.NonceAt(g.t.Context(), user, nil))
 	signed := []hexutil.Bytes{}
 	for i, c := range calls {
 		signed = append(signed, sure(g.sign(nonce+uint64(i), c).MarshalBinary()))
 	}
+	return g.sealSigned(timestamp, signed)
+}
+
+func (g *geth) sealSigned(timestamp uint64, signed []hexutil.Bytes) (b block) {
+	ctx := g.t.Context()
 	attributes := map[string]any{
 		"timestamp": hexutil.Uint64(timestamp), "prevRandao": randomHash(), "suggestedFeeRecipient": user,
 		"withdrawals": []any{}, "parentBeaconBlockRoot": common.Hash{},

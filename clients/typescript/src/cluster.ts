@@ -215,19 +215,21 @@ export class Cluster {
   }
 
   /** Puts a request to one validator. It never throws. */
-  async ask(from: Validator, body: string, timeoutMs: number): Promise<Reply> {
-    const reply = await this.#post(from.url, body, timeoutMs).then(
+  async ask(from: Validator, body: string, timeoutMs: number, signal?: AbortSignal): Promise<Reply> {
+    const reply = await this.#post(from.url, body, timeoutMs, signal).then(
       (result): Reply => ({ from, result }),
       (error): Reply => ({ from, error }),
     )
     // A doubt concerns one chain or block, and says little about the validator.
-    if (unsure(reply) && !doubts.includes(reply.result?.reason)) distrust(from)
+    if (!signal?.aborted && unsure(reply) && !doubts.includes(reply.result?.reason)) distrust(from)
     return reply
   }
 
-  async #post(url: string, body: string, timeoutMs: number): Promise<unknown> {
+  async #post(url: string, body: string, timeoutMs: number, signal?: AbortSignal): Promise<unknown> {
     const headers = { 'Content-Type': 'application/json', ...this.headers }
-    const response = await fetch(url, { method: 'POST', headers, body, signal: AbortSignal.timeout(Math.ceil(timeoutMs)) })
+    const late = AbortSignal.timeout(Math.ceil(timeoutMs))
+    if (signal) late.addEventListener('abort', () => {}) // With no listener of its own, Node 20 may collect it before it fires.
+    const response = await fetch(url, { method: 'POST', headers, body, signal: signal ? AbortSignal.any([signal, late]) : late })
     const { result, error } = (await response.json().catch(() => null)) ?? {}
     // An overloaded validator sends its error with status 503.
     if (error && (response.ok || response.status === 503)) throw new RpcRequestError({ body: JSON.parse(body), error, url })

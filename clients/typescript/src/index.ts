@@ -1,6 +1,6 @@
 // A viem client for a cluster of Belay's validators. It fails closed: where it has no answer,
 // it gives the verdict retry, and tells a sequencer to leave messages out.
-import { createClient, createTransport, type EIP1193RequestFn, rpcSchema, type Transport } from 'viem'
+import { createClient, createTransport, type EIP1193RequestFn, type Hash, rpcSchema, type Transport } from 'viem'
 import { getActs } from './admin.js'
 import { announce, type Rewind } from './announce.js'
 import { check } from './check.js'
@@ -8,16 +8,22 @@ import { Cluster, type Options } from './cluster.js'
 import { type FollowHeads, followHeads } from './heads.js'
 import { announceLost, type Lost } from './lost.js'
 import { type FollowNotices, followNotices, type FollowRebuilds, followRebuilds } from './notices.js'
+import type { BlockQuery, BlockReport, Status } from './reports.js'
 import type { ChainExposure, Route, RouteStatus } from './routes.js'
 import { beforeSeal, type Declaration, declareLinks, type Draft, gate } from './seal.js'
-import { type Check, decode, type Notice } from './wire.js'
+import { type ListUndone, listUndone, type TransactionReport, type WaitForLevel, waitForLevel } from './transactions.js'
+import { type Check, decode, type Fall, type Halt, type Notice } from './wire.js'
 
 export { type Act, type Admin, createBelayAdmin } from './admin.js'
+export { inboxAddress, toAccessList } from './accesslist.js'
 export { SentBlocks } from './announce.js'
 export { BlockDraft } from './draft.js'
-export { toMessage } from './wire.js'
+export { codeOf, codes, toMessage } from './wire.js'
 export type { AnnounceReply, Answer, Block, ChainBlock, Check, Fall, Gate, Halt, Level, Message, Notice, Rebuild } from './wire.js'
 export type { Decision, Declaration, Draft } from './seal.js'
+export type { InvalidReason, RetryReason } from './wire.js'
+export type * from './reports.js'
+export type { Delivery, FoundTransaction, ListUndone, MessageReport, TransactionReport, UndonePage, WaitForLevel } from './transactions.js'
 export type { HeadsUpdate } from './heads.js'
 export type { ChainExposure, FollowHeads, Route, RouteStatus }
 export type { FollowNotices, FollowRebuilds, Lost, Options, Rewind }
@@ -65,6 +71,25 @@ function actions(cluster: Cluster) {
     getActs: ({ before }: { before?: bigint } = {}) => getActs(cluster, before),
     /** Returns what a validator calls settlement, and then each chain. */
     getChains: async () => decode<{ chainID: bigint; name?: string }[]>(await cluster.call('belay_chains')),
+    /** Returns each chain's heads, the halts in force, the latest notice's number, and all that is wrong. */
+    getStatus: async () => decode<Status>(await cluster.call('belay_status')),
+    /** Returns the record of halts, with those that have been resumed. */
+    getHalts: async () => decode<Halt[]>(await cluster.call('belay_halts')),
+    /** Says where a block stands, and why. */
+    getBlockReport: async ({ chainID, block }: BlockQuery) => decode<BlockReport>(await cluster.call('belay_block', [chainID, block])),
+    /** Says what a rollback of a block would undo. */
+    getExposure: async ({ chainID, number }: { chainID: bigint; number: bigint }) =>
+      decode<{ chains: Fall[] }>(await cluster.call('belay_exposure', [chainID, number])),
+    /** Says where a transaction stands, with up to 100 of its messages and their deliveries. */
+    getTransactionReport: async ({ chainID, hash, skip }: { chainID: bigint; hash: Hash; skip?: bigint }) =>
+      decode<TransactionReport>(await cluster.call('belay_transaction', skip ? [chainID, hash, skip] : [chainID, hash])),
+    /**
+     * Returns a transaction's report once it has reached a level, or has been undone: its `status` says which. It waits for a
+     * transaction that is in no block yet, and through the loss of validators. It throws when the signal aborts.
+     */
+    waitForLevel: (waiting: WaitForLevel) => waitForLevel(cluster, waiting),
+    /** Yields every page of the transactions that a notice undid. Look at each page's `incomplete`. */
+    listUndone: (listing: ListUndone) => listUndone(cluster, listing),
     /** Returns the next few notices after a number. There are more until it returns none. */
     getNotices: async ({ after }: { after: bigint }) => decode<Notice[]>(await cluster.call('belay_notices', [after])),
     /** The same for the notices that are kept from before a restore. They are history, and no orders. */

@@ -24,15 +24,18 @@ export type Check = ({ messages: Message[] } | { accessList: Hash[] }) & {
   waitMs?: number
 }
 
+export type InvalidReason = 'malformed' | 'unknown-chain' | 'expired' | 'before-source' | 'not-activated' | 'no-such-log' | 'rolled-back' | 'invalid-block'
+export type RetryReason = 'not-seen' | 'below-level' | 'halted' | 'fetching' | 'no-quorum' | 'unconfirmed' | 'not-indexed' | 'overloaded'
+
 /** A retry has an error in place of a reason if no validator answered. */
 export type Answer =
   | { verdict: 'valid'; level: Level; notice: bigint }
-  | { verdict: 'invalid'; reason: string }
-  | { verdict: 'retry'; reason?: string; error?: Error }
+  | { verdict: 'invalid'; reason: InvalidReason }
+  | { verdict: 'retry'; reason?: RetryReason; error?: Error }
 
 export type Rebuild = { firstReplaced: Block; rebuildOn: Block; notice: bigint }
 /** A halt covers the messages from or to `chainID`, or else those on a route. An end that is left out means every chain. */
-export type Halt = { number: bigint; chainID?: bigint; from?: bigint; to?: bigint; by: string; at: string; reason: string }
+export type Halt = { number: bigint; chainID?: bigint; from?: bigint; to?: bigint; by: string; at: string; reason: string; resumed?: { by: string; at: string; reason: string } }
 /** `doubt` warns of the first block that will probably fall, of the asker's chain and of each source that has one. */
 export type Gate = {
   notice: bigint
@@ -95,11 +98,14 @@ export function encodeRequest(method: string, params: unknown): string {
 const quantities = new Set([
   ...['number', 'notice', 'sourcesNotice', 'chainID', 'messagesLost', 'blocksUncounted', 'lastAnnouncement'],
   ...['from', 'to', 'exposed', 'changes', 'unposted', 'dependentChains', 'dependentBlocks', 'dependentMessages'],
+  ...['blockNumber', 'logIndex', 'timestamp', 'logs', 'next', 'unsearched', 'unsearchedChains'],
+  ...['oldestNotice', 'agree', 'lagBlocks', 'holdsUp'],
 ])
 
 /** Turns a result into one of the types above. */
 export function decode<T>(result: unknown): T {
-  return JSON.parse(JSON.stringify(result), (key, value) => (quantities.has(key) ? BigInt(value) : value))
+  const read = (value: string | string[]) => (Array.isArray(value) ? value.map(BigInt) : BigInt(value))
+  return JSON.parse(JSON.stringify(result), (key, value) => (quantities.has(key) ? read(value) : value))
 }
 
 export const codes = { retry: -321401, internal: -32603, cursorTooOld: -32010 }

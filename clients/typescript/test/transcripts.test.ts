@@ -54,6 +54,7 @@ test('check.txt, request 90: a check is first made without its wait, and then wi
 const identifier = { origin: zeroAddress, blockNumber: 85n, logIndex: 7n, timestamp: 170n, chainID: 901n }
 const check: Check = { messages: [{ identifier, payloadHash: hash(0) }], minLevel: 'local-unsafe', executing: { chainID: 902n, timestamp: 200n, timeout: 6n } }
 const rewind = { chainID: 901n, first: block(99), last: block(100), signal: new AbortController().signal }
+const transfer = { chainID: 901n, hash: `0x7a${'0'.repeat(62)}` } as const
 const open = { halts: [], rebuild: null, lastAnnouncement: 0n }
 
 // Each row is an exchange, the call that must cause it, and its result or its error's code.
@@ -66,6 +67,12 @@ const calls: [string, number, (belay: ReturnType<typeof createBelayClient>) => P
   ['belay.txt', 11, (belay) => belay.getNotices({ after: 2n }), []],
   ['belay.txt', 211, (belay) => belay.getFormerNotices({ after: 0n }), [{ number: 1n, cause: 'rollback', fault: { chainID: 901n, block: block(99) }, chains: null, beforeRestore: true }]],
   ['belay.txt', 12, (belay) => belay.request({ method: 'belay_halts' }), []],
+  ['belay.txt', 12, (belay) => belay.getHalts(), []],
+  ['belay.txt', 1, (belay) => belay.getStatus().then((s) => [s.chains[0].heads['cross-unsafe'], s.notice]), [block(90), 2n]],
+  ['belay.txt', 5, (belay) => belay.getExposure({ chainID: 901n, number: 95n }).then((e) => e.chains[0].rebuildOn), block(94)],
+  ['belay.txt', 6, (belay) => belay.getBlockReport({ chainID: 901n, block: 95n }).then((b) => [b.block, b.timestamp]), [block(95), 190n]],
+  ['belay.txt', 100, (belay) => belay.getTransactionReport(transfer).then((r) => r.messages[0].message?.identifier), { ...identifier, blockNumber: 7n, logIndex: 1n, timestamp: 14n }],
+  ['belay.txt', 101, (belay) => belay.getTransactionReport({ ...transfer, skip: 1n }).then(({ messages: [m] }) => m.role === 'sent' && m.deliveries[0].block), block(8)],
   ['belay.txt', 90, (belay) => belay.announceRewind(rewind), -32012],
   ['belay.txt', 94, (belay) => belay.beforeSeal({ chainID: 901n, sources: [902n, 901n], notice: 2n, onBranch: () => true }).then((d) => d.action), 'recheck'],
   ['belay.txt', 95, (belay) => belay.beforeSeal({ chainID: 901n, sources: [902n], notice: 2n, onBranch: () => true }).then((d) => d.action), 'seal'],

@@ -1,0 +1,68 @@
+// What Belay says of the network and of single blocks. docs/api.md describes each field.
+import type { Hash } from 'viem'
+import type { Block, ChainBlock, Halt, Level, Notice, Rebuild } from './wire.js'
+
+export type Standing = 'live' | 'rolled-back' | 'invalid' | 'unknown'
+
+/** The block, perhaps of another chain, that keeps a block from its next level, and what that block lacks. */
+export type Waiting = { for: 'receipts' | 'source' | 'posting' | 'finality'; chainID: bigint; number: bigint; namedBy?: ChainBlock }
+
+/** A block by its number or its hash, or the head at a level. */
+export type BlockQuery = { chainID: bigint; block: bigint | Hash | Level }
+
+export type BlockReport = ChainBlock & {
+  status: Standing
+  /** Go by this, and not by `live`. It is left out while the validator cannot vouch for it. */
+  level?: Level
+  parentHash?: Hash
+  timestamp?: bigint
+  /** The settlement block that a cross-safe or finalized level rests on. */
+  settlement?: Block
+  waiting?: Waiting
+  /** For each other chain, the highest unposted block that this one depends on. It is left out until that is known. */
+  unpostedSources?: ChainBlock[]
+  cause?: Notice['cause']
+  /** The blocks from an invalid one back to the first cause. */
+  path?: ChainBlock[]
+  detail?: string
+  /** The notice that undid it. */
+  notice?: bigint
+  /** The other blocks that have had this number. */
+  replaced?: Block[]
+}
+
+/** How a chain, or settlement, is being followed. */
+export type Source = {
+  chainID: bigint
+  silent: boolean
+  agree: bigint
+  nodes?: { name: string; sequencer?: boolean; state: string; head: Block | null; lagBlocks: bigint }[]
+  problems?: { kind: string; detail?: string; block?: Block }[]
+}
+
+export type ChainStatus = Source & {
+  name?: string
+  /** A head is null if the validator cannot vouch for it. */
+  heads: Record<Level, Block | null>
+  /** The highest settled block. The chain's next batch must extend it. */
+  posted: Block | null
+  rebuild: Rebuild | null
+  abandoned?: boolean
+  retired?: boolean
+  waitsFor?: Waiting
+}
+
+export type Trouble = { kind: string; warning?: boolean; chainID?: bigint; name?: string; since: string; text: string; holdsUp?: bigint[]; advice: string }
+
+export type Status = {
+  chains: ChainStatus[]
+  settlement: Source & { head: Block | null; finalized: Block | null }
+  halts: Halt[]
+  /** The latest notice. */
+  notice: bigint
+  oldestNotice?: bigint
+  /** The cluster has been restored, and shows no heads until an operator confirms its chains. */
+  awaitsConfirmation?: boolean
+  /** All that is wrong, gravest first. */
+  diagnosis?: Trouble[]
+}
