@@ -4,7 +4,7 @@
 
 | How it showed | Cure | Test |
 |---|---|---|
-| After every validator restarted, checks got retry until settlement's next block, as nobody knew whether its nodes were frozen. With a missed slot, recovery took 23 s. | Each validator notes when each node last moved, by the clock that counts from the machine's boot. See [`moves.go`](../internal/validator/moves.go). | `TestNode_AValidatorThatRestartsKnowsWhenTheNodesLastMoved`, and the scene `restart-missed-slot` |
+| After every validator restarted, checks got retry until settlement's next block, as nobody knew whether its nodes were frozen. With a missed slot, recovery took 23 s. | Each validator notes when each node last moved, by the clock that counts from the machine's boot. See `internal/validator/moves.go`. | `TestNode_AValidatorThatRestartsKnowsWhenTheNodesLastMoved`, and the scene `restart-missed-slot` |
 | A chain had left a posted block, and every voter was down as settlement's next block came. The sending back waited for a further block: 23 s. The check of the promises met it in three storms, by their timelines. | The note also has each node's last head, and the waits for settlement's next block. The next process goes on with them, as a paused one would, if the agreed state is as it was. See [`resume.go`](../internal/verdict/resume.go). | `TestConflict_ARestartWhileAChainIsOffItsPostedBlock`, and those of `resume_test.go` |
 | A voter that was paused for 1.2 s in every 6 never found settlement unreached. | The time for which it has listened adds up across pauses. | `TestSettlement_ShortPausesPutOffAnOutage` |
 

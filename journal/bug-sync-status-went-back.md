@@ -22,7 +22,7 @@ Its case of a restore adds a chain that the cluster never had, which [now takes 
 
 **Every chain was retired before one was added.** The floor was then zero, and both timestamps fell. It is now the highest that any retired chain has reached, for what was last told was the times of one of them. The same story shows it.
 
-**A restore lost a retirement.** The chain counted again, and both timestamps fell to its own. The backup cannot know of the retirement, so each validator [notes it beside its configuration](../internal/validator/lost_retirements.go), with the anchors of added chains.
+**A restore lost a retirement.** The chain counted again, and both timestamps fell to its own. The backup cannot know of the retirement, so each validator notes it beside its configuration (then in `internal/validator/lost_retirements.go`), with the anchors of added chains.
 Such a chain is `joining` while it is behind the others, until it is retired again. `TestOPStack_SyncStatusDoesNotGoBackWhenARestoreLosesARetirement` fails without that.
 
 **Cost, and what is left.** The note has one more field. After such a restore the sync status says retry until the operator retires the chain again, or, if the chain is to stay, takes it out of the notes.
