@@ -21,7 +21,7 @@ const receiptsPerBatch = 800
 func (n *Node) byTransaction(ctx context.Context) receiptsMethod {
 	method := jsonReceipts
 	method.assemble = func(c *conn, block common.Hash, read func(reply io.Reader) error) error {
-		transactions, err := c.transactionsOf(block)
+		transactions, err := c.transactionsOf(block, 0)
 		if err != nil {
 			return err
 		}

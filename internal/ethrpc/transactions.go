@@ -108,7 +108,7 @@ func (c *Chain) transactions(ctx context.Context, block common.Hash, pass bool) 
 		return list.hashes, list.err
 	}
 	list.hashes, list.err = c.agreedHashes(ctx, func(conn *conn) ([]common.Hash, error) {
-		return conn.transactionsOf(block)
+		return conn.transactionsOf(block, 0)
 	})
 	if errors.Is(list.err, errSplit) {
 		list.err = ErrNotFound
@@ -117,20 +117,6 @@ func (c *Chain) transactions(ctx context.Context, block common.Hash, pass bool) 
 		c.limits.lists.add(key, list)
 	}
 	return list.hashes, list.err
-}
-
-func (c *conn) transactionsOf(block common.Hash) ([]common.Hash, error) {
-	var body struct {
-		Hash         common.Hash   `json:"hash"`
-		Transactions []common.Hash `json:"transactions"`
-	}
-	if err := c.call(&body, "eth_getBlockByHash", `["`+block.Hex()+`",false]`); err != nil {
-		return nil, err
-	}
-	if body.Hash != block {
-		return nil, fmt.Errorf("%w: asked for %v, got %v", ErrBadReply, block, body.Hash)
-	}
-	return body.Transactions, nil
 }
 
 var errSplit = fmt.Errorf("%w: all have answered", ErrNoAgreement)

@@ -33,12 +33,11 @@ func (e *Explainer) Undone(ctx context.Context, number uint64, cursor *api.Undon
 	if number == 0 || !kept || len(notices) == 0 {
 		return page, rpc.Refused("there is no notice %d; those from %d to %d are kept", number, snapshot.OldestNotice(), snapshot.LatestNotice())
 	}
-	at := transfers.Moment{State: snapshot.State, Index: snapshot.Index}
 	var collecting bool
 	awaitRecord(ctx, func() bool {
 		collecting = slices.ContainsFunc(notices[0].Chains, func(f api.Fall) bool {
 			i, known := snapshot.IndexOf(f.ChainID)
-			return known && e.Transfers.Collecting(i, at)
+			return known && e.Transfers.CollectingFor(i, min(number, snapshot.Chain(i).LastNotice()))
 		})
 		return collecting && cursor == nil
 	})

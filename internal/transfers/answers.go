@@ -58,6 +58,12 @@ func (r *Record) Collecting(chain int, at Moment) bool {
 	return p == nil || p.collecting
 }
 
+// CollectingFor is [Record.Collecting] for the blocks of a notice that touches the chain.
+func (r *Record) CollectingFor(chain int, notice uint64) bool {
+	p := r.progressOf(chain, Moment{})
+	return p == nil || p.notice < notice || p.collecting
+}
+
 // Delivery is a transaction that consumed a message. Its block may have been undone.
 type Delivery struct {
 	// Message is the message's place among those that were asked about.

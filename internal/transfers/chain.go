@@ -57,6 +57,8 @@ type fall struct {
 type progress struct {
 	// index is that of the agreed state which it goes by.
 	index, losses uint64
+	// notice is the latest in that state to touch the chain.
+	notice uint64
 	// Deliveries are recorded for every live block from the timestamp since, up to the height through. head is the live head.
 	since, through, head uint64
 	// awaited is since when the block after through has been wanted, or zero. digested is whether some validator has read it.
@@ -184,14 +186,14 @@ func (ch *chain) cover(state *safety.State, steps int, now time.Time) int {
 	linkOf := func(b api.Block) *Link { return ch.store.link(ch.name(b)) }
 	taken, stopped := ch.coverage.descend(&state.Network().Chains[ch.index], steps, linkOf)
 	if below := ch.coverage.newest().below; stopped {
-		ch.hole, ch.fillHole = ch.want(c, below, now), ch.store.reachesBelow(ch.id, below.Number)
+		ch.hole, ch.fillHole = ch.want(c, below, now), false
 	}
 	return taken
 }
 
 func (ch *chain) publish(c safety.Chain, index uint64, now time.Time) {
 	p := &progress{
-		index: index, losses: ch.losses, passedOver: ch.passedOver,
+		index: index, notice: c.LastNotice(), losses: ch.losses, passedOver: ch.passedOver,
 		collecting: len(ch.falls) > 0 && now.Sub(ch.lastFell) < MaxCollecting,
 		since:      ch.coverage.newest().since, through: ch.coverage.through.Number, head: c.Height(api.LocalUnsafe),
 	}

@@ -33,6 +33,8 @@ type Outline struct {
 	// Payloads is by log, and Sources has the position that each consuming log names. Only a small block has them.
 	Payloads []ethrpc.Payload
 	Sources  []message.Position
+	// emitting is one more than the place of the last log's transaction. It is not stored.
+	emitting int
 }
 
 const (
@@ -58,7 +60,16 @@ func outlineOf(logs *ethrpc.Logs) *Outline {
 		}
 		o.Logs, before = binary.AppendUvarint(o.Logs, entry), emitter
 	}
+	o.emitting = int(before) + 1
 	return o
+}
+
+// transactions returns the least number that the block has, or 0 if that is not known.
+func (o *Outline) transactions() int {
+	if o == nil {
+		return 0
+	}
+	return o.emitting
 }
 
 func (o *Outline) bytes() int {

@@ -1,6 +1,7 @@
 package transfers
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"time"
@@ -72,7 +73,7 @@ func (r *Record) readLarge(ctx context.Context, chains []*chain, now time.Time) 
 
 // beginRead pays what a read is likely to cost, and the rest when it ends.
 func (r *Record) beginRead(ctx context.Context, ch *chain, w *want, now time.Time) {
-	paid, asked := max(w.logs, minReadCost), *w
+	paid, asked := max(cmp.Or(w.outline.transactions(), w.logs), minReadCost), *w
 	r.rations.payForRead(now, w.large(), paid)
 	w.nodes.underWay = true
 	ch.reading++
@@ -120,7 +121,7 @@ func (r *Record) read(ctx context.Context, ch *chain, w *want) (size readSize, e
 	if err != nil || !w.needsContents() {
 		return size, err
 	}
-	hashes, err := nodes.ListTransactions(ctx, w.header)
+	hashes, err := nodes.ListTransactions(ctx, w.header, w.outline.transactions())
 	if err != nil {
 		return size, err
 	}

@@ -167,8 +167,11 @@ func (r *Record) addTo(request *peerRequest, ch *chain, w *want, now time.Time) 
 		add(&request.Contents, &r.rations.contents)
 	}
 	// History from before the record began must not push out what came later.
-	if w == ch.hole && (ch.fillHole || !r.store.deliveries.full()) {
-		add(&request.History, &r.rations.deliveries)
+	if w == ch.hole {
+		ch.fillHole = r.store.reachesBelow(ch.id, w.Block.Number)
+		if ch.fillHole || !r.store.deliveries.full() {
+			add(&request.History, &r.rations.deliveries)
+		}
 	}
 	return added
 }

@@ -7,7 +7,7 @@ const (
 	// Reads from nodes are paid for by the transaction. Small and large blocks have a ration each, so that no chain's
 	// large blocks keep another's small ones waiting.
 	smallPerSecond, smallAhead = 50_000, time.Second
-	largePerSecond, largeAhead = 64_000, 3 * time.Second
+	largePerSecond, largeAhead = 80_000, 3 * time.Second
 	// largeAtMostPerSecond spreads out the large blocks that all chains publish at once.
 	largeAtMostPerSecond, largeSpreadAhead = 400_000, pace / 2
 	// Each read costs at least minReadCost, which bounds the calls. Each log of a block's receipts costs logCost.

@@ -45,7 +45,7 @@ const (
 type Nodes interface {
 	Header(ctx context.Context, hash common.Hash) (ethrpc.Header, error)
 	Logs(ctx context.Context, header ethrpc.Header) (*ethrpc.Logs, error)
-	ListTransactions(ctx context.Context, header ethrpc.Header) ([]common.Hash, error)
+	ListTransactions(ctx context.Context, header ethrpc.Header, likely int) ([]common.Hash, error)
 	// AnyThrottled reports whether some node wants fewer requests.
 	AnyThrottled() bool
 }

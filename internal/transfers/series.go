@@ -1,7 +1,6 @@
 package transfers
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -89,7 +88,8 @@ func (s *series) hasRoom() bool {
 	return s.unwrittenBytes < maxUnwrittenBytes
 }
 
-// put adds entries, which reach the disk together. It drops them if too much is unwritten. No value may be empty.
+// put adds entries, which reach the disk together. It drops them if too much is unwritten.
+// Each value must be a new slice, and not empty.
 func (s *series) put(entries map[string][]byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -183,7 +183,8 @@ func (s *series) flush() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for key, value := range entries {
-		if bytes.Equal(s.unwritten[key], value) {
+		// An entry that was put again meanwhile must go with its new companions, perhaps into another file.
+		if &s.unwritten[key][0] == &value[0] {
 			s.forgetUnwritten(key)
 		}
 	}
@@ -221,6 +222,8 @@ func (s *series) drop(f *file) {
 }
 
 func (s *series) close() (err error) {
+	s.losses.Add(1) // A search that goes on finds nothing, and must know that.
+	defer s.losses.Add(1)
 	for _, f := range s.list() {
 		err = errors.Join(err, f.db.Close())
 	}

@@ -41,8 +41,6 @@ const (
 	blockKeyBytes    = 72
 )
 
-var mark = []byte{1}
-
 // Fate is how a block fell. The record keeps it for longer than the agreed state does.
 type Fate struct {
 	Standing api.Standing
@@ -87,9 +85,11 @@ func blockIn(key []byte) api.ChainBlock {
 	return api.ChainBlock{ChainID: message.ChainID(key), Block: block}
 }
 
-func encode(value any) []byte {
-	encoded, _ := rlp.EncodeToBytes(value) // RLP can express all these types.
-	return seal(encoded, 0)
+// encode is given about how long the result will be.
+func encode(value any, size int) []byte {
+	encoded := bytes.NewBuffer(make([]byte, 0, size))
+	_ = rlp.Encode(encoded, value) // RLP can express all these types.
+	return seal(encoded.Bytes(), 0)
 }
 
 // load returns the value of a key, or nil.
@@ -116,8 +116,9 @@ type deliveries struct {
 func (d *deliveries) span() string { return numberKey(d.Link.Time / spanSeconds) }
 
 func (s *store) putDeliveries(d *deliveries) {
-	entries, span := map[string][]byte{linkKey + blockKey(d.Block): encode(&d.Link)}, d.span()
+	entries, span := map[string][]byte{linkKey + blockKey(d.Block): encode(&d.Link, 0)}, d.span()
 	if len(d.Consumed) > 0 {
+		mark := []byte{1}
 		entries[consumedKey+span+blockKey(d.Block)] = d.Consumed
 		err := d.Consumed.eachSection(func(source sourceRange, _ []byte) {
 			if len(entries) < maxIndexedRanges {
@@ -189,7 +190,7 @@ func (s *store) reachesBelow(chain message.ChainID, number uint64) (reaches bool
 }
 
 func (s *store) putContents(b api.ChainBlock, c *Contents) {
-	s.blocks.put(map[string][]byte{contentsKey + blockKey(b): encode(c)})
+	s.blocks.put(map[string][]byte{contentsKey + blockKey(b): encode(c, c.bytes())})
 }
 
 func (s *store) hasContents(b api.ChainBlock) bool {
@@ -204,14 +205,14 @@ func (s *store) contents(b api.ChainBlock) *Contents {
 }
 
 func (s *store) putUndone(b api.ChainBlock, c *Contents, fate Fate) {
-	prefixes := append(make([]byte, 0, len(mark)+c.Count()*hashPrefixBytes+checksumBytes), mark...)
+	prefixes := make([]byte, 1, 1+c.Count()*hashPrefixBytes+checksumBytes) // Nothing empty can be sealed.
 	for place := range c.Count() {
 		prefixes = append(prefixes, c.Hashes[place*common.HashLength:][:hashPrefixBytes]...)
 	}
 	fate.Parent = c.Parent
 	key := blockKey(b)
 	s.undone.put(map[string][]byte{
-		contentsKey + key: encode(c), fateKey + key: encode(&fate), prefixesKey + key: seal(prefixes, 0),
+		contentsKey + key: encode(c, c.bytes()), fateKey + key: encode(&fate, 0), prefixesKey + key: seal(prefixes, 0),
 	})
 }
 
