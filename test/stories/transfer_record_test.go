@@ -228,3 +228,19 @@ func TestTransfer_AWaitEndsAtItsLevel(t *testing.T) {
 	err := v.client.Call(ctx, nil, "belay_transaction", n.A.ID, deposit.Hash, map[string]string{"level": "finalized"})
 	wantCode(t, err, api.CodeMalformed)
 }
+
+func TestTransfer_AnUndoneTransactionOutlastsTheAgreedStatesMemory(t *testing.T) {
+	n, v := alone(t)
+	forger := n.A.Add(hello, consume(forged(n.B.Add(hello).Message(0))))
+	v.followsTransaction(forger, "invalid; sent invalid by 1; consumed invalid")
+	saved([]*node{v}, forger)
+	drop(forger)
+	v.followsTransaction(forger, "invalid; sent invalid by 1; consumed invalid")
+	n.S.Add(post(n.A.Head()))
+	v.finalizesInLots(2400)
+	v.shows("unknown", forger)
+	v.followsTransaction(forger, "invalid; sent invalid by 1; consumed invalid")
+	if f := v.undid(1, "A1"); f == nil || f.LogIndex != 1 {
+		t.Errorf("the forgery is %+v", f)
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/meridian-network/belay/api"
@@ -34,7 +35,11 @@ func TestUserFollowsATransactionUntilItIsUndone(t *testing.T) {
 	p.follow(common.Hash{1})
 	p.until(`text("#messages").includes("not found")`)
 
-	p.follow(consumerOn(t, c, 1, network.Chains[1].RPC))
+	p.follow(transactionOn(t, c, 0, network.Chains[0].RPC, func(m api.MessageReport) bool { return len(m.Deliveries) > 0 }))
+	p.until(`/Delivered in chain 902.* by 0x[0-9a-f]{64}/s.test(text("#messages"))`)
+
+	mayFall := func(m api.MessageReport) bool { return m.Role == api.Consumed && m.Level == api.CrossUnsafe }
+	p.follow(transactionOn(t, c, 1, network.Chains[1].RPC, mayFall))
 	p.until(`text("#messages .standing") === "cross-unsafe" && /It is in chain 902.*not yet posted.*consumed log \d+ of chain 901/s.test(text("#messages"))`)
 	p.screenshot("transaction")
 	network.Inject(t, "{do: rollback, chain: 0, depth: 200}")
@@ -44,8 +49,8 @@ func TestUserFollowsATransactionUntilItIsUndone(t *testing.T) {
 	p.screenshot("transaction-phone")
 }
 
-// consumerOn returns a transaction that consumed a message which can still be undone, from a chain's newest block.
-func consumerOn(t *testing.T, c *client.Client, chain int, url string) (hash common.Hash) {
+// transactionOn returns a transaction with a wanted message, from one of a chain's newest blocks.
+func transactionOn(t *testing.T, c *client.Client, chain int, url string, wanted func(api.MessageReport) bool) (hash common.Hash) {
 	node, err := rpc.Dial(url)
 	if err != nil {
 		t.Fatal(err)
@@ -53,13 +58,18 @@ func consumerOn(t *testing.T, c *client.Client, chain int, url string) (hash com
 	defer node.Close()
 	eventually.Succeeds(t, func() error {
 		var head struct{ Transactions []common.Hash }
-		if err := node.Call(&head, "eth_getBlockByNumber", "latest", false); err != nil || len(head.Transactions) == 0 {
+		var newest api.Block
+		if err := node.Call(&newest, "eth_getBlockByNumber", "latest", false); err != nil {
+			return err
+		}
+		number := hexutil.Uint64(newest.Number - min(newest.Number, rand.Uint64N(4)))
+		if err := node.Call(&head, "eth_getBlockByNumber", number, false); err != nil || len(head.Transactions) == 0 {
 			return errors.Join(err, errors.New("the head has no transactions"))
 		}
 		hash = head.Transactions[rand.N(len(head.Transactions))]
 		report, err := c.Transaction(t.Context(), id(chain), hash, 0)
-		if !slices.ContainsFunc(report.Messages, func(m api.MessageReport) bool { return m.Role == api.Consumed && m.Level == api.CrossUnsafe }) {
-			return fmt.Errorf("it consumed no such message: %+v, %w", report, err)
+		if !slices.ContainsFunc(report.Messages, wanted) {
+			return fmt.Errorf("it has no such message: %+v, %w", report, err)
 		}
 		return nil
 	})

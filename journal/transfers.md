@@ -1,0 +1,53 @@
+# The record of transfers
+
+## The problem
+
+A trial of de916af3 with a bridge on anvil and geth found two questions that Belay could not answer. Seven seconds after a notice, `belay undone` listed no transaction, and exited 0:
+the sequencers had rewound within 0.2 s, and their nodes had dropped the blocks. And nothing led from a source transaction to its delivery.
+
+Neither may cost the main job anything. Peak has 120,000 transactions and 40,000 consumed messages a second, and the target ten times that.
+
+## The limits
+
+| | For each | At peak | At the target |
+|---|---|---|---|
+| Deliveries | 16 bytes. The digest has all that is needed, but for each log's transaction. | 0.64 MB/s | 6.4 MB/s |
+| Transactions' hashes | 32 bytes to keep | 3.8 MB/s | 38 MB/s |
+| The same, from two nodes that must agree | 138 bytes of JSON. Raw and compact receipts have no hashes. | 17 MB/s | 166 MB/s |
+
+So deliveries fit everywhere, even at the target. Hashes fit at peak only if each is fetched and written once in the cluster, and do not fit at the target.
+
+## The design
+
+- **A delivery is kept as a place in a block, and not as a hash.** A delivery that stands is on its nodes, so its hash can be had when somebody asks.
+- **Hashes cannot be replaced only once their block falls.** Until then a large block's stay with the validator that digested it. After a notice, every validator copies them to a part of the store that traffic cannot push out.
+- **Writes go by block.** One value has all that a block consumed, in sections by 64 blocks of a source. The index has one key for each such range and 64 s of consumers.
+  That is about 70 new keys a minute at peak, where a key for each message would be 2.4 million.
+- **Completeness is worked out, and not stored.** Each recorded block has its parent's hash, and each start walks down from the finalized head. So a lost file, a new disk and an outage all look alike, as a hole.
+- **The share is fixed.** No signal of load is read, so there is none to get wrong. The digester hands over a pointer and goes on.
+
+## Options
+
+Only bbolt was built. The others were set aside by reasoning or by count, and not by measurement.
+
+| Option | Why not |
+|---|---|
+| Pebble | Its compactions run when it chooses, and it treats a failed write of its log as fatal. A full disk must not stop a validator. |
+| SQLite without cgo | A large dependency for a map from keys to values. |
+| One bbolt file | Expiry would be key by key, the file would never shrink, and damage would cost everything. Eight files for each part are deleted whole. |
+| An index key for each source block | A tenth of messages are old, so a block draws on about 1,000 source blocks. That is 6,000 scattered pages written a second at peak. |
+| Every validator reads every block's hashes | Three times the CPU, disk and calls, to cover only a fall that coincides with a dead validator. |
+| Hashes in memory until they fall | A restart during a rollback would lose them, and 12 unposted hours do not fit. |
+| Hashes from one node, or from the agent | Only whole transactions can be checked against the header. One liar could then hide an undone deposit. |
+| Every log's payload hash | 52 more bytes a log, on the digester's own path. Only blocks of up to 2,048 logs keep them. |
+
+bbolt has no checksums of pages, and panics at a damaged one. So each value has a CRC, a panic is caught, and either deletes the file. A flipped bit in a key of the index is not noticed, and would hide deliveries.
+
+## Wrong guesses
+
+- **That each log's transaction was already known.** A compact frame does not know how many receipts came before it, so with an agent every delivery beyond the first frame would have named the wrong transaction.
+  The test that compares compact and raw receipts showed it. The places are now settled when the parts are joined.
+- **That the store would be the cost.** In a rough profile of `real-peak.yaml` on a crowded machine, the record took 16% of a validator's CPU and 41% of what it allocated. Four fifths of that CPU went to
+  reading and decoding lists of hashes as JSON. They are now sifted out of the reply as it arrives, and the decoder gets the rest.
+
+## Figures
