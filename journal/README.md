@@ -75,6 +75,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [Trying to break the gate](breaking-the-gate.md): how nodes leave a doubt, odd refusals, and slow validators.
 - [New seeds, after the doubts](seeds-after-the-doubts.md): what the simulation found, and three questions about the gate.
 - [Trying to break the quick paths](breaking-quick-paths.md): a word that rested on clocks, an agent that starved other chains, and what held.
+- [The record of transfers](transfers.md): deliveries by block, hashes kept once until they fall, and a fixed share.
 - [Acting for a stock sequencer](stock-sequencers.md): obeying with no list of steps, a failsafe that asks at each poll, and a block with only deposits.
 - [The agent](agent.md): asking after the drop, a lost state file, who may speak, and falling back to the nodes.
 - [Moving a block's logs](moving-logs.md): JSON against eth/70 on stock geth, and a transaction for each log.

@@ -186,8 +186,10 @@ func (o *output) transaction(report api.TransactionReport) {
 		o.message(m)
 	}
 	if len(report.UnsearchedChains) > 0 {
-		o.line("\nThe answer is incomplete: there may be deliveries on the chains %v.", report.UnsearchedChains)
-		o.line("They are silent, or the record of transfers lacks some of their blocks.")
+		o.line("\nThe answer is incomplete. These chains are silent, or the record of transfers lacks some of their blocks:")
+		for _, chain := range report.UnsearchedChains {
+			o.line("  there may be deliveries on chain %s", o.label(chain))
+		}
 	} else if report.Incomplete {
 		o.line("\nThe answer is incomplete: the nodes have dropped that block, and its messages are not recorded.")
 	}
@@ -221,7 +223,7 @@ func (o *output) message(m api.MessageReport) {
 		o.line("  %s", waitText(*m.Waiting))
 	}
 	for _, d := range m.Deliveries {
-		o.line("  Delivered on chain %v, in block %v, by transaction %v", d.ChainID, d.Block, d.Transaction)
+		o.line("  Delivered on chain %v, in block %v, by transaction %v", o.label(d.ChainID), d.Block, d.Transaction)
 	}
 	if len(m.Deliveries) > 0 {
 		o.line("  To consume it again, declare this access list for %v:", message.Inbox)

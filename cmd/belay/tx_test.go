@@ -23,7 +23,7 @@ func TestTxFollowsALongTransactionPastADeadChain(t *testing.T) {
 
 	n.a.endpoint.Hold(chaintest.Everything)
 	outcome{exitRetry, "The transaction stands"}.eventuallyOf(t, with("tx", hash)...)
-	outcome{exitRetry, "there may be deliveries on the chains [901]"}.eventuallyOf(t, with("tx", "902", hash)...)
+	outcome{exitRetry, "there may be deliveries on chain 901"}.eventuallyOf(t, with("tx", "902", hash)...)
 }
 
 func TestTxAndUndoneFailOnceANodeHasDroppedAnUnrecordedBlock(t *testing.T) {
