@@ -57,8 +57,8 @@ var rules = []rule{
 		}},
 	{"the simulator knows a validator only by its configuration and its API", simulator,
 		func(pkg string) bool {
-			// It borrows Keccak for speed. After each run, go-ethereum checks a sample of what that gave.
-			return under(pkg, "internal") && pkg != "internal/config" && pkg != "internal/base/hashing"
+			// It borrows huge pages and Keccak for speed. After each run, go-ethereum checks a sample of the hashes.
+			return under(pkg, "internal") && !under(pkg, "internal/config", "internal/base/hashing", "internal/base/hugepage")
 		}},
 	{"the strict check hashes for itself", []string{"meridian/strict"},
 		func(pkg string) bool { return pkg == "internal/base/hashing" }},

@@ -14,6 +14,8 @@ type race struct {
 	chains int
 	takes  []time.Duration
 	reads  int
+	// hangs, unless nil, picks the fetches that do not end.
+	hangs func(*task) bool
 }
 
 func newRace(t *testing.T, validators, chains int) *race {
@@ -54,7 +56,7 @@ func (r *race) step() {
 	for i, v := range r.validators {
 		v.resting = v.pace.slow
 		v.running = slices.DeleteFunc(v.running, func(t *task) bool {
-			if r.now.Sub(t.began) < r.takes[i] {
+			if r.now.Sub(t.began) < r.takes[i] || (r.hangs != nil && r.hangs(t)) {
 				return false
 			}
 			r.reads++
@@ -101,6 +103,19 @@ func TestSlowValidatorIsOvertakenGivesUpItsShareAndTakesItBack(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOneLateBlockAmongManyCostsNoValidatorItsShare(t *testing.T) {
+	r := newRace(t, 3, 120)
+	r.hangs = func(t *task) bool { return t.chain == 7 && t.part == inTurn }
+	if worst := r.rounds(1); worst > time.Second {
+		t.Errorf("the round took %v", worst)
+	}
+	r.wantSlow("after one block was overtaken")
+
+	r.hangs, r.takes[1] = nil, 5*time.Second
+	r.rounds(1)
+	r.wantSlow("after all of one validator's were", 1)
 }
 
 func TestSlowValidatorsAllAlikeRepeatNothing(t *testing.T) {
