@@ -49,7 +49,7 @@ groups:
       - alert: BelayCannotFollow
         expr: >
           max by (cluster, chain, chain_name, kind)
-          (belay_trouble{kind=~"no-agreement|unrecordable|unreadable|oversize|backlog|awaits-settlement|in-doubt|unread-rival|no-safe-head|safe-invalid"})
+          (belay_trouble{kind=~"no-agreement|unrecordable|unreadable|oversize|backlog|awaits-settlement|awaits-next-block|in-doubt|unread-rival|no-safe-head|safe-invalid"})
         for: 30s
         labels: { severity: page }
         annotations:
@@ -194,7 +194,7 @@ groups:
         expr: >
           max by (cluster, chain, chain_name, kind) (belay_trouble{warning="false",
           kind!~"halted|ignores-halt|rebuild-owed|silent|stalled|not-posting|not-finalizing|diverged|no-quorum",
-          kind!~"no-agreement|unrecordable|unreadable|oversize|backlog|awaits-settlement|in-doubt|unread-rival|no-safe-head|safe-invalid"})
+          kind!~"no-agreement|unrecordable|unreadable|oversize|backlog|awaits-settlement|awaits-next-block|in-doubt|unread-rival|no-safe-head|safe-invalid"})
         for: 1m
         labels: { severity: page }
         annotations:

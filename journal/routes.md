@@ -13,7 +13,13 @@ Each message used to be compared with every halt in force, by 32-byte IDs. The s
 So the core keeps a table of one byte for each source and destination, made anew when a halt, a route or the set of chains changes. A halt is a level that no block has.
 A check takes its row once, and each message reads one byte. With nothing set there is no table.
 
-BENCH
+Rough timings by `BenchmarkDecide` at 120 chains show no cost. They are the least of 80 short trials, taken three times in turn on a busy machine, where a difference under a tenth would not show.
+
+| | ns a message |
+|---|---|
+| before routes (7cdb8adc) | 202, 228, 194 |
+| with none set | 188, 189, 200 |
+| with one set for all | 188, 213, 183 |
 
 ## Late copies
 
@@ -40,6 +46,8 @@ Rough timings by `BenchmarkExposure`, on a busy machine, for 120 chains that all
 | what each chain's rollback would cost, for all 120 | 17 |
 
 The first grows with the unposted blocks, and twelve hours have 720 times as many. That is why the sums are kept. The last is only worked out when asked for, and is no metric.
+
+On a running network of 120 chains with all 14,400 routes exposed, `belay_routes` took 35 ms and 1 MB, `belay_exposures` 14 ms, and the metrics had 440 series for routes.
 
 One wrong guess: that only a digest makes a block digested. A restore takes digests away and can give them back without a new record, and the counts were lost on the way.
 The naive model found that, on a random history.

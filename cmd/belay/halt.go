@@ -38,7 +38,7 @@ When it returns, the halt is durable and in force on every validator.`,
 			return fmt.Errorf("the halt was not acknowledged; `belay halts` shows whether it began: %w", err)
 		}
 		return r.show(map[string]hexutil.Uint64{"halt": hexutil.Uint64(number)}, func() {
-			r.line("Halt %d of %s is in force. To lift it: belay resume %[1]d", number, scopeText(request.Scope()))
+			r.line("Halt %d of %s is in force. To lift it: belay resume %[1]d", number, r.scopeText(request.Scope()))
 		})
 	})
 }
@@ -112,16 +112,16 @@ func (o *output) halts(halts []api.Halt) {
 		if halt.Resumed != nil {
 			resumed = actText(*halt.Resumed)
 		}
-		o.row(uint64(halt.Number), scopeText(halt.Scope()), actText(halt.Act), resumed)
+		o.row(uint64(halt.Number), o.scopeText(halt.Scope()), actText(halt.Act), resumed)
 	}
 }
 
-func scopeText(scope api.HaltScope) string {
+func (o *output) scopeText(scope api.HaltScope) string {
 	switch {
 	case scope == api.HaltScope{}:
 		return "all chains"
 	case scope.ChainID != message.ChainID{}:
-		return chainText(scope.ChainID)
+		return o.chainText(scope.ChainID)
 	}
-	return "messages " + scope.Describe(chainText)
+	return "messages " + scope.Describe(o.chainText)
 }

@@ -28,24 +28,20 @@ A route is the messages from one chain to another. They are exposed until the bl
 		if err != nil {
 			return err
 		}
-		return r.show(routes, func() { r.routes(chainLabels(ctx, c), routes) })
+		return r.show(routes, func() { r.routes(routes) })
 	})
 	cmd.AddCommand(setRouteCommand())
 	return cmd
 }
 
-// chainLabels returns what shows a chain with its name. Without a status, it shows only the ID.
-func chainLabels(ctx context.Context, c *client.Client) func(message.ChainID) string {
-	status, _ := c.Status(ctx)
-	return func(id message.ChainID) string {
-		if id == (message.ChainID{}) {
-			return "any"
-		}
-		return status.Label(id)
+func (o *output) endLabel(end message.ChainID) string {
+	if end == (message.ChainID{}) {
+		return "any"
 	}
+	return o.label(end)
 }
 
-func (o *output) routes(label func(message.ChainID) string, routes []api.RouteStatus) {
+func (o *output) routes(routes []api.RouteStatus) {
 	if len(routes) == 0 {
 		o.line("No route has a level, and no message is exposed.")
 		return
@@ -60,7 +56,7 @@ func (o *output) routes(label func(message.ChainID) string, routes []api.RouteSt
 			plain++
 		}
 		if set != "" || plain <= plainRoutesShown {
-			o.row(label(route.From), label(route.To), route.MinLevel, uint64(route.Exposed), set)
+			o.row(o.endLabel(route.From), o.endLabel(route.To), route.MinLevel, uint64(route.Exposed), set)
 		}
 	}
 	if plain > plainRoutesShown {
@@ -94,7 +90,7 @@ When it returns, the level is durable and in force on every validator.`,
 			return fmt.Errorf("the level was not acknowledged, and may or may not be set: %w", err)
 		}
 		return r.show(api.RouteLevel{Route: request.Route(), MinLevel: request.MinLevel}, func() {
-			messages := "messages " + api.HaltScope{Route: request.Route()}.Describe(chainText)
+			messages := "messages " + api.HaltScope{Route: request.Route()}.Describe(r.chainText)
 			if request.MinLevel == api.LocalUnsafe {
 				r.line("The setting for %s is lifted. `belay routes` shows any other that applies to them.", messages)
 			} else {
@@ -111,7 +107,7 @@ func routeFlags(cmd *cobra.Command) (from, to *chainFlag) {
 	return from, to
 }
 
-func chainText(id message.ChainID) string { return "chain " + id.String() }
+func (o *output) chainText(id message.ChainID) string { return "chain " + o.label(id) }
 
 // showExposures is `belay exposure` with no arguments.
 func showExposures(ctx context.Context, c *client.Client, r *remote) error {
@@ -120,16 +116,15 @@ func showExposures(ctx context.Context, c *client.Client, r *remote) error {
 		return err
 	}
 	return r.show(all, func() {
-		label := chainLabels(ctx, c)
 		if len(all) == 0 || all[0].Blocks == 0 {
 			r.line("No chain depends on another's unposted blocks.\n")
 		} else {
-			r.line("A rollback or silence of chain %s would cost the others most.", label(all[0].ChainID))
+			r.line("A rollback or silence of chain %s would cost the others most.", r.label(all[0].ChainID))
 			r.line("To contain that from now on: belay routes set cross-safe --from %v\n", all[0].ChainID)
 		}
 		r.row("CHAIN", "UNPOSTED BLOCKS", "DEPENDENT CHAINS", "THEIR BLOCKS", "MESSAGES IN THOSE")
 		for _, e := range all {
-			r.row(label(e.ChainID), uint64(e.Unposted), uint64(e.Chains), uint64(e.Blocks), uint64(e.Messages))
+			r.row(r.label(e.ChainID), uint64(e.Unposted), uint64(e.Chains), uint64(e.Blocks), uint64(e.Messages))
 		}
 	})
 }

@@ -19,6 +19,7 @@ func TestAnOperatorSeesWhatIsExposedAndContainsIt(t *testing.T) {
 	set := with("routes", "set", "cross-safe", "--from", "901", "--reason", "new")
 	outcome{0, "All messages from chain 901 now need at least cross-safe."}.eventuallyOf(t, set...)
 	outcome{0, "901 any cross-safe 1 to cross-safe at"}.eventuallyOf(t, with("routes")...)
+	outcome{0, "setRoute"}.eventuallyOf(t, with("acts", "--json")...)
 	wantMetrics(t, path, `belay_route_exposed_messages{from="901",min_level="cross-safe",to="902"} 1`,
 		`belay_exposed_messages_from{chain="901"} 1`, `belay_exposed_messages_to{chain="901"} 0`)
 

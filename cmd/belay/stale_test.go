@@ -28,7 +28,8 @@ func TestALostQuorumIsOneTroubleInTheCommandsTheMetricsAndTheLog(t *testing.T) {
 	logs("kind=halted halt="+halt.String(), "precious")
 
 	c.kill("v1", "v2")
-	for _, words := range []string{"NO QUORUM", "Start or reconnect v1 and v2", "`belay recover`", "STALE", "LOCAL-UNSAFE"} {
+	said := []string{"NO QUORUM", "Start or reconnect v1 and v2", "`belay recover`", "STALE", "LOCAL-UNSAFE"}
+	for _, words := range said {
 		outcome{exitRetry, words}.eventuallyOf(t, c.at("v0", "status")...)
 	}
 	outcome{exitRetry, `{"stale":true,`}.eventuallyOf(t, c.at("v0", "status", "--json")...)

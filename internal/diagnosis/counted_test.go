@@ -20,7 +20,9 @@ func TestACountedFaultIsListedForAWhileAndAGaugeWhileItIsUp(t *testing.T) {
 		{2, 0, "[index-failing]"},
 	} {
 		now = now.Add(6 * time.Minute)
-		totals := map[string]float64{"belay_index_damaged_total": step.damaged, "belay_index_over_budget_bytes": step.over}
+		totals := map[string]float64{
+			"belay_index_damaged_total": step.damaged, "belay_index_over_budget_bytes": step.over,
+		}
 		var kinds []string
 		for _, trouble := range counters.Observe(now, totals) {
 			kinds = append(kinds, string(trouble.Kind))

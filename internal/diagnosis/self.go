@@ -19,12 +19,14 @@ const (
 var unreadyAdvice = map[api.TroubleKind]string{
 	api.TroubleNoQuorum: "if that lasts, start every voter that is down, and see that the voters reach each other. " +
 		"Only if most are lost for good, run `belay recover`",
-	api.TroubleDiverged: "take `belay backup` from another validator, keep both logs, and report it. Then restart this one",
+	api.TroubleDiverged: "take `belay backup` from another validator, keep both logs, and report it. " +
+		"Then restart this one",
 	api.TroubleDiskFull: "free some space. It goes on by itself",
 	api.TroubleCopying:  "wait, and empty no other validator's disk meanwhile",
 }
 
-// Unready is the trouble of a validator that is not ready. The problem's first sentence says why, and any others what to do.
+// Unready is the trouble of a validator that is not ready. The problem's first sentence says why, and
+// any others what to do.
 func Unready(kind api.TroubleKind, problem string) api.Trouble {
 	why, advice, _ := strings.Cut(problem, ". ")
 	state := "is not ready"
@@ -45,7 +47,8 @@ func Certificate(now, expiry time.Time) []api.Trouble {
 	}
 	return []api.Trouble{{
 		Kind: api.TroubleCertificateExpiring, Warning: true,
-		Text:   sentence("this validator's certificate, or its authority's, is good only until %s", expiry.UTC().Format(time.RFC3339)),
+		Text: sentence("this validator's certificate, or its authority's, is good only until %s",
+			expiry.UTC().Format(time.RFC3339)),
 		Advice: "Run `belay certs renew`. No restart is needed.",
 	}}
 }
@@ -53,7 +56,8 @@ func Certificate(now, expiry time.Time) []api.Trouble {
 // LogCopyFailing is the trouble of a voter that cannot write to the archive's store.
 var LogCopyFailing = api.Trouble{
 	Kind: api.TroubleLogCopyFailing, Warning: true,
-	Text:   "This voter cannot copy the agreed log to the archive. If none can, a restore would lose what is agreed meanwhile.",
+	Text: "This voter cannot copy the agreed log to the archive. " +
+		"If none can, a restore would lose what is agreed meanwhile.",
 	Advice: "`belay doctor` tests the store.",
 }
 

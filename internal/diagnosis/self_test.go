@@ -11,14 +11,16 @@ func TestATroubleBeginsAndEndsOnceWhateverItsWords(t *testing.T) {
 	first, second := api.Trouble{Kind: api.TroubleHalted, Halt: 1}, api.Trouble{Kind: api.TroubleHalted, Halt: 2}
 	before := []api.Trouble{first, Unready(api.TroubleNoQuorum, "none has answered for 3s")}
 	after := []api.Trouble{second, second, Unready(api.TroubleNoQuorum, "none has answered for 4s")}
-	if begun, ended := Changes(before, after); len(begun) != 1 || begun[0].Halt != 2 || len(ended) != 1 || ended[0].Halt != 1 {
+	begun, ended := Changes(before, after)
+	if len(begun) != 1 || begun[0].Halt != 2 || len(ended) != 1 || ended[0].Halt != 1 {
 		t.Errorf("%v have begun, and %v ended", begun, ended)
 	}
 }
 
 func TestACertificateIsATroubleInItsLastThirtyDays(t *testing.T) {
 	now := time.Now()
-	for expiry, want := range map[time.Time]int{{}: 0, now.AddDate(0, 0, 31): 0, now.AddDate(0, 0, 29): 1, now.AddDate(0, 0, -1): 1} {
+	troubles := map[time.Time]int{{}: 0, now.AddDate(0, 0, 31): 0, now.AddDate(0, 0, 29): 1, now.AddDate(0, 0, -1): 1}
+	for expiry, want := range troubles {
 		if got := Certificate(now, expiry); len(got) != want {
 			t.Errorf("an expiry at %v gives %v", expiry, got)
 		}
@@ -32,7 +34,8 @@ func TestAValidatorIsATroubleOnlyIfItStaysSlow(t *testing.T) {
 		want int
 	}{{true, 0}, {true, 0}, {false, 0}, {true, 0}, {true, 0}, {true, 1}, {false, 0}} {
 		now = now.Add(40 * time.Second)
-		h = h.ObserveValidators(now, Survey{Self: api.Node{Members: []api.Member{{Name: "v1", Alive: true, Slow: step.slow}}}})
+		self := api.Node{Members: []api.Member{{Name: "v1", Alive: true, Slow: step.slow}}}
+		h = h.ObserveValidators(now, Survey{Self: self})
 		if got := h.OfValidators(now, nil); len(got) != step.want {
 			t.Errorf("step %d gives %v", k, got)
 		}

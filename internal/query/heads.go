@@ -36,7 +36,9 @@ func (q *inquiry) heads() api.HeadsUpdate {
 }
 
 // Head is [Explainer.Block], for a chain's head at a level. That block's own level may be higher.
-func (e *Explainer) Head(ctx context.Context, chain message.ChainID, level api.Level) (report api.BlockReport, err error) {
+func (e *Explainer) Head(
+	ctx context.Context, chain message.ChainID, level api.Level,
+) (report api.BlockReport, err error) {
 	if chain == e.Settlement {
 		return e.settlementHead(ctx, level)
 	}

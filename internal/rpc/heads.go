@@ -19,7 +19,8 @@ import (
 const (
 	// headsPause comes between two readings of the heads. Each may cost a poll of settlement's nodes.
 	headsPause = 100 * time.Millisecond
-	// headsRefresh is when they are read again though the agreed state has not changed, as a chain may have fallen silent.
+	// headsRefresh is when they are read again though the agreed state has not changed, as a chain may
+	// have fallen silent.
 	headsRefresh = time.Second
 )
 

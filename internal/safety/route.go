@@ -66,7 +66,8 @@ func (s *State) requireChains(ids ...message.ChainID) error {
 	return nil
 }
 
-// RouteSetting returns the level of a route's own setting, which is local-unsafe if it has none, and its number of changes.
+// RouteSetting returns the level of a route's own setting, which is local-unsafe if it has none, and
+// its number of changes.
 func (s *State) RouteSetting(route api.Route) (level api.Level, changes uint64) {
 	for k := range s.routes.last {
 		if set := &s.routes.last[k]; set.Route == route {

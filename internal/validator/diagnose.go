@@ -41,7 +41,8 @@ func (v *Validator) keepHistory(ctx context.Context) {
 	}
 }
 
-// mayBeAFailover keeps each start and election out of the log. By the end of that time, the advice names the voters to start.
+// mayBeAFailover keeps each start and election out of the log. By the end of that time, the advice
+// names the voters to start.
 func mayBeAFailover(t api.Trouble) bool {
 	const failoverTime = 5 * time.Second
 	return (t.Kind == api.TroubleNoQuorum || t.Kind == api.TroubleValidatorDown) && time.Since(t.Since) < failoverTime
@@ -63,7 +64,8 @@ func (v *Validator) surveyOf(state *safety.State) (survey diagnosis.Survey) {
 	chains = chains[:min(len(chains), len(state.Network().Chains))]
 	head, finalized, _ := state.SettlementHeads()
 	status := api.Status{
-		Halts: state.HaltsInForce(), AwaitsConfirmation: state.Confirmation() != nil, Notice: hexutil.Uint64(state.LatestNotice()),
+		Halts: state.HaltsInForce(), AwaitsConfirmation: state.Confirmation() != nil,
+		Notice:     hexutil.Uint64(state.LatestNotice()),
 		Settlement: api.SettlementStatus{ChainID: state.Network().Settlement.ID, Head: &head, Finalized: &finalized},
 	}
 	for i := range chains {

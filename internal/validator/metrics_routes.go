@@ -27,7 +27,8 @@ func (g gauges) routes(chains []api.ChainStatus, routes []api.RouteStatus) {
 			to[route.To] += uint64(route.Exposed)
 		}
 		if k < routesMeasured {
-			g.set(routeExposedDesc, uint64(route.Exposed), endLabel(route.From), endLabel(route.To), route.MinLevel.String())
+			g.set(routeExposedDesc, uint64(route.Exposed),
+				endLabel(route.From), endLabel(route.To), route.MinLevel.String())
 		}
 	}
 	for _, c := range chains {

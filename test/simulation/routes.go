@@ -64,7 +64,8 @@ func (w *world) setRoute() bool {
 		if err != nil || set.endedAt != never {
 			return
 		}
-		request := api.RouteRequest{From: set.route.From, To: set.route.To, MinLevel: set.level, After: &listed[0].Changes}
+		request := api.RouteRequest{From: set.route.From, To: set.route.To, MinLevel: set.level}
+		request.After = &listed[0].Changes
 		if m.validator.SetRoute(context.Background(), request) != nil {
 			return
 		}

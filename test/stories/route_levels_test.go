@@ -135,7 +135,8 @@ func TestRouteOutlivesARestartACheckpointAndARestore(t *testing.T) {
 
 	v.backUp()()
 	raise := api.RouteRequest{From: n.B.ID, MinLevel: api.CrossSafe}
-	wantCode(t, v.admin.Call(t.Context(), nil, "admin_setRoute", raise), api.CodeRetry) // The old voters may still say valid.
+	// The old voters may still say valid.
+	wantCode(t, v.admin.Call(t.Context(), nil, "admin_setRoute", raise), api.CodeRetry)
 	v.confirm()
 	v.resume(api.ResumeRequest{Halt: v.status().Halt.Number})
 	bothHold()
@@ -191,7 +192,9 @@ func TestRoute_ItsHaltStopsOneDirectionAtTheGateAndForOPStackClients(t *testing.
 	gives(b1, n.C, 0)
 	decides(n.B, client.LeaveOut, n.A.ID, n.C.ID)
 	var failsafe bool
-	waitFor(t, "an answer", func() bool { return v.client.Call(t.Context(), &failsafe, "admin_getFailsafeEnabled") == nil })
+	waitFor(t, "an answer", func() bool {
+		return v.client.Call(t.Context(), &failsafe, "admin_getFailsafeEnabled") == nil
+	})
 	if failsafe {
 		t.Error("the halts of two routes count as the failsafe, which stops every chain")
 	}
@@ -212,7 +215,9 @@ func TestRoute_MessagesAreExposedUntilTheirConsumersAreCrossSafeOrFall(t *testin
 		{ChainID: n.B.ID, Unposted: 1, Chains: 1, Blocks: 1, Messages: 3},
 		{ChainID: n.C.ID, Unposted: 1},
 	}
-	eventually(t, "the exposures", fmt.Sprint(want, nil), func() string { return fmt.Sprint(v.client.Exposures(t.Context())) })
+	eventually(t, "the exposures", fmt.Sprint(want, nil), func() string {
+		return fmt.Sprint(v.client.Exposures(t.Context()))
+	})
 
 	n.S.Add(post(a1), post(b1))
 	v.lists(n, "B>C local-unsafe 2", "A>* cross-unsafe 1", "A>C cross-unsafe 1")

@@ -23,7 +23,8 @@ func (r *run) routeOf(e workload.Event) (recorded history.Route, route api.Route
 	return recorded, route
 }
 
-// setRoute acts as an operator would. Each attempt names the setting that it replaces, so a late one undoes no later event.
+// setRoute acts as an operator would. Each attempt names the setting that it replaces, so a late one
+// undoes no later event.
 func (r *run) setRoute(ctx context.Context, f *firing) (func() error, error) {
 	recorded, route := r.routeOf(f.Event)
 	set := history.SetRoute{Sent: history.Now(), Route: recorded, MinLevel: f.MinLevel}

@@ -17,7 +17,8 @@ type ceilings struct {
 	heads  map[message.ChainID]api.Heads
 }
 
-// learnCeilings asks only what the workload gives a reason to. Without an answer, the anchors are all that is known to be safe.
+// learnCeilings asks only what the workload gives a reason to. Without an answer, the anchors are all
+// that is known to be safe.
 func (r *round) learnCeilings(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, r.patience()/2)
 	defer cancel()
