@@ -34,6 +34,7 @@ func TestCommandsTakeAChainsNameWhereverTheyTakeItsID(t *testing.T) {
 		{"halt --reason x --chain=", outcome{exitUsage, "give a chain's ID or name"}},
 		{"halts --json", outcome{0, "[]"}},
 		{"halt --reason x --chain beta", outcome{0, "of chain 902"}},
+		{"routes set cross-safe --from alpha --to beta", outcome{0, "from chain 901 (alpha) to chain 902 (beta)"}},
 		{"void beta 1 --reason x --yes", outcome{0, "is void"}},
 		{"notices", outcome{0, "voided at chain 902 (beta)"}},
 		{"check --at soon {}", outcome{exitUsage, `--at takes a whole number, not "soon"`}},
