@@ -98,3 +98,20 @@ func TestPodsAreFoundedOnEmptyVolumesAndNeverAgain(t *testing.T) {
 	pods[0].exec(outcome{exitAttention, "no voter has a log"}, "members")
 	must(t, outcome{exitFailed, "has known a cluster"}.mismatchOf(launchWith(t, pods[0].env, "found")))
 }
+
+// Both volumes may only be unmounted, or new, and the configuration beside them shows nothing.
+func TestALoneValidatorWithAMemoryDirFoundsNothingByItself(t *testing.T) {
+	t.Parallel()
+	path := newNetwork(t).shortFile(t)
+	cfg := load(t, path)
+	cfg.MemoryDir = filepath.Join(t.TempDir(), "memory")
+	save(t, path, cfg)
+	served := launch(t, "serve", "--config", path)
+	eventually.Succeeds(t, func() error {
+		return expect(strings.Contains(served.said.String(), "run `belay found`"), "it said: %s", served.said.String())
+	})
+	served.wait()
+	outcome{0, "is a founder"}.of(t, "found", "--config", path)
+	background(t, "serve", "--config", path)
+	outcome{0, "HALT OF"}.eventuallyOf(t, "halts", "--config", path)
+}

@@ -33,3 +33,23 @@ func TestNoErrorShowsAPassword(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAddedChainsSecretsAreNeitherPrintedNorRecorded(t *testing.T) {
+	t.Parallel()
+	v, added := newLone(t), newChain(t, 903)
+	v.finalizeRounds(2, v.a, v.b)
+	v.awaitFinal(v.a, v.b)
+	withPassword := func(password string) string {
+		return strings.Replace(added.Serve(t).URL, "://", "://me:"+password+"@", 1)
+	}
+	must(t, os.WriteFile(filepath.Join(filepath.Dir(v.path), "password"), []byte("hunter2\n"), 0o600))
+	add := launch(t, "chains", "add", withPassword("hunter2"), withPassword("${file:password}"), "--config", v.path)
+	must(t, outcome{0, "me:${file:password}@"}.mismatchOf(add))
+	acts := launch(t, "acts", "--config", v.path)
+	must(t, outcome{0, `addChain {`}.mismatchOf(acts))
+	for _, p := range []*process{add, acts, v.process} {
+		if strings.Contains(p.said.String(), "hunter2") {
+			t.Errorf("belay %s said: %s", p.Args[1], p.said.String())
+		}
+	}
+}

@@ -110,10 +110,15 @@ func (s *script) Halts() []api.Halt {
 	return status.Halts
 }
 
+func (s *script) Acts() []api.RecordedAct {
+	return []api.RecordedAct{{Number: 1, Method: "admin_voidBlock", Credential: "ada", Notice: 7}}
+}
+
 func (s *script) Node() api.Node {
 	node := api.Node{Name: "validator-0", Cluster: "scripted", Ready: true, Leader: "validator-1"}
 	for i := range 3 {
 		node.Members = append(node.Members, api.Member{Name: fmt.Sprint("validator-", i), RPC: fmt.Sprint("v", i, ".example:9650"), Voter: true, Alive: i < 2})
+		node.Members[i].Version = fmt.Sprint("v1.", i)
 	}
 	return node
 }
@@ -180,6 +185,7 @@ func TestPageSaysWhatItCannotVouchFor(t *testing.T) {
 		s.status.Halts = []api.Halt{{Number: 1, ChainID: id(2), Act: api.Act{At: time.Now(), Reason: "<b id=x>markup</b>"}}}
 	})
 	p.until(`text(".halted").includes("from or to chain 903") && text(".halted").includes("<b id=x>") && !all("#x").length`)
+	p.until(`/ada\s*voidBlock · notice 7/.test(text("#acts")) && text("#members").includes("v1.2")`)
 
 	s.change(func() { s.refusal = &api.Error{Code: api.CodeRetry, Message: "no quorum"} })
 	p.until(`text(".cut-off").includes("cannot vouch") && document.title.startsWith("CUT OFF") && all("body.stale").length`)
