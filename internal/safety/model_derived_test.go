@@ -384,3 +384,26 @@ func (h *derivedHistory) converge() {
 	}
 	h.restart()
 }
+
+// The chain's nodes bear out its branch after the restore, and die before they have said how far it is safe.
+func TestAnAbandonFellsNoWaiterOfARestoredDerivedChainThatIsBelowItsGoal(t *testing.T) {
+	h := &harness{world: world{byName: map[string]*block{}}, t: t, state: new(safety.State)}
+	settlement, source, other := h.build(settlementChain, nil, 0), h.build(0, nil, 0), h.build(1, nil, 0)
+	network := &safety.Network{Settlement: settlement.spec(), Chains: []safety.ChainSpec{source.spec(), other.spec()}}
+	network.Chains[0].Derived = true
+	s := mustApply(t, h.state, network, &safety.Restored{NoticeBase: 1000}, &safety.ConfirmChains{NoticeBase: 1000})
+	s = mustApply(t, s, &safety.Settlement{Revision: s.Basis(0).Settlement, Base: settlement.ref(), Whole: true})
+	consumer := h.build(1, other, 1).ref()
+	s = mustApply(t, s,
+		&safety.Head{Revision: s.Chain(0).Revision(), Base: source.ref()},
+		&safety.Head{Chain: 1, Revision: s.Chain(1).Revision(), Base: other.ref(), Headers: []safety.Header{{Hash: consumer.Hash, Time: 1}}},
+		&safety.Digest{Chain: 1, Block: consumer, Parent: other.ref().Hash, Time: 1, Waits: []safety.Wait{{Number: 1}}},
+	)
+	if s.Chain(0).Stale() {
+		t.Fatal("the source is still stale, which would spare its waiter anyway")
+	}
+	s = mustApply(t, s, &safety.Abandon{Basis: s.Basis(0), Force: true, Retire: true})
+	if !s.Chain(1).IsLive(consumer) {
+		t.Error("the waiter has fallen, and the lost log may have finalized it")
+	}
+}
