@@ -18,7 +18,7 @@ type Trouble struct {
 	// Name is the node or the validator at fault, if it is one of those.
 	Name string `json:"name,omitempty"`
 	// Halt is the number of the halt that it is about, if any.
-	Halt hexutil.Uint64 `json:"halt,omitzero"`
+	Halt hexutil.Uint64 `json:"haltNumber,omitzero"`
 	// Since is when this validator first saw it, which is never before the validator started.
 	Since time.Time `json:"since"`
 	Text  string    `json:"text"`

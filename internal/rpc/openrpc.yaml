@@ -893,7 +893,7 @@ components:
               warning: { type: boolean, description: Nothing is held up yet. }
               chainID: { $ref: "#/components/schemas/ChainID" }
               name: { type: string, description: The node or the validator at fault. }
-              halt: { $ref: "#/components/schemas/Quantity" }
+              haltNumber: { $ref: "#/components/schemas/Quantity" }
               since: { type: string, format: date-time }
               text: { type: string }
               holdsUp: { type: array, items: { $ref: "#/components/schemas/ChainID" } }

@@ -8,7 +8,7 @@ import { Cluster, type Options } from './cluster.js'
 import { type FollowHeads, followHeads } from './heads.js'
 import { announceLost, type Lost } from './lost.js'
 import { type FollowNotices, followNotices, type FollowRebuilds, followRebuilds } from './notices.js'
-import type { BlockQuery, BlockReport, Status } from './reports.js'
+import type { BlockQuery, BlockReport, LastKnown, Status } from './reports.js'
 import type { ChainExposure, Route, RouteStatus } from './routes.js'
 import { beforeSeal, type Declaration, declareLinks, type Draft, gate } from './seal.js'
 import { type ListUndone, listUndone, type TransactionReport, type WaitForLevel, waitForLevel } from './transactions.js'
@@ -73,6 +73,8 @@ function actions(cluster: Cluster) {
     getChains: async () => decode<{ chainID: bigint; name?: string }[]>(await cluster.call('belay_chains')),
     /** Returns each chain's heads, the halts in force, the latest notice's number, and all that is wrong. */
     getStatus: async () => decode<Status>(await cluster.call('belay_status')),
+    /** Returns what one validator last knew, and what is wrong. It needs no quorum, and is only for people. */
+    getLastKnown: async () => decode<LastKnown>(await cluster.call('belay_lastKnown')),
     /** Returns the record of halts, with those that have been resumed. */
     getHalts: async () => decode<Halt[]>(await cluster.call('belay_halts')),
     /** Says where a block stands, and why. */

@@ -52,7 +52,17 @@ export type ChainStatus = Source & {
   waitsFor?: Waiting
 }
 
-export type Trouble = { kind: string; warning?: boolean; chainID?: bigint; name?: string; since: string; text: string; holdsUp?: bigint[]; advice: string }
+export type Trouble = {
+  kind: string
+  warning?: boolean
+  chainID?: bigint
+  name?: string
+  haltNumber?: bigint
+  since: string
+  text: string
+  holdsUp?: bigint[]
+  advice: string
+}
 
 export type Status = {
   chains: ChainStatus[]
@@ -66,3 +76,6 @@ export type Status = {
   /** All that is wrong, gravest first. */
   diagnosis?: Trouble[]
 }
+
+/** The last state that a quorum confirmed, and what is wrong now. Without `asOf`, the status has only its diagnosis. */
+export type LastKnown = { stale: true; asOf?: string; status: Status; halts: Halt[]; notices: Notice[] }

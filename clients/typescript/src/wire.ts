@@ -97,7 +97,7 @@ export function encodeRequest(method: string, params: unknown): string {
 
 const quantities = new Set([
   ...['number', 'notice', 'sourcesNotice', 'chainID', 'messagesLost', 'blocksUncounted', 'lastAnnouncement'],
-  ...['from', 'to', 'exposed', 'changes', 'unposted', 'dependentChains', 'dependentBlocks', 'dependentMessages'],
+  ...['haltNumber', 'from', 'to', 'exposed', 'changes', 'unposted', 'dependentChains', 'dependentBlocks', 'dependentMessages'],
   ...['blockNumber', 'logIndex', 'timestamp', 'logs', 'next', 'unsearched', 'unsearchedChains'],
   ...['oldestNotice', 'agree', 'lagBlocks', 'holdsUp'],
 ])

@@ -50,3 +50,9 @@ test('the quantities of routes are bigints', async (t) => {
   const routes = await createBelayClient(urls, { timeoutMs: bounded.timeout }).getRoutes()
   assert.deepEqual(routes, [{ from: 901n, minLevel: 'cross-safe', exposed: 3n }])
 })
+
+test('the last known state is marked as stale, and names the halt of a trouble', async (t) => {
+  const { urls } = await cluster(t, says({ stale: true, status: { diagnosis: [{ kind: 'halted', haltNumber: '0x7' }] } }))
+  const known = await createBelayClient(urls, { timeoutMs: bounded.timeout }).getLastKnown()
+  assert.deepEqual(known, { stale: true, status: { diagnosis: [{ kind: 'halted', haltNumber: 7n }] } })
+})
