@@ -13,7 +13,7 @@ import (
 
 const (
 	// transactionHold is how long one validator is asked to wait. So one that stops costs that, and the timeout.
-	transactionHold = 10 * time.Second
+	transactionHold = 3 * time.Second
 	// transactionPause parts two requests, even if nobody will hold them.
 	transactionPause = 500 * time.Millisecond
 )

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	maxTransactionWaitMS = 30_000
+	// A wait ends after maxTransactionWaitMS, and lookUpAllowance before the request that it is part of must.
+	maxTransactionWaitMS, lookUpAllowance = 3000, 2 * time.Second
 	// maxWaiters bounds the questions that wait, of clients with keys and again of the others. Any more are answered at once.
 	maxWaiters = 1024
 	// A question that waits looks at the agreed state every waiterPace. It asks the nodes again only if that shows
@@ -38,22 +39,33 @@ func (e *Explainer) Transaction(
 		asked.WaitMS = 0
 	}
 	deadline := time.Now().Add(time.Duration(min(asked.WaitMS, maxTransactionWaitMS)) * time.Millisecond)
+	if end, bounded := ctx.Deadline(); bounded && end.Sub(deadline) < lookUpAllowance {
+		deadline = end.Add(-lookUpAllowance)
+	}
 	for {
-		before, last := e.Replica.Load().State, !time.Now().Before(deadline)
+		before := e.Replica.Load().State
 		report, err := e.transaction(ctx, chain, hash, uint64(asked.Skip))
 		refusal, _ := errors.AsType[*api.Error](err)
 		mayChange := (err == nil && !report.Settles(asked.MinLevel)) || (refusal != nil && refusal.Code == api.CodeRetry)
-		if last || !mayChange || ctx.Err() != nil {
+		news := func() bool { return err != nil || hasNews(before, e.Replica.Load().State, report, asked.MinLevel) }
+		if !mayChange || !comesBy(ctx, deadline, news) {
 			return report, err
 		}
-		turn := admit.Pause(ctx)
-		for pause := lookUpPause; sleep.For(ctx, min(pause, time.Until(deadline))); pause = waiterPace {
-			if err != nil || !time.Now().Before(deadline) || hasNews(before, e.Replica.Load().State, report, asked.MinLevel) {
-				break
-			}
-		}
-		turn.Resume()
 	}
+}
+
+// comesBy waits for news, and reports whether it came in time.
+func comesBy(ctx context.Context, deadline time.Time, news func() bool) bool {
+	defer admit.Pause(ctx).Resume()
+	for pause := lookUpPause; time.Now().Before(deadline); pause = waiterPace {
+		if !sleep.For(ctx, min(pause, time.Until(deadline))) {
+			break
+		}
+		if news() {
+			return true
+		}
+	}
+	return false
 }
 
 // hasNews reports whether a new report might settle a wait for a level, as one did not.

@@ -133,7 +133,7 @@ methods:
                 skip: { $ref: "#/components/schemas/Quantity" }
                 minLevel: { $ref: "#/components/schemas/Level" }
                 wait:
-                  description: How many milliseconds to wait for minLevel, or for the transaction to be undone. At most 30,000 count.
+                  description: How many milliseconds to wait for minLevel, or for the transaction to be undone. At most 3,000 count.
                   anyOf: [{ type: integer, minimum: 0 }, { $ref: "#/components/schemas/Quantity" }]
     result: { name: report, schema: { $ref: "#/components/schemas/TransactionReport" } }
   - name: belay_undone

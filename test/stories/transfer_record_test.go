@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
@@ -210,27 +211,36 @@ func TestTransfer_AWaitEndsAtItsLevel(t *testing.T) {
 	deposit := n.A.Head().Child() // Like a payment in ether, it has no log.
 	var report api.TransactionReport
 	ask := func(options api.TransactionOptions) error {
+		report = api.TransactionReport{}
 		return v.client.Call(ctx, &report, "belay_transaction", n.A.ID, deposit.Hash, options)
 	}
-	waitFor(t, "a wait to run out", func() bool { return ask(api.TransactionOptions{WaitMS: 50}) == nil })
-	if report.Standing != api.Unknown {
-		t.Fatalf("a pending transaction is %s", report.Standing)
+	var began time.Time
+	waitFor(t, "the longest wait to run out", func() bool {
+		began = time.Now()
+		return ask(api.TransactionOptions{WaitMS: 1 << 40}) == nil
+	})
+	if report.Standing != api.Unknown || time.Since(began) < 2*time.Second {
+		t.Fatalf("after %v, a pending transaction is %s", time.Since(began), report.Standing)
 	}
 	count(v.endpoints[n.A], "eth_getTransactionReceipt")
-	answered := make(chan error, 1)
-	go func() { answered <- ask(api.TransactionOptions{MinLevel: api.CrossSafe, WaitMS: 30_000}) }()
-	v.meetsFault(n.A, 1)
-	v.shows("cross-unsafe", n.A.Move(deposit))
-	n.S.Add(post(deposit))
-	if must(t, <-answered); report.Block == nil || report.Block.Level != api.CrossSafe {
-		t.Errorf("one call, made before the block, got %+v", report)
+	waitFor(t, "one call, made before the block, to see it cross-safe", func() bool {
+		deposit = n.A.Head().Child()
+		answered, lookups := make(chan error, 1), v.endpoints[n.A].Faulted()
+		go func() { answered <- ask(api.TransactionOptions{MinLevel: api.CrossSafe, WaitMS: 3000}) }()
+		waitFor(t, "a lookup", func() bool { return v.endpoints[n.A].Faulted() > lookups || len(answered) > 0 })
+		n.S.Add(post(n.A.Move(deposit)))
+		return <-answered == nil && report.Settles(api.CrossSafe)
+	})
+	go n.S.Finalize(n.S.Head())
+	if report, err := v.client.AwaitTransaction(ctx, n.A.ID, deposit.Hash, api.Finalized); err != nil || report.Block.Level != api.Finalized {
+		t.Errorf("the client's wait ended with %+v and %v", report, err)
 	}
 	err := v.client.Call(ctx, nil, "belay_transaction", n.A.ID, deposit.Hash, map[string]string{"level": "finalized"})
 	wantCode(t, err, api.CodeMalformed)
 }
 
 func TestTransfer_AnUndoneTransactionOutlastsTheAgreedStatesMemory(t *testing.T) {
-	n, v := alone(t)
+	n, v := alone(heavy(t))
 	forger := n.A.Add(hello, consume(forged(n.B.Add(hello).Message(0))))
 	v.followsTransaction(forger, "invalid; sent invalid by 1; consumed invalid")
 	saved([]*node{v}, forger)

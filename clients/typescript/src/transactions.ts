@@ -6,7 +6,7 @@ import type { BlockReport, Standing, Waiting } from './reports.js'
 import { type ChainBlock, decode, definite, encodeRequest, type InvalidReason, type Level, type Message, type RetryReason } from './wire.js'
 
 /** One validator is asked to wait this long at a time. */
-const holdMs = 10_000
+const holdMs = 3000
 /** A call is repeated no sooner than this after it was last sent. */
 const repeatMs = 500
 /** A page of undone transactions is asked for until this has passed. */

@@ -14,7 +14,7 @@ test('a wait goes on past a pending transaction, a retry, and a level that is to
   const { urls, validators } = await cluster(t, () => replies.shift())
   const report = await createBelayClient(urls, patient).waitForLevel(deposit)
   assert.equal(report.block.level, 'finalized')
-  assert.deepEqual(validators[0].asked[1].params, ['0x1', hash(7), { minLevel: 'cross-safe', wait: 10_000 }])
+  assert.deepEqual(validators[0].asked[1].params, ['0x1', hash(7), { minLevel: 'cross-safe', wait: 3000 }])
 })
 
 test('a wait turns to the next validator, and ends when the transaction is undone', async (t) => {
