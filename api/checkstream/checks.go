@@ -17,7 +17,7 @@ const leastMessageBytes = 4 + common.AddressLength + common.HashLength
 // Span names the checks of one frame, or in an [Overloaded] frame of several in a row.
 type Span struct {
 	FirstID uint64
-	// Count is from 1 to [MaxChecks].
+	// Count is from 1 to [MaxChecks], or to [MaxRefused].
 	Count int
 }
 
@@ -29,8 +29,10 @@ func appendSpan(b []byte, s Span) []byte {
 }
 
 // Span reads the body of an [Overloaded] frame.
-func (r *Reader) Span() Span {
-	s := Span{FirstID: r.number(), Count: r.count(MaxChecks)}
+func (r *Reader) Span() Span { return r.span(MaxRefused) }
+
+func (r *Reader) span(most int) Span {
+	s := Span{FirstID: r.number(), Count: r.count(most)}
 	r.require(s.Count > 0)
 	return s
 }
@@ -49,7 +51,7 @@ func AppendHeader(b []byte, h Header) []byte {
 }
 
 // Header reads the beginning of a [Checks] frame.
-func (r *Reader) Header() Header { return Header{Span: r.Span(), GiveBack: r.flag()} }
+func (r *Reader) Header() Header { return Header{Span: r.span(MaxChecks), GiveBack: r.flag()} }
 
 // AppendCheck adds a check to a frame.
 func AppendCheck(b []byte, check *api.Check) []byte {

@@ -24,6 +24,8 @@ const Protocol = "belay.checks.1"
 const (
 	MaxFrameBytes = 2 << 20
 	MaxChecks     = 1000
+	// MaxRefused is the checks that an [Overloaded] frame may name.
+	MaxRefused = 16_000
 )
 
 // Kind is a frame's first byte.

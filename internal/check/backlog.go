@@ -6,9 +6,9 @@ const (
 	// A queue that has had work to do for busyTooLong, without a break, is offered more than its client's share can decide.
 	// A burst, or a pause of the validator, is over sooner. The queue is taken to be overloaded until it has refused nothing for as long.
 	busyTooLong = 100 * time.Millisecond
-	// An overloaded queue keeps only as much as it can decide in backlogTime, but leastBacklog in any case.
-	// That is more than a client keeps under way when it checks a whole block.
-	backlogTime, leastBacklog = 15 * time.Millisecond, 4096
+	// An overloaded queue keeps only as much as it can decide in backlogTime, but leastBacklog and leastBatches in any case.
+	// That is as many batches as a client keeps under way when it checks a whole block.
+	backlogTime, leastBacklog, leastBatches = 15 * time.Millisecond, 1024, 4
 	// paceWindow is the time over which its pace is measured.
 	paceWindow = 20 * time.Millisecond
 )
@@ -55,19 +55,11 @@ func (b *backlog) refuses(now time.Time) bool {
 	return full
 }
 
-// Overloaded reports whether the queue has lately been offered more than it can decide.
-func (q *Queue) Overloaded() bool {
-	now := time.Now()
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return now.Before(q.backlog.overloadedUntil)
-}
-
 // Refuses reports whether the queue is too far behind for more checks. A transport on which a client can send
 // without waiting asks this before it decodes them, and answers them as overloaded. Any goroutine may call it.
 func (q *Queue) Refuses() bool {
 	now := time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.backlog.refuses(now)
+	return len(q.arrived) > leastBatches && q.backlog.refuses(now)
 }

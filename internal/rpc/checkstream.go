@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,14 +15,13 @@ import (
 	"github.com/meridian-network/belay/api/checkstream"
 	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/rpc/admit"
-	"github.com/meridian-network/belay/message"
 )
 
 const (
 	// maxRejected is how many malformed checks' results may wait to leave with other results.
 	maxRejected = 64
-	// readerTurns is how many turns an overloaded stream's writer lets pass after each frame.
-	readerTurns = 2
+	// headerBytes is more than a frame has before its checks.
+	headerBytes = 32
 	// freeResultBytes of a stream's buffers count as part of its connection.
 	freeResultBytes = 16 << 10
 	// decodedBytesPerByte bounds what a byte of a frame takes while it is decoded.
@@ -37,15 +38,15 @@ type checkStream struct {
 	queue   check.Queue
 	// sequencer is set if the client has a chain's key. Its checks wait, however many a block has.
 	sequencer bool
-	// nextID is the ID that the next frame must begin with. Only the reader uses it.
-	nextID uint64
+	// nextID is the ID that the next frame must begin with, and opening is room for its first bytes. Only the reader uses them.
+	nextID  uint64
+	opening [headerBytes]byte
+	shedding
 
 	// pending guards what the reader leaves for the writer.
 	pending sync.Mutex
 	// rejected has results for malformed checks, which never enter the queue.
 	rejected []checkstream.Result
-	// toRefuse has the frames that the queue was too far behind for.
-	toRefuse []checkstream.Span
 	// arrivals has the frames in the queue that have had no result, oldest first.
 	arrivals []arrival
 }
@@ -58,11 +59,8 @@ type arrival struct {
 // serveChecks reads frames until the connection fails, or the client breaks the format.
 func (c *session) serveChecks() {
 	account, key := c.server.accountOf(c.caller)
-	s, client := &checkStream{session: c, account: account}, c.server.clientOf(account, key)
-	if key != nil {
-		issued, _ := c.server.backend.Key(key.token)
-		s.sequencer = issued.ChainID != message.ChainID{}
-	}
+	s := &checkStream{session: c, account: account, sequencer: c.server.isSequencer(key)}
+	client := c.server.clientOf(account, key)
 	s.queue.Open(c.server.backend, client)
 	readerStopped := make(chan struct{})
 	defer close(readerStopped)
@@ -89,6 +87,26 @@ func (s *checkStream) readFrame() error {
 	if err != nil {
 		return err
 	}
+	if kind != websocket.MessageBinary {
+		return checkstream.ErrBadFrame
+	}
+	slow := time.AfterFunc(s.server.transferTimeout, s.end)
+	defer slow.Stop()
+	opening, rest, err := s.readOpening(body)
+	if err != nil {
+		return err
+	}
+	if frame, kind := checkstream.Open(opening); kind == checkstream.Checks {
+		span := frame.Header().Span
+		if span.Count == 0 || span.FirstID != s.nextID {
+			return checkstream.ErrBadFrame
+		}
+		s.nextID = span.ID(span.Count)
+		if s.sheds(span) {
+			s.refuseSoon(span)
+			return discard(rest)
+		}
+	}
 	x := s.server.newExchange(s.caller)
 	defer func() {
 		s.caller.brief = x.isSmall() // The next frame is probably like this one, so it draws on the pool that this returns to.
@@ -97,15 +115,39 @@ func (s *checkStream) readFrame() error {
 	if x.account != s.account {
 		return errAccountChanged // The client connects again, and gets a queue on the right account.
 	}
-	slow := time.AfterFunc(s.server.transferTimeout, s.end)
-	err = x.readFrame(body)
-	slow.Stop()
-	switch {
-	case err != nil:
+	if err := x.readFrame(opening, rest); err != nil {
 		return err
-	case kind != websocket.MessageBinary:
-		return checkstream.ErrBadFrame
 	}
+	slow.Stop()
+	return s.handle(x)
+}
+
+// readOpening returns a frame's first bytes, which have its header if it has one, and a reader of the rest.
+func (s *checkStream) readOpening(body io.Reader) (opening []byte, rest io.Reader, err error) {
+	for length := 0; length < len(s.opening); {
+		n, err := body.Read(s.opening[length:])
+		if length += n; err == io.EOF { //nolint:errorlint // One that is wrapped means that the connection has ended.
+			return s.opening[:length], http.NoBody, nil
+		} else if err != nil {
+			return nil, nil, err
+		}
+	}
+	return s.opening[:], body, nil
+}
+
+// readFrame takes in the body. If there is no memory for it, the exchange is refused, and keeps only the opening.
+func (x *exchange) readFrame(opening []byte, rest io.Reader) error {
+	x.body = append(x.body, opening...)
+	if err := x.read(rest); !errors.Is(err, errOverloaded) {
+		return err
+	}
+	x.dropBuffers()
+	x.memory.Resize(0)
+	x.body, x.refused = slices.Clone(opening), true
+	return discard(rest)
+}
+
+func (s *checkStream) handle(x *exchange) error {
 	switch frame, kind := checkstream.Open(x.body); {
 	case kind == checkstream.Checks:
 		return s.take(x, &frame)
@@ -116,35 +158,10 @@ func (s *checkStream) readFrame() error {
 	return checkstream.ErrBadFrame
 }
 
-// readFrame takes in the body. If there is no memory for it, the exchange is refused, and keeps only the header.
-func (x *exchange) readFrame(body io.Reader) error {
-	if err := x.read(body); !errors.Is(err, errOverloaded) {
-		return err
-	}
-	const headerBytes = 32
-	header := make([]byte, headerBytes)
-	n := copy(header, x.body)
-	x.dropBuffers()
-	x.memory.Resize(0)
-	more, err := io.ReadFull(body, header[n:])
-	x.body, x.refused = header[:n+more], true
-	if err == nil { // Otherwise the frame has ended, or the next read fails too.
-		_, _ = io.Copy(io.Discard, body)
-	}
-	return nil
-}
-
 // take submits a frame's checks, or refuses them all.
 func (s *checkStream) take(x *exchange, frame *checkstream.Reader) error {
 	header, began := frame.Header(), time.Now()
-	if header.Count == 0 || header.FirstID != s.nextID {
-		return checkstream.ErrBadFrame
-	}
-	s.nextID = header.ID(header.Count)
 	x.turn = admit.Hold(s.ctx)
-	if s.shed(header.Span) {
-		return nil
-	}
 	if x.refused || !x.cover(decodedBytesPerByte*len(x.body)+header.Count*responseBytes) {
 		s.refuse(s.ctx, header.Span)
 		return nil
@@ -176,42 +193,6 @@ func (s *checkStream) take(x *exchange, frame *checkstream.Reader) error {
 		s.write(s.ctx, urgent.Frame)
 	}
 	return nil
-}
-
-// refuse answers all of some frames' checks as overloaded.
-func (s *checkStream) refuse(ctx context.Context, frames checkstream.Span) {
-	s.server.metrics.checks.WithLabelValues(string(api.Retry), string(api.ReasonOverloaded)).Add(float64(frames.Count))
-	s.write(ctx, checkstream.AppendOverloaded(nil, frames))
-}
-
-// shed reports whether the queue is too far behind for a frame. The writer, which then has results
-// to come, refuses the frame after them. A write for each frame would cost more than reading it did.
-func (s *checkStream) shed(frame checkstream.Span) bool {
-	s.pending.Lock()
-	defer s.pending.Unlock()
-	if s.sequencer || !s.queue.Refuses() {
-		return false
-	}
-	if len(s.toRefuse) > 0 {
-		last := &s.toRefuse[len(s.toRefuse)-1]
-		if last.ID(last.Count) == frame.FirstID && last.Count+frame.Count <= checkstream.MaxChecks {
-			last.Count += frame.Count
-			return true
-		}
-	}
-	s.toRefuse = append(s.toRefuse, frame)
-	return true
-}
-
-// refuseShed refuses the frames that have been shed.
-func (s *checkStream) refuseShed(ctx context.Context) {
-	s.pending.Lock()
-	spans := s.toRefuse
-	s.toRefuse = nil
-	s.pending.Unlock()
-	for _, frames := range spans {
-		s.refuse(ctx, frames)
-	}
 }
 
 // moveRejected is called with the pending lock held.
@@ -297,13 +278,7 @@ func (s *checkStream) writeResults(keepsBuffers bool) {
 			out.Frame = nil
 			memory.Resize(0)
 		}
-		s.refuseShed(ctx)
-		// Work that has begun goes first, and a writer works for about two turns at a time. So it would leave
-		// the reader too little time to refuse in, and the backlog would only move into the socket.
-		turn.End()
-		for passed := 0; passed < readerTurns && s.queue.Overloaded() && turn.Take(ctx, s.account); passed++ {
-			turn.End()
-		}
+		turn.End() // Work that has begun goes first, so it would otherwise keep the reader waiting.
 	}
 }
 

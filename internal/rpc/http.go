@@ -82,6 +82,10 @@ func (s *Server) serveCalls(request *fasthttp.RequestCtx, from caller) {
 	length := request.Request.Header.ContentLength()
 	from.brief = length >= 0 && length <= smallBytes
 	x, ctx := s.newExchange(from), from.conn.Context()
+	if x.isShed() {
+		x.shed(request)
+		return
+	}
 	status := x.readBody(bodyOf(request))
 	if status == http.StatusBadRequest {
 		request.SetConnectionClose()

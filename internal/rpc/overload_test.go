@@ -3,6 +3,7 @@ package rpc_test
 import (
 	"context"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+	"github.com/valyala/fasthttp"
 
 	"github.com/meridian-network/belay/api/checkstream"
 	"github.com/meridian-network/belay/internal/check"
@@ -32,13 +34,25 @@ func (l *laboured) Check(ctx context.Context, b *check.Batch) {
 	l.agreeable.Check(ctx, b)
 }
 
+// fates counts what has become of some checks.
+type fates struct{ answered, inTime, refused atomic.Int64 }
+
+// count notes that a batch which was due at some time has been answered.
+func (f *fates) count(due time.Time) {
+	if time.Since(due) <= 50*time.Millisecond {
+		f.inTime.Add(frameChecks)
+	}
+	f.answered.Add(frameChecks)
+}
+
 // torrent sends frames of checks on a stream without waiting, and counts what becomes of them.
 type torrent struct {
 	conn          *websocket.Conn
 	checks, frame []byte
 	// due has the time of each frame, by its first ID.
-	due                             sync.Map
-	sent, answered, inTime, refused atomic.Int64
+	due  sync.Map
+	sent atomic.Int64
+	fates
 }
 
 func newTorrent(t testing.TB, url string, header http.Header) *torrent {
@@ -70,10 +84,7 @@ func (to *torrent) read(ctx context.Context) {
 		}
 		for frame.More() {
 			if due, first := to.due.LoadAndDelete(frame.Result().ID); first {
-				if time.Since(due.(time.Time)) <= 50*time.Millisecond {
-					to.inTime.Add(frameChecks)
-				}
-				to.answered.Add(frameChecks)
+				to.count(due.(time.Time))
 			}
 		}
 	}
@@ -111,6 +122,77 @@ func TestAStreamThatStaysBehindIsRefusedUnlessItIsASequencers(t *testing.T) {
 	eventually.Holds(t, "the entry point is served again", func() bool { return entry.answered.Load() > before })
 }
 
+// Its frames take longer to decode than to decide, so they wait in the socket, and never in the queue.
+func TestAStreamThatIsSlowToDecodeIsRefusedToo(t *testing.T) {
+	door := open(t, rpc.New(new(agreeable), rpc.Options{Limits: rpc.Limits{PublicCores: 0.1}}))
+	to, one := newTorrent(t, door.URL, nil), checkOfBlock(85, 0)
+	one.Messages, one.AccessList = slices.Repeat([]message.Message{rpctest.Message(85, 0)}, 2), nil
+	to.checks = slices.Repeat(checkstream.AppendCheck(nil, &one), frameChecks)
+	for to.refused.Load() == 0 {
+		if to.send(t, time.Now()); to.sent.Load() > 1<<20 {
+			t.Fatal("no check was refused")
+		}
+	}
+	eventually.Holds(t, "every check is answered or refused", func() bool { return to.open() == 0 })
+}
+
+// barrage posts batches of checks on many connections, and counts what becomes of them.
+type barrage struct {
+	due     chan time.Time
+	posting sync.WaitGroup
+	fates
+}
+
+func newBarrage(t testing.TB, url, key string, connections int) *barrage {
+	to, body := &barrage{due: make(chan time.Time)}, batchOf(frameChecks, checkCall(true))
+	for range connections {
+		to.posting.Go(func() {
+			var client fasthttp.Client
+			defer client.CloseIdleConnections()
+			var request fasthttp.Request
+			var response fasthttp.Response
+			request.SetRequestURI(url)
+			request.Header.SetMethod(fasthttp.MethodPost)
+			request.Header.Set(fasthttp.HeaderAuthorization, "Bearer "+key)
+			request.SetBodyString(body)
+			for due := range to.due {
+				switch err := client.Do(&request, &response); {
+				case err == nil && response.StatusCode() == http.StatusServiceUnavailable && !response.ConnectionClose():
+					to.refused.Add(frameChecks)
+				case err == nil && response.StatusCode() == http.StatusOK:
+					to.count(due)
+				}
+			}
+		})
+	}
+	return to
+}
+
+func (to *barrage) stop() {
+	close(to.due)
+	to.posting.Wait()
+}
+
+func TestBatchesThatStayBehindAreRefusedUnlessTheyAreASequencers(t *testing.T) {
+	door := open(t, rpctest.NewServer(&laboured{work: func() { time.Sleep(60 * time.Millisecond) }}))
+	connections := 2*runtime.GOMAXPROCS(0) + 16 // more than a key has slots
+	entry := newBarrage(t, door.URL, rpctest.EntryKey, connections)
+	sequencer := newBarrage(t, door.URL, rpctest.SequencerKey, connections)
+	sent := 0
+	for ; entry.refused.Load() == 0 && sent < 1000*connections; sent++ {
+		entry.due <- time.Now()
+	}
+	entry.stop()
+	for range 2 * sent {
+		sequencer.due <- time.Now()
+	}
+	sequencer.stop()
+	if entry.refused.Load() == 0 || entry.answered.Load() == 0 || sequencer.refused.Load() > 0 {
+		t.Errorf("the entry point had %d checks answered and %d refused, and the sequencer %d refused",
+			entry.answered.Load(), entry.refused.Load(), sequencer.refused.Load())
+	}
+}
+
 // BenchmarkOverload finds how many checks a share of a quarter core answers, and then offers five times that.
 // Deciding is scripted, and takes a microsecond.
 func BenchmarkOverload(b *testing.B) {
@@ -119,24 +201,40 @@ func BenchmarkOverload(b *testing.B) {
 			continue
 		}
 	}}
-	door := open(b, rpc.New(busy, rpc.Options{Limits: rpc.Limits{PublicCores: 0.25}}))
-	for b.Loop() {
-		const seconds = 4
-		to := newTorrent(b, door.URL, nil)
-		for began := time.Now(); time.Since(began) < seconds*time.Second; time.Sleep(time.Millisecond) {
-			for to.open() < 12*frameChecks {
-				to.send(b, time.Now())
-			}
-		}
-		capacity := to.answered.Load()
-		to = newTorrent(b, door.URL, nil)
-		for began := time.Now(); to.sent.Load() < 5*capacity; {
-			due := began.Add(seconds * time.Second * time.Duration(to.sent.Load()) / time.Duration(5*capacity))
+	const lasts = 4 * time.Second
+	options := rpc.Options{Limits: rpc.Limits{PublicCores: 0.25}}
+	overload := func(b *testing.B, capacity int64, of *fates, send func(due time.Time)) {
+		for began, sent := time.Now(), int64(0); sent < 5*capacity && time.Since(began) < lasts; sent += frameChecks {
+			due := began.Add(lasts * time.Duration(sent) / time.Duration(5*capacity))
 			time.Sleep(time.Until(due))
-			to.send(b, due)
+			send(due)
 		}
-		b.ReportMetric(float64(capacity)/seconds, "capacity/s")
-		b.ReportMetric(100*float64(to.answered.Load())/float64(capacity), "%answered")
-		b.ReportMetric(100*float64(to.inTime.Load())/float64(capacity), "%in-50ms")
+		b.ReportMetric(float64(capacity)/lasts.Seconds(), "capacity/s")
+		b.ReportMetric(100*float64(of.answered.Load())/float64(capacity), "%answered")
+		b.ReportMetric(100*float64(of.inTime.Load())/float64(capacity), "%in-50ms")
 	}
+	b.Run("stream", func(b *testing.B) {
+		door := open(b, rpc.New(busy, options))
+		for b.Loop() {
+			first, second := newTorrent(b, door.URL, nil), newTorrent(b, door.URL, nil)
+			for began := time.Now(); time.Since(began) < lasts; time.Sleep(time.Millisecond) {
+				for first.open() < 4*frameChecks {
+					first.send(b, time.Now())
+				}
+			}
+			overload(b, first.answered.Load(), &second.fates, func(due time.Time) { second.send(b, due) })
+		}
+	})
+	b.Run("JSON", func(b *testing.B) {
+		door := open(b, rpc.New(busy, options))
+		for b.Loop() {
+			first, second := newBarrage(b, door.URL, "", 4), newBarrage(b, door.URL, "", 256)
+			for began := time.Now(); time.Since(began) < lasts; {
+				first.due <- time.Now()
+			}
+			first.stop()
+			overload(b, first.answered.Load(), &second.fates, func(due time.Time) { second.due <- due })
+			second.stop()
+		}
+	})
 }

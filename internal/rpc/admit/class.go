@@ -177,6 +177,16 @@ func (c *Class) OpenUntil(ctx context.Context) *Account {
 // Class returns the account's class.
 func (a *Account) Class() *Class { return a.class }
 
+// QueuedFor returns how long the account has had work waiting for a turn, without a break.
+func (a *Account) QueuedFor() time.Duration {
+	a.work.slots.mu.Lock()
+	defer a.work.slots.mu.Unlock()
+	if a.work.lane.waiting == 0 {
+		return 0
+	}
+	return time.Since(a.work.lane.queuedSince)
+}
+
 // Scarce reports whether over half of what the account's class has of a resource is in use.
 func (a *Account) Scarce(r Resource) bool { return a != nil && 2*a.class.InUse(r) > a.class.holds[r] }
 

@@ -55,6 +55,7 @@ func (c *Conn) ViaProxy() bool { return c.viaProxy }
 
 // Answered ends a request over HTTP. A proxy's next may be anyone's, so reading it does not wait for this client's turn.
 func (c *Conn) Answered() {
+	c.isBehind = false // The next request cannot have waited yet.
 	if c.viaProxy {
 		c.assign(c.listener.gate.Proxy)
 	}

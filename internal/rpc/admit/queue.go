@@ -52,6 +52,8 @@ type lane struct {
 	running      int
 	waiting      int
 	begun, fresh line
+	// queuedSince is when it last came to have a waiter.
+	queuedSince time.Time
 	// index is its place among the ready lanes, if isReady.
 	index           int
 	isReady, isBusy bool
@@ -103,6 +105,7 @@ func (q *queue) join(l *lane, begun bool, now time.Time) *waiter {
 			q.start(l)
 			return nil
 		}
+		l.queuedSince = now
 	}
 	w := waiters.Get().(*waiter)
 	w.since, w.lane, w.line = now, l, &l.fresh
