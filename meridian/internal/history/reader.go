@@ -2,6 +2,7 @@ package history
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 )
 
@@ -111,13 +113,26 @@ var unpacker = sync.OnceValues(func() (*zstd.Decoder, error) {
 	return zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxChunkBytes))
 })
 
-// Records decodes the chunk.
-func (c Chunk) Records() ([]Record, error) {
+// zstdMagic begins the chunks of histories that were saved with zstd. No block of S2 begins so.
+const zstdMagic = "\x28\xb5\x2f\xfd"
+
+func (c Chunk) unpack() ([]byte, error) {
+	if !bytes.HasPrefix(c, []byte(zstdMagic)) {
+		if length, err := s2.DecodedLen(c); err != nil || length > maxChunkBytes {
+			return nil, s2.ErrCorrupt
+		}
+		return s2.Decode(nil, c)
+	}
 	decoder, err := unpacker()
 	if err != nil {
 		return nil, err
 	}
-	plain, err := decoder.DecodeAll(c, nil)
+	return decoder.DecodeAll(c, nil)
+}
+
+// Records decodes the chunk.
+func (c Chunk) Records() ([]Record, error) {
+	plain, err := c.unpack()
 	if err != nil {
 		return nil, err
 	}
