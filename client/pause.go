@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
@@ -9,8 +10,8 @@ const (
 	// pauseStep is how late a pause may end, so that pauses which end close together share a timer.
 	pauseStep = 5 * time.Millisecond
 	maxPaused = 1 << 20
-	// maxResumed is how many unpaid calls go again in one pauseStep. More would keep new checks waiting.
-	maxResumed = 4 * maxBatchChecks
+	// maxResumed is how many unpaid calls go again in one pauseStep.
+	maxResumed = 2 * maxBatchChecks
 )
 
 // paused has the calls that wait for their next pass, with no validator to hold them.
@@ -66,22 +67,60 @@ func (c *Client) resumeAt(step time.Duration, among *pauses) {
 
 // payForPaused starts new passes for the unpaid calls as the retry budget allows, until none is left.
 func (c *Client) payForPaused() {
+	var out resumed
 	for anyLeft := true; anyLeft && sleep(c.closing, pauseStep); {
+		if out.areEnough(time.Now()) {
+			continue
+		}
 		var paid []*call
-		paid, anyLeft = c.takePaid(maxResumed - c.queue.length())
+		if paid, anyLeft = c.takePaid(); len(paid) == 0 {
+			continue
+		}
 		for i, held := range paid {
 			paid[i] = held.sequel(outcome{}, time.Time{})
 		}
+		out.steps = append(out.steps, resumedStep{paid, time.Now()})
 		c.enqueue(paid...)
 	}
 }
 
+// resumed has the unpaid calls that have gone again, oldest first, until most of their step's passes have ended.
+type resumed struct {
+	steps []resumedStep
+	// quickest is the least time that a step has taken, or zero.
+	quickest time.Duration
+}
+
+type resumedStep struct {
+	calls []*call
+	at    time.Time
+}
+
+// areEnough reports whether as many steps are out as fit in a round trip. More would queue, and new checks behind them.
+func (r *resumed) areEnough(now time.Time) bool {
+	for len(r.steps) > 0 && mostHavePassed(r.steps[0].calls) {
+		took := now.Sub(r.steps[0].at)
+		r.quickest, r.steps = min(cmp.Or(r.quickest, took), took), r.steps[1:]
+	}
+	return len(r.steps) >= max(1, int(r.quickest/pauseStep))
+}
+
+func mostHavePassed(calls []*call) bool {
+	passed := 0
+	for _, call := range calls {
+		if call.finished.Load() {
+			passed++
+		}
+	}
+	return 4*passed >= 3*len(calls)
+}
+
 // takePaid pays for some unpaid calls, and takes them out of their pauses.
-func (c *Client) takePaid(most int) (paid []*call, anyLeft bool) {
+func (c *Client) takePaid() (paid []*call, anyLeft bool) {
 	p := &c.paused
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	count := c.retries.payForLater(time.Now(), min(max(0, most), p.unpaid.count))
+	count := c.retries.payForLater(time.Now(), min(maxResumed, p.unpaid.count))
 	for step, calls := range p.unpaid.until {
 		if len(paid) == count {
 			break

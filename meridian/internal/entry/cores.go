@@ -11,21 +11,30 @@ const (
 	// A lane that is fallenBehind gets all the cores, until it has been on time for liftedFor.
 	fallenBehind = 20 * time.Millisecond
 	liftedFor    = 2 * time.Second
+	// manyOpen seconds' worth of checks are open only in a fault. Go's collector then takes a core of its own.
+	manyOpen = 1.5
 )
 
 // coreLimit holds a process to the cores that its checks need. With more, it spends a third more CPU on waking
 // threads, and its checks leave no sooner. A burst, or the client's retries after a fault, can need them all.
 type coreLimit struct {
-	few, all int
+	few, all        int
+	checksPerSecond float64
 	// restore ends a lift.
 	restore *time.Timer
 }
 
 func newCoreLimit(checksPerSecond float64) *coreLimit {
 	all := runtime.GOMAXPROCS(0)
-	c := &coreLimit{few: min(all, 1+int(checksPerSecond/checksPerCore)), all: all}
+	c := &coreLimit{few: min(all, 1+int(checksPerSecond/checksPerCore)), all: all, checksPerSecond: checksPerSecond}
 	c.restore = time.AfterFunc(0, func() { runtime.GOMAXPROCS(c.few) })
 	return c
+}
+
+func (c *coreLimit) liftIfManyAreOpen(n Counts) {
+	if open := n.Offered + n.Late - n.Valid - n.Invalid - n.Unanswered; float64(open) > manyOpen*c.checksPerSecond {
+		c.lift()
+	}
 }
 
 // lift gives the process all its cores for a while.
