@@ -182,10 +182,7 @@ func entryCommand() *cobra.Command {
 		if err := f.checkClient(f.workload.Cluster.EntryPoints); err != nil {
 			return err
 		}
-		return entry.Run(ctx, entry.Options{
-			Workload: f.workload, Index: f.index, Start: f.start, Endless: f.endless, Dir: f.dir, Listen: f.listen,
-			Chains: f.chains, Validators: f.validators, KeyFile: f.keyFile, OwnProcess: true,
-		})
+		return entry.RunProcess(ctx, f.entryOptions())
 	})
 	f.declareClient(cmd)
 	return cmd

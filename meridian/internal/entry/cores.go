@@ -18,21 +18,20 @@ const (
 // coreLimit holds a process to the cores that its checks need. With more, it spends a third more CPU on waking
 // threads, and its checks leave no sooner. A burst, or the client's retries after a fault, can need them all.
 type coreLimit struct {
-	few, all        int
-	checksPerSecond float64
+	few, all int
 	// restore ends a lift.
 	restore *time.Timer
 }
 
 func newCoreLimit(checksPerSecond float64) *coreLimit {
 	all := runtime.GOMAXPROCS(0)
-	c := &coreLimit{few: min(all, 1+int(checksPerSecond/checksPerCore)), all: all, checksPerSecond: checksPerSecond}
+	c := &coreLimit{few: min(all, 1+int(checksPerSecond/checksPerCore)), all: all}
 	c.restore = time.AfterFunc(0, func() { runtime.GOMAXPROCS(c.few) })
 	return c
 }
 
-func (c *coreLimit) liftIfManyAreOpen(n Counts) {
-	if open := n.Offered + n.Late - n.Valid - n.Invalid - n.Unanswered; float64(open) > manyOpen*c.checksPerSecond {
+func (c *coreLimit) liftIfManyAreOpen(n Counts, checksPerSecond float64) {
+	if open := n.Offered + n.Late - n.Valid - n.Invalid - n.Unanswered; float64(open) > manyOpen*checksPerSecond {
 		c.lift()
 	}
 }

@@ -24,7 +24,6 @@ import (
 	"github.com/meridian-network/belay/meridian/internal/history"
 	"github.com/meridian-network/belay/meridian/internal/question"
 	"github.com/meridian-network/belay/meridian/internal/sleep"
-	"github.com/meridian-network/belay/meridian/internal/traffic"
 	"github.com/meridian-network/belay/meridian/internal/workload"
 )
 
@@ -48,22 +47,15 @@ type Options struct {
 	Validators []string
 	// KeyFile holds the entry point's key, or soon will. If it is empty there is no key.
 	KeyFile string
-	// OwnProcess says that nothing else runs in the process, so the entry point may choose how many cores that uses.
-	OwnProcess bool
 }
 
-// Run runs an entry point until ctx ends. It then returns nil, unless some of its
-// history could not be written.
-func Run(ctx context.Context, o Options) (err error) {
-	if o.Index < 0 || o.Index >= o.Workload.Cluster.EntryPoints || len(o.Chains) != o.Workload.Network.Chains {
-		return errors.New("an entry point needs an index within entry_points, and a URL for each chain")
-	}
+func runPoint(ctx context.Context, shared *process, o Options) (err error) {
 	listener, err := net.Listen("tcp", o.Listen)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	p := &point{Options: o, plan: traffic.NewPlan(o.Workload, o.Start)}
+	p := &point{Options: o, process: shared}
 	if o.Dir != "" {
 		if p.history, err = history.Create(o.Dir, string(workload.RoleEntry.Node(o.Index))); err != nil {
 			return err
@@ -76,9 +68,8 @@ func Run(ctx context.Context, o Options) (err error) {
 // point is what the load and the watch share.
 type point struct {
 	Options
-	plan    *traffic.Plan
+	*process
 	history *history.Writer
-	feeds   []*feed.Follower
 	status  atomic.Pointer[api.Status]
 	key     string
 	tally   tally
@@ -90,7 +81,6 @@ type point struct {
 func (p *point) run(ctx context.Context, listener net.Listener) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	p.feeds = feed.Follow(ctx, p.plan, p.Chains)
 	methods := rpc.NewServer()
 	if err := methods.RegisterName("entry", controls{p}); err != nil {
 		return err

@@ -5,6 +5,9 @@ import "github.com/meridian-network/belay/api"
 // SharedProcess is the name in a [Usage] of the process in which the chains, settlement and their replicas run.
 const SharedProcess = "chains"
 
+// SharedEntries is the same for the process in which the entry points of a heavy load run.
+const SharedEntries = "entries"
+
 // Duty is something that the simulator should do on time.
 type Duty string
 

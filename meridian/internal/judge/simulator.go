@@ -94,7 +94,7 @@ func simulatedRole(process string) string {
 	switch role, _, _ := strings.Cut(process, "-"); role {
 	case "chain", "settlement", history.SharedProcess:
 		return "chains"
-	case "entry":
+	case "entry", history.SharedEntries:
 		return "entry_points"
 	default:
 		return role

@@ -53,11 +53,13 @@ func (r *run) place() error {
 		}
 	}
 	r.nodes = map[workload.Node]*node{}
-	shared := r.newNode(history.SharedProcess)
+	chains, entries := r.newNode(history.SharedProcess), r.newNode(history.SharedEntries)
 	for _, name := range r.Workload.Nodes() {
 		n := r.newNode(name)
-		if r.mayShare(name) {
-			n.runsIn = shared
+		if r.mayShare(name) && name.ServesBlocks() {
+			n.runsIn = chains
+		} else if r.mayShare(name) {
+			n.runsIn = entries
 		}
 		ip, err := r.settle(n)
 		if err != nil {
@@ -160,7 +162,7 @@ func (r *run) coresOf(n *node, spare []int) []int {
 		return spare
 	}
 	third := (len(spare) + 2) / 3
-	if n.name.Role() == workload.RoleEntry {
+	if n.name.Role() == workload.RoleEntry || n.name == history.SharedEntries {
 		return spare[:third]
 	}
 	return spare[third:]

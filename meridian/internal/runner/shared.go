@@ -5,19 +5,22 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/meridian-network/belay/meridian/internal/entry"
 	"github.com/meridian-network/belay/meridian/internal/workload"
 )
 
 // The chains, settlement and their replicas share one process, unless a fault needs them apart. With a process each,
 // the nodes of 120 chains spend most of their CPU on waking threads and on following each other.
+// Under a heavy load the entry points share another, for the same reason.
 
-// mayShare reports whether a node may run in the shared process.
+// mayShare reports whether a node may run in a shared process.
 func (o *Options) mayShare(name workload.Node) bool {
 	w := o.Workload
 	anyMayBeHarmed := o.endless || o.Supervise
 	everyLinkIsHarmed := w.Network.LongestDelay() > 0 || stages(w, workload.LosePackets)
 	named := slices.ContainsFunc(w.Events, func(e workload.Event) bool { return e.Names(name) })
-	return name.ServesBlocks() && !anyMayBeHarmed && !everyLinkIsHarmed && !named
+	isBusyEntry := name.Role() == workload.RoleEntry && entry.IsHeavy(w) && w.Network.LongestDelay() == 0
+	return (name.ServesBlocks() || isBusyEntry) && !anyMayBeHarmed && !everyLinkIsHarmed && !named
 }
 
 // owner returns the node that has this one's process: itself, or the shared one.
@@ -38,11 +41,11 @@ func (r *run) processes(names []workload.Node) (owners []*node) {
 	return owners
 }
 
-// members lists the nodes in the shared process, as `meridian chains --nodes` takes them.
-func (r *run) members() string {
+// members lists the nodes in a shared process, as `meridian chains --nodes` takes them.
+func (r *run) members(of *node) string {
 	var members []string
 	for _, n := range r.local(r.Workload.Nodes()) {
-		if n.runsIn != nil {
+		if n.runsIn == of {
 			members = append(members, fmt.Sprint(n.name, "=", n.addrs[rpcService]))
 		}
 	}
