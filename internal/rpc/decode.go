@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/jsonerror"
@@ -54,8 +55,8 @@ func (p Params) decodeBy(unmarshal func([]byte, any) error, required int, target
 // elements splits valid JSON that should be an array of at most limit values. It
 // stops at the limit, because a body of [0,0,0,...] would take 16 times its size.
 func elements(array []byte, limit int) (values []json.RawMessage, fits bool) {
-	decoder := json.NewDecoder(bytes.NewReader(array))
-	if opening, _ := decoder.Token(); opening != json.Delim('[') {
+	decoder := jsonv1.NewDecoder(bytes.NewReader(array))
+	if opening, _ := decoder.Token(); opening != jsonv1.Delim('[') {
 		return nil, false
 	}
 	for decoder.More() {
@@ -85,7 +86,7 @@ const maxIDBytes = 256
 func (x *exchange) decode() {
 	body := bytes.TrimSpace(x.body)
 	switch {
-	case !json.Valid(x.body):
+	case !jsonv1.Valid(x.body):
 		x.calls = append(x.calls, call{id: null, err: errNotJSON})
 	case body[0] != '[':
 		x.decodeCall(body)
@@ -105,7 +106,7 @@ func (x *exchange) decodeCall(text []byte) {
 		JSONRPC, Method string
 		ID, Params      json.RawMessage
 	}
-	err := json.Unmarshal(text, &c)
+	err := jsonv1.Unmarshal(text, &c)
 	usableID := c.ID == nil || len(c.ID) <= maxIDBytes && !bytes.ContainsAny(c.ID[:1], "{[tf")
 	if err != nil || c.JSONRPC != "2.0" || c.Method == "" || !usableID {
 		if !usableID || c.ID == nil {
