@@ -183,7 +183,7 @@ func TestBatchesThatStayBehindAreRefusedUnlessTheyAreASequencers(t *testing.T) {
 		entry.due <- time.Now()
 	}
 	entry.stop()
-	for range 2 * sent {
+	for range sent {
 		sequencer.due <- time.Now()
 	}
 	sequencer.stop()
