@@ -79,6 +79,7 @@ type point struct {
 }
 
 func (p *point) run(ctx context.Context, listener net.Listener) (err error) {
+	p.following.Do(func() { p.feeds = feed.Follow(ctx, p.plan, p.Chains) })
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	methods := rpc.NewServer()

@@ -110,7 +110,7 @@ func onePoint(perSecond float64, validators ...string) *point {
 	w := workload.Default()
 	w.Network.Chains, w.Duration, w.Checks.PerSecond = 1, time.Second, perSecond
 	now := time.Now()
-	return &point{Options: Options{Workload: w, Start: now, Validators: validators}, plan: traffic.NewPlan(w, now)}
+	return &point{Options: Options{Workload: w, Start: now, Validators: validators}, process: &process{plan: traffic.NewPlan(w, now)}}
 }
 
 func TestEveryCheckAndEveryAttemptIsRecorded(t *testing.T) {

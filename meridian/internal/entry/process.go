@@ -5,6 +5,7 @@ import (
 	"errors"
 	"runtime/debug"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,8 +18,10 @@ const garbagePercent = 300
 
 // process is what the entry points in one process share. Each has its own clients, schedule and history.
 type process struct {
-	plan  *traffic.Plan
-	feeds []*feed.Follower
+	plan *traffic.Plan
+	// The first entry point to run starts the feeds.
+	following sync.Once
+	feeds     []*feed.Follower
 	// cores is nil if anything else runs in the process.
 	cores *coreLimit
 }
@@ -55,7 +58,6 @@ func (p *process) run(ctx context.Context, all []Options) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	p.plan = traffic.NewPlan(all[0].Workload, all[0].Start)
-	p.feeds = feed.Follow(ctx, p.plan, all[0].Chains)
 	for _, o := range all {
 		group.Go(func() error { return runPoint(ctx, p, o) })
 	}

@@ -40,3 +40,19 @@ func TestOnlyNodesThatNoFaultCanSingleOutShareAProcess(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeavyLoadsEntryPointsShareAProcessUnlessAFaultNamesThem(t *testing.T) {
+	w, err := workload.Parse([]byte("{cluster: {voters: 1, entry_points: 3}, checks: {per_second: 200000}, " +
+		"events: [{at: 1s, do: kill, node: entry-1, for: 1s}]}"))
+	check(t, err)
+	r := &run{Options: Options{Workload: w}}
+	check(t, r.place())
+	check(t, r.stop())
+	var commands []string
+	for _, n := range r.processes(w.EntryNodes()) {
+		commands = append(commands, r.roleArgs(n)[0])
+	}
+	if got := fmt.Sprint(commands); got != "[entries entry]" {
+		t.Errorf("the processes are %s", got)
+	}
+}
