@@ -25,10 +25,12 @@ type Lookups struct {
 }
 
 // Add has the next [Lookups.Match] set matches, to whether [Index.Match] gives Matches with no wait.
-func (l *Lookups) Add(x *Index, hash *common.Hash, claim *message.Claim, matches *bool) {
+// It reports whether the block is in memory, or its page was read.
+func (l *Lookups) Add(x *Index, hash *common.Hash, claim *message.Claim, matches *bool) (atHand bool) {
 	*matches = false
 	var in *record
-	if p := x.memory.find(&claim.ChainID, claim.BlockNumber, hash); p == nil {
+	p := x.memory.find(&claim.ChainID, claim.BlockNumber, hash)
+	if p == nil {
 		in, l.places[l.count] = l.cached.read(x.disk, hash, claim, &l.stored[l.count]), &l.stored[l.count]
 	} else if p.covers(claim.Position) {
 		in, l.places[l.count] = &p.record, p.placeOf(claim.LogIndex)
@@ -38,6 +40,7 @@ func (l *Lookups) Add(x *Index, hash *common.Hash, claim *message.Claim, matches
 		x.format.fillInput(&l.inputs[l.count], in, &claim.Checksum)
 		l.count++
 	}
+	return p != nil || in != nil
 }
 
 // cachedRead reads pages from the kernel's cache. It keeps what a read needs, so that none allocates.

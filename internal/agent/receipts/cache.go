@@ -22,6 +22,8 @@ import (
 const (
 	// keptFor is how long a whole block stays. By then a validator has read it, and any other has stepped in.
 	keptFor = 5 * time.Second
+	// One that nobody has asked for stays unreadTimes as long. Validators that are behind can least afford a slower read.
+	unreadTimes = 6
 	// maxBytes bounds the frames that are kept. It has room for two blocks of a million logs.
 	maxBytes = 512 << 20
 	// maxFilling bounds the blocks that are arriving, and blockTimeout how long one may take to arrive or to be sent.
@@ -150,9 +152,14 @@ func (c *Cache) fill(b *block, write func(frames io.Writer) error) {
 		c.forget(b)
 		return
 	}
+	timesLeft := unreadTimes
 	b.expiry = time.AfterFunc(c.keptFor, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		if timesLeft--; timesLeft > 0 && !b.asked.Load() {
+			b.expiry.Reset(c.keptFor)
+			return
+		}
 		c.forget(b)
 	})
 }
