@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/base/hugepage"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/provision"
 	"github.com/meridian-network/belay/internal/validator"
@@ -67,7 +66,7 @@ no founding, and creates its admin secret if there is none.`,
 		for _, warning := range cfg.Warnings() {
 			logger.Warn(warning)
 		}
-		hugepage.ForHeap(cfg.LimitsInForce().MemoryMB << 20)
+		prepareHeap(cfg)
 		if err := serve(cmd.Context(), cfg, logger); !errors.Is(err, cmd.Context().Err()) {
 			return err
 		}
