@@ -96,7 +96,7 @@ func (s *Server) serveCalls(request *fasthttp.RequestCtx, from caller) {
 	}
 	request.SetStatusCode(status)
 	request.SetContentType(contentType)
-	if len(from.token) > 0 && x.key == nil {
+	if len(from.token) > 0 && x.key == nil && s.knowsKeys() {
 		request.Response.Header.Set(api.WrongKeyHeader, "true")
 	}
 	x.replyTo(request)

@@ -63,10 +63,14 @@ func (s *Server) accountOf(from caller) (*admit.Account, *keyholder) {
 			holder := s.holderOf(from.token)
 			return holder.account, holder
 		}
-		s.noteWrongCredential("public")
+		if s.knowsKeys() {
+			s.noteWrongCredential("public")
+		}
 	}
 	return from.conn.Public(), nil
 }
+
+func (s *Server) knowsKeys() bool { return s.starting == nil || !s.starting() }
 
 func (s *Server) holderOf(token []byte) *keyholder {
 	hash := common.Hash(sha256.Sum256(token))

@@ -139,3 +139,19 @@ func TestAccess_ACredentialThatCannotResumeCannotPileUpHalts(t *testing.T) {
 	must(t, halt(127))
 	v.halt("by another")
 }
+
+func TestAccess_AVoterThatHasYetToLearnTheKeysCallsNoneWrong(t *testing.T) {
+	v := newNetwork(t).found(3)[0]
+	v.launch()
+	waitFor(t, "an answer", func() bool {
+		call := strings.NewReader(`{"jsonrpc":"2.0","id":1,"method":"belay_node"}`)
+		response, err := http.Post("http://gateway:belay_KEY@"+v.config.Listen.RPC, "application/json", call)
+		if err != nil {
+			return false
+		}
+		if response.Header.Get(api.WrongKeyHeader) != "" {
+			t.Error("it calls the key wrong")
+		}
+		return response.Body.Close() == nil
+	})
+}
