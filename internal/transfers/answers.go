@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
@@ -143,8 +144,17 @@ func (r *Record) Hashes(ctx context.Context, p Places) []common.Hash {
 	return nil
 }
 
-// Contents returns what this validator has of a block's transactions, or nil.
-func (r *Record) Contents(b api.ChainBlock) *Contents { return r.store.contents(b) }
+// Contents returns what this validator has of a block's transactions, or nil. The caller must not change it.
+func (r *Record) Contents(b api.ChainBlock) *Contents {
+	if last := r.lastLarge.Load(); last != nil && last.Block == b {
+		return last.Contents
+	}
+	contents := r.store.contents(b)
+	if contents != nil && contents.Count() > ethrpc.MaxPayloads {
+		r.lastLarge.Store(&blockContents{b, contents})
+	}
+	return contents
+}
 
 // Fate returns how a block fell, or nil unless it is among the record's undone blocks.
 func (r *Record) Fate(b api.ChainBlock) *Fate { return r.store.fate(b) }

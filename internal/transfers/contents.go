@@ -3,6 +3,7 @@ package transfers
 import (
 	"encoding/binary"
 	"iter"
+	"unsafe"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -102,27 +103,21 @@ func (o *Outline) logs(own message.Position) iter.Seq2[int, ethrpc.ReceiptLog] {
 	}
 }
 
+// newContents keeps the hashes, and does not copy them. A large block's take megabytes.
 func newContents(header ethrpc.Header, hashes []common.Hash, outline *Outline) *Contents {
-	c := &Contents{Link{header.Parent, header.Time}, make([]byte, 0, len(hashes)*common.HashLength), outline}
-	for k := range hashes {
-		c.Hashes = append(c.Hashes, hashes[k][:]...)
-	}
-	return c
+	endToEnd := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(hashes))), len(hashes)*common.HashLength)
+	return &Contents{Link{header.Parent, header.Time}, endToEnd, outline}
 }
 
 // Count returns the number of the block's transactions.
 func (c *Contents) Count() int { return len(c.Hashes) / common.HashLength }
 
-// At returns the hash of the transaction at a place, which is below the count.
-func (c *Contents) At(place int) common.Hash { return common.Hash(c.Hashes[place*common.HashLength:]) }
-
-// Transactions returns the hashes of all the block's transactions.
+// Transactions returns the hashes of the block's transactions, which the caller must not change.
 func (c *Contents) Transactions() []common.Hash {
-	hashes := make([]common.Hash, c.Count())
-	for place := range hashes {
-		hashes[place] = c.At(place)
+	if c.Count() == 0 {
+		return nil
 	}
-	return hashes
+	return unsafe.Slice((*common.Hash)(c.Hashes), c.Count())
 }
 
 // Receipt is [ethrpc.Chain.Receipt] for the block with a number. If the result is not whole, its logs lack their
@@ -149,7 +144,7 @@ func (c *Contents) Emitter(index uint32) (hash common.Hash, known bool) {
 	}
 	for place, log := range c.Outline.logs(message.Position{}) {
 		if log.Index == index && place < c.Count() {
-			return c.At(place), true
+			return c.Transactions()[place], true
 		}
 	}
 	return hash, false

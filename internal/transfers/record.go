@@ -72,6 +72,8 @@ type Record struct {
 	digests    chan digested
 	queuedLogs atomic.Int64
 	chains     atomic.Pointer[[]*chain]
+	// lastLarge is the large block that a client last asked about. It takes many pages to list.
+	lastLarge atomic.Pointer[blockContents]
 	// unwritable is since when writes have failed, or nil.
 	unwritable atomic.Pointer[time.Time]
 	workers    sync.WaitGroup

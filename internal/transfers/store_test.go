@@ -215,8 +215,13 @@ func TestAReceiptIsMadeFromTheOutline(t *testing.T) {
 		want[int(place)] = append(want[int(place)], ethrpc.ReceiptLog{Index: uint32(index), Message: m, Consumes: index%3 == 0})
 	}
 	s := openStore(t, t.TempDir(), 16<<20)
-	s.putContents(b, newContents(ethrpc.Header{Time: 18}, nil, outlineOf(logs)))
+	hashes := make([]common.Hash, logs.Emitters[299]+1)
+	hashes[logs.Emitters[299]] = r.hash()
+	s.putContents(b, newContents(ethrpc.Header{Time: 18}, hashes, outlineOf(logs)))
 	contents := s.contents(b)
+	if last, _ := contents.Emitter(299); !slices.Equal(contents.Transactions(), hashes) || last != hashes[len(hashes)-1] {
+		t.Fatal("the transactions' hashes have changed")
+	}
 	for place := range int(logs.Emitters[299]) + 2 {
 		if got, whole := contents.Receipt(b.ChainID, 9, place, 0); !whole || !slices.Equal(got.Logs, want[place]) {
 			t.Fatalf("transaction %d has %+v, and not %+v", place, got, want[place])

@@ -24,7 +24,8 @@ def call(url, method, *params):
 
 
 def follow_a_delivery():
-    chain, belay = random.choice(list(nodes)), random.choice(validators)
+    # Only the smallest chains' receipts are quick to read. Their sources are of any size.
+    chain, belay = random.choice(list(nodes)[-4:]), random.choice(validators)
     block = call(nodes[chain], "eth_getBlockByNumber", "latest", False)
     receipts = call(nodes[chain], "eth_getBlockReceipts", block["parentHash"])
     receipt = random.choice([r for r in receipts if r["logs"] and r["logs"][0]["address"].endswith("0000022")])
