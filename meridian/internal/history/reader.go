@@ -113,7 +113,7 @@ var unpacker = sync.OnceValues(func() (*zstd.Decoder, error) {
 	return zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxChunkBytes))
 })
 
-// zstdMagic begins the chunks of histories that were saved with zstd. No block of S2 begins so.
+// zstdMagic begins the chunks of histories that were saved with zstd. No block of Snappy begins so.
 const zstdMagic = "\x28\xb5\x2f\xfd"
 
 func (c Chunk) unpack() ([]byte, error) {
