@@ -47,3 +47,7 @@ Seeds from 1000000000000 draw derived chains.
 - Such a chain also ceased to be stale, though no batch had borne out the backup's branch. A finalized consumer was linked to a block of that branch, and fell with it.
 - After a restore, one node that was resetting lowered the finalized head, if it answered before a third. How far a lost log may have finalized is a bound from above, and we had counted it from below.
 - Of any chain: when an ancestor of an invalid block fell, that block seemed to have fallen just then. A consumer of the same log in its replacement fell with it.
+
+The 790 seeds from 1000004500000 ran just before c3d8b327, out of an aim of 20,000. None gave a wrong answer, and two were late.
+In 1000004500200 a chain with only the tag waited 12 s for settlement's next block, and then for its own, before its credit.
+In 1000004500515 a derived chain's consumer was not told within 10 s of a rollback. That one was not traced.
