@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -85,7 +84,6 @@ func (c *Cache) takePush(draft agentlink.Draft, body io.Reader) error {
 }
 
 func readPush(body *bufio.Reader, frames *compact.Writer, name func(common.Hash)) error {
-	var record []byte
 	for sealed := false; ; {
 		size, err := binary.ReadUvarint(body)
 		switch {
@@ -100,8 +98,8 @@ func readPush(body *bufio.Reader, frames *compact.Writer, name func(common.Hash)
 		case size == common.HashLength && sealed:
 			return errSealedTwice
 		}
-		record = slices.Grow(record[:0], int(size))[:size]
-		if _, err := io.ReadFull(body, record); err != nil {
+		record, err := readRecord(body, int(size))
+		if err != nil {
 			return err
 		}
 		if size == common.HashLength {
@@ -111,4 +109,15 @@ func readPush(body *bufio.Reader, frames *compact.Writer, name func(common.Hash)
 			return err
 		}
 	}
+}
+
+// readRecord returns bytes that are good until the next read. It copies them only if some have yet to arrive.
+func readRecord(body *bufio.Reader, size int) ([]byte, error) {
+	if record, err := body.Peek(min(size, body.Buffered())); err == nil && len(record) == size {
+		_, err = body.Discard(size)
+		return record, err
+	}
+	record := make([]byte, size)
+	_, err := io.ReadFull(body, record)
+	return record, err
 }

@@ -15,15 +15,6 @@ var slots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*2/3))
 // Each cuts the numbers from 0 up to count into pieces of some size, and calls work for each, side by side.
 // Callers take turns piece by piece, so a piece should take a few milliseconds. Each stops early if ctx ends.
 func Each(ctx context.Context, count, size int, work func(first, end int)) error {
-	return each(ctx, cap(slots), count, size, work)
-}
-
-// InOrder is [Each] with one piece after another.
-func InOrder(ctx context.Context, count, size int, work func(first, end int)) error {
-	return each(ctx, 1, count, size, work)
-}
-
-func each(ctx context.Context, workers, count, size int, work func(first, end int)) error {
 	var taken atomic.Int64
 	take := func() {
 		for ctx.Err() == nil {
@@ -39,10 +30,21 @@ func each(ctx context.Context, workers, count, size int, work func(first, end in
 		}
 	}
 	var helpers sync.WaitGroup
-	for range min(workers, (count+size-1)/size) - 1 {
+	for range min(cap(slots), (count+size-1)/size) - 1 {
 		helpers.Go(take)
 	}
 	take()
 	helpers.Wait()
+	return ctx.Err()
+}
+
+// InOrder is [Each] with one piece after another. It keeps its slot between them, or each piece would wait for all
+// the pieces of every other caller.
+func InOrder(ctx context.Context, count, size int, work func(first, end int)) error {
+	slots <- struct{}{}
+	defer func() { <-slots }()
+	for first := 0; first < count && ctx.Err() == nil; first += size {
+		work(first, min(first+size, count))
+	}
 	return ctx.Err()
 }
