@@ -456,7 +456,7 @@ guard "Agent: the validator's clock is not asked" agentlink/wire.go 'max(r.Times
 guard 'Agent: a disproved word is taken' agentlink/client.go ' && !c.bypassed(status.Released)' '' internal/agentlink Bypasses
 guard 'Agent: what was read ahead needs no root' ethrpc/agent_ahead.go ' || d.root != header.ReceiptRoot' '' internal/agent ReadAhead
 guard 'Agent: a new process speaks of older blocks' agentlink/client.go 'met && number > height' 'met || number > height' internal/agentlink WasMet
-guard 'Agent: a frame may have any size' compact/reader.go ' > maxFrameBytes' ' < 0' internal/ethrpc AVastCompactFrame
+guard 'Agent: a frame may have any size' ../api/compact/reader.go ' > maxFrameBytes' ' < 0' internal/ethrpc AVastCompactFrame
 guard 'Agent: its file is ignored' agent/holdback/released.go 'r.height.Store(r.saved)' '' internal/agent/holdback Restarted
 guard 'Agent: its first head is ignored' agent/holdback/released.go 'max(r.height.Load(), head.Number)' 'r.height.Load()); head.Time = (0' internal/agent/holdback Restarted
 guard 'Agent: its start is ignored' agentlink/wire.go 'timestamp > max(r.Timestamp, started)' 'started > 0' internal/agent/holdback Restarted

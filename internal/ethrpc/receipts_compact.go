@@ -9,7 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"github.com/meridian-network/belay/internal/compact"
+	"github.com/meridian-network/belay/api/compact"
 )
 
 var errStreamBegun = errors.New("some of another reply has already been passed on")

@@ -12,7 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"github.com/meridian-network/belay/internal/compact"
+	"github.com/meridian-network/belay/api/compact"
 )
 
 func compactStreamOf(t testing.TB, c *Chain, header Header) []byte {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/api/compact"
 	"github.com/meridian-network/belay/internal/agentlink"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/ethrpc"
@@ -103,4 +104,29 @@ func TestWholeBlocksMakeRoomAndExpire(t *testing.T) {
 		}
 	}
 	eventually.Holds(t, "the last block expires", cache.isEmpty)
+}
+
+func TestPushedFramesAndReceiptsKeepTheirOrder(t *testing.T) {
+	var want bytes.Buffer
+	var records [][]byte
+	frames := compact.NewWriter(&want)
+	for k := range byte(3) {
+		receipt, start := bytes.Repeat([]byte{k + 1}, 300), want.Len()
+		_, _ = frames.Add(receipt), frames.Flush()
+		if k == 1 {
+			records = append(records, record(nil), record(want.Bytes()[start:]))
+		} else {
+			records = append(records, record(receipt))
+		}
+	}
+	_ = frames.Close()
+	cache := New(t.Context(), nil)
+	cache.keptFor = time.Hour
+	if err := cache.push(append(records, hashRecord(1))...); err != nil {
+		t.Fatal(err)
+	}
+	b, _ := cache.lookUp(common.Hash{1}, common.Hash{})
+	if got := slices.Concat(b.arrived.Load().frames...); !bytes.Equal(got, want.Bytes()) {
+		t.Errorf("got %x, want %x", got, want.Bytes())
+	}
 }

@@ -7,17 +7,19 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/api/compact"
 	"github.com/meridian-network/belay/internal/agentlink"
-	"github.com/meridian-network/belay/internal/compact"
 )
 
-const readAheadBytes = 128 << 10
+// readAheadBytes is less than a frame, so that most of one is read straight into its place.
+const readAheadBytes = 16 << 10
 
 var (
 	errUnnamed     = errors.New("give the block's parent, number and timestamp")
@@ -32,6 +34,7 @@ var (
 //	body     | record | record | ...
 //	record   | bytes that follow: uvarint | a receipt, as its trie holds it; or the block's hash |
 //
+// After an empty record comes a frame of package compact, in the place of its receipts.
 // No receipt is as short as a hash. The hash may overtake receipts, so that validators can start on those that have come.
 func (c *Cache) Pushes() http.Handler {
 	paths := http.NewServeMux()
@@ -72,8 +75,8 @@ func (c *Cache) takePush(draft agentlink.Draft, body io.Reader) error {
 	if err != nil {
 		return err
 	}
-	c.fill(b, func(frames io.Writer) error {
-		return readPush(bufio.NewReaderSize(body, readAheadBytes), compact.NewWriter(frames), func(hash common.Hash) {
+	c.fill(b, func(io.Writer) error {
+		return readPush(bufio.NewReaderSize(body, readAheadBytes), b, func(hash common.Hash) {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			b.hash, c.byHash[hash] = hash, b
@@ -83,7 +86,9 @@ func (c *Cache) takePush(draft agentlink.Draft, body io.Reader) error {
 	return b.arrived.Load().err
 }
 
-func readPush(body *bufio.Reader, frames *compact.Writer, name func(common.Hash)) error {
+func readPush(body *bufio.Reader, into *block, name func(common.Hash)) error {
+	frames := compact.NewWriter(into)
+	var record []byte
 	for sealed := false; ; {
 		size, err := binary.ReadUvarint(body)
 		switch {
@@ -98,26 +103,36 @@ func readPush(body *bufio.Reader, frames *compact.Writer, name func(common.Hash)
 		case size == common.HashLength && sealed:
 			return errSealedTwice
 		}
-		record, err := readRecord(body, int(size))
-		if err != nil {
+		record = slices.Grow(record[:0], int(size))[:size]
+		if _, err := io.ReadFull(body, record); err != nil {
 			return err
 		}
-		if size == common.HashLength {
+		switch size {
+		case 0:
+			err = errors.Join(frames.Flush(), readFrame(body, into))
+		case common.HashLength:
 			sealed = true
 			name(common.Hash(record))
-		} else if err := frames.Add(record); err != nil {
+		default:
+			err = frames.Add(record)
+		}
+		if err != nil {
 			return err
 		}
 	}
 }
 
-// readRecord returns bytes that are good until the next read. It copies them only if some have yet to arrive.
-func readRecord(body *bufio.Reader, size int) ([]byte, error) {
-	if record, err := body.Peek(min(size, body.Buffered())); err == nil && len(record) == size {
-		_, err = body.Discard(size)
-		return record, err
+// readFrame passes a frame on as it is. Validators check it.
+func readFrame(body *bufio.Reader, into *block) error {
+	size, err := binary.ReadUvarint(body)
+	if err != nil {
+		return err
+	} else if size == 0 || size > 2*compact.MaxReceiptBytes {
+		return compact.ErrMalformed
 	}
-	record := make([]byte, size)
-	_, err := io.ReadFull(body, record)
-	return record, err
+	frame := make([]byte, size)
+	if _, err := io.ReadFull(body, frame); err != nil {
+		return err
+	}
+	return into.keep(frame)
 }
