@@ -51,3 +51,27 @@ bbolt has no checksums of pages, and panics at a damaged one. So each value has 
   reading and decoding lists of hashes as JSON. They are now sifted out of the reply as it arrives, and the decoder gets the rest.
 
 ## Figures
+
+All are rough: they were taken at idle priority on a crowded virtual AMD EPYC of 32 cores, where the simulator was late and no run was valid. They say nothing of latency.
+
+| `real-peak.yaml` with agents, one validator's profile over 24 s with two rollbacks | Lists decoded as JSON | Lists sifted |
+|---|---|---|
+| The whole record, in cores | 0.12 | 0.06 |
+| Of that, reading the lists | 0.10 | 0.02 |
+| Its share of all that the validator allocated | 41% | 18% |
+
+The ration for large blocks rose from 64,000 to 80,000 between the two runs. In 60 s each validator stored 45 MB of deliveries, about 100 MB of recent blocks, and 100 MB for three rollbacks. No block was passed over.
+[A probe](experiments/transfers-probe.py) followed 12 deliveries from the nodes' receipts in those runs: 9 were listed, 3 answers were incomplete, and none was wrong.
+
+| `go test -bench . ./internal/transfers`, and `-bench ListOf ./internal/ethrpc`; two runs | ms |
+|---|---|
+| Encoding and writing 2 s of deliveries, at peak | 14, 16 |
+| The same at the target | 157, 160 |
+| Finding the deliveries of a message ten minutes old, at peak | 17, 18 |
+| 20,000 hashes by the JSON decoder | 13, 15 |
+| The same, sifted | 2.0, 2.0 |
+
+A consumed message takes 17 bytes on disk. The record's cost at the target was not profiled. By these figures a validator spends up to 0.08 cores on deliveries, and 0.07 on its ration of hashes and copies.
+Three validators then record the hashes of a fifth of all transactions, those of the smallest chains first.
+
+`belay undone` listed 35,000 transactions a second, decoding a whole block for each page of 1,000. The last large block is now kept decoded. That gain was not measured.

@@ -32,7 +32,8 @@ const maxStretches = 16
 func (k *coverage) rise(c safety.Chain, recorded func(api.Block) bool) {
 	final := c.At(c.Height(api.Finalized))
 	var reachesFinal bool
-	if k.through, reachesFinal = ancestorThat(c, k.through, c.IsLive); !reachesFinal {
+	k.through, reachesFinal = ancestorThat(c, k.through, c.IsLive)
+	if !reachesFinal || len(k.stretches) == 0 {
 		kept := k.stretches[:min(len(k.stretches), maxStretches-1)]
 		k.stretches = append(kept, stretch{below: final.Block, since: final.Time + 1})
 	}
