@@ -46,6 +46,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [The promise check after the quick paths](check-after-quick-paths.md): every run that failed, and why.
 - [Checks that wait](waiting.md): holding one check without holding up its batch.
 - [Deciding a check](deciding-checks.md): one decision, a table of blocks, waiting by block, and overload.
+- [Overload, and the return of a silent chain](overload.md).
 - [Floods](floods.md): why the public waits its turn, and is not refused at once.
 - [Slots, not prices](slots.md): clients are charged the time that they take, and why not a process at idle priority.
 - [A second round of attacks](second-attacks.md): what a stranger to the defences got past them, and what still does.
@@ -107,6 +108,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [A quicker simulator](quick-simulator.md): its limit, what each change gave, and de916af3's figures under it.
 - [Judging a chain's word, agents and derived chains](judging-words.md): how Meridian reads those promises, and what its first runs found.
 - [The entry points' load](entry-load.md): waking on time, and retrying without a storm.
+- [Cheaper entry points](cheaper-entry-points.md), and statuses.
 - [Real faults, without root](real-faults.md): partitions, slow links, kills and bad disks.
 - [The judge](judge.md): a second model of the truth, and whether it catches anything.
 - [Auditing several nodes](audit.md): one world with every arrangement, and forbidding a retry on a busy machine.
