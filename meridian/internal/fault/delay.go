@@ -20,12 +20,14 @@ const (
 	delayTable  = 100
 	// lanePackets bounds the packets in flight at one delay. More are dropped, as a router would.
 	lanePackets = 1 << 16
+	// The kernel shares the connections among delayQueues queues, each with goroutines of its own. With
+	// one, every packet would wait behind a burst of receipts, as on no real network.
+	delayQueues = 16
 )
 
 // delayLine holds packets in user space, since not every kernel has netem. The router sends
 // it packets through a TUN device, and it writes them back there when their time has come.
 type delayLine struct {
-	tun                  *os.File
 	base, betweenRegions time.Duration
 	// overflows counts the packets that found their lane full.
 	overflows atomic.Int64
@@ -45,7 +47,7 @@ type packet struct {
 func newDelayLine(base, betweenRegions time.Duration) (*delayLine, error) {
 	tun := &netlink.Tuntap{
 		LinkAttrs: netlink.NewLinkAttrs(),
-		Mode:      netlink.TUNTAP_MODE_TUN, Flags: netlink.TUNTAP_NO_PI, Queues: 1, NonPersist: true,
+		Mode:      netlink.TUNTAP_MODE_TUN, Flags: netlink.TUNTAP_NO_PI | netlink.TUNTAP_MULTI_QUEUE, Queues: delayQueues, NonPersist: true,
 	}
 	tun.Name = delayDevice
 	if err := netlink.LinkAdd(tun); err != nil {
@@ -63,8 +65,10 @@ func newDelayLine(base, betweenRegions time.Duration) (*delayLine, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &delayLine{tun: tun.Fds[0], base: base, betweenRegions: betweenRegions, extra: map[netip.Addr]time.Duration{}}
-	go d.take()
+	d := &delayLine{base: base, betweenRegions: betweenRegions, extra: map[netip.Addr]time.Duration{}}
+	for _, queue := range tun.Fds {
+		go d.take(queue)
+	}
 	return d, nil
 }
 
@@ -114,11 +118,11 @@ func (d *delayLine) delayOf(data []byte) time.Duration {
 }
 
 // take sorts packets into a lane for each delay, so that every lane is first in, first out.
-func (d *delayLine) take() {
+func (d *delayLine) take(queue *os.File) {
 	lanes := map[time.Duration]chan packet{}
 	buf := make([]byte, mtu)
 	for {
-		n, err := d.tun.Read(buf)
+		n, err := queue.Read(buf)
 		if err != nil {
 			panic("the delay line broke, so the network is not what the run says: " + err.Error())
 		}
@@ -128,7 +132,7 @@ func (d *delayLine) take() {
 		delay := d.delayOf(buf)
 		if lanes[delay] == nil {
 			lanes[delay] = make(chan packet, lanePackets)
-			go d.release(lanes[delay])
+			go release(queue, lanes[delay])
 		}
 		select {
 		case lanes[delay] <- packet{time.Now().Add(delay), bytes.Clone(buf[:n])}:
@@ -138,9 +142,9 @@ func (d *delayLine) take() {
 	}
 }
 
-func (d *delayLine) release(lane <-chan packet) {
+func release(queue *os.File, lane <-chan packet) {
 	for p := range lane {
 		time.Sleep(time.Until(p.due))
-		_, _ = d.tun.Write(p.data) // a lost packet is the sender's to repeat
+		_, _ = queue.Write(p.data) // a lost packet is the sender's to repeat
 	}
 }
