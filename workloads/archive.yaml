@@ -1,8 +1,9 @@
 # Peak's load on a week of history: 500 million logs, 9 GB in a store that takes 30 ms. A fifth of the
 # messages, consumed and checked alike, are drawn evenly from the whole week. At the end a validator loses its disk.
+# Each disk has room for its share of the week, but not for the whole. The run needs 35 GB. With a budget of 800, the store serves nearly all.
 #
 #   make build bin/versitygw
-#   bin/meridian run workloads/archive.yaml --out runs/archive --validator-cores 4 --tuning '{index_budget_mb: 800}'
+#   bin/meridian run workloads/archive.yaml --out runs/archive --validator-cores 4 --tuning '{index_budget_mb: 8000}'
 name: archive
 seed: 14
 duration: 90s

@@ -245,7 +245,7 @@ func TestBackfillStopsAtTheBudget(t *testing.T) {
 	for _, s := range blocks {
 		s.put(holder.index)
 	}
-	const segmentBytes = segmentHeights * (2*recordBytes + entryBytes + sumBytes)
+	const segmentBytes = segmentHeights*(2*recordBytes+entryBytes+sumBytes) + sealBytes
 	n := startNode(t, t.TempDir(), Options{BudgetBytes: segmentBytes * 3 / 2, MemoryBytes: 200_000}, &fakeChain{}, holder.addr)
 	n.setFinal(blocks[len(blocks)-1])
 	eventually.Holds(t, "the backfill ends", func() bool { return n.Progress()[0].Done })

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/hedge"
-	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/ethrpc"
 )
 
@@ -32,18 +31,11 @@ const (
 // runCost is that of one block in a run from a peer or from the archive, its writing included.
 func runCost(logs uint32) cost { return 50 + cost(logs)/16 }
 
-// keepFetched adds a block for the backfill once memory has room for it, and pays for it.
-func (f *Filler) keepFetched(p *packed, spent cost, pace *pace) {
-	for f.index.memory.congested() && sleep.For(f.ctx, congestionPause) {
-	}
-	if _, held := f.index.header(p.id()); !held {
-		f.index.keep(p)
-	}
-	pace.pay(f.ctx, spent)
-}
+// keeper takes a block of a run, with what it cost, and reports whether its parent is still wanted.
+type keeper func(*packed, cost) bool
 
 // runFromPeers reports whether any peer gave the top block.
-func (f *Filler) runFromPeers(top blockID, lowest uint64, pace *pace) bool {
+func (f *Filler) runFromPeers(top blockID, lowest uint64, keep keeper) bool {
 	peers := f.likeliestHolders(top.segment())
 	if len(peers) == 0 {
 		return false
@@ -59,7 +51,9 @@ func (f *Filler) runFromPeers(top blockID, lowest uint64, pace *pace) bool {
 	}
 	fetchSeconds.WithLabelValues("run", "peer").Observe(time.Since(began).Seconds())
 	for _, p := range run {
-		f.keepFetched(p, runCost(p.logs), pace)
+		if !keep(p, runCost(p.logs)) {
+			break
+		}
 	}
 	return true
 }
@@ -110,25 +104,33 @@ func (f *Filler) serveRun(w http.ResponseWriter, r *http.Request, p *packed) {
 }
 
 // runFromArchive reads a segment's object, and reports whether that had the top block.
-func (f *Filler) runFromArchive(c *chainFiller, top blockID, lowest uint64, pace *pace) (found bool) {
+func (f *Filler) runFromArchive(c *chainFiller, top blockID, lowest uint64, keep keeper) (found bool) {
 	x, id := f.index, top.segment()
 	if !f.inArchive(top.height) {
 		return false
 	}
 	// An object names no parents, but each block in it is the parent of the one before.
 	var child *packed
+	ctx, stop := context.WithCancel(f.ctx)
+	defer stop()
 	began, digest := time.Now(), x.archive.digest(id)
 	keepChildOf := func(parent *record) {
-		if child != nil && child.Number >= lowest && x.archive.digest(id) == digest {
+		if child != nil && ctx.Err() == nil && x.archive.digest(id) == digest {
 			child.Parent, found = parent.Hash, true
-			f.keepFetched(child, runCost(child.logs), pace)
+			if !keep(child, runCost(child.logs)) || child.Number <= lowest {
+				stop()
+			}
 		}
 	}
-	_, err := x.readObject(f.ctx, id, digest, func(p *packed) {
+	_, err := x.readObject(ctx, id, digest, func(p *packed) {
 		if keepChildOf(&p.record); child != nil || p.id() == top {
 			child = p
 		}
 	})
+	if ctx.Err() != nil {
+		count("read", nil)
+		return found
+	}
 	if count("read", err); unusable(err) && x.archive.digest(id) == digest {
 		c.shelf.reportDamage(id.first)
 	}
@@ -148,7 +150,7 @@ func (f *Filler) runFromArchive(c *chainFiller, top blockID, lowest uint64, pace
 
 // runFromChain reads a run's headers together, and then the receipts of small blocks side by side.
 // It stops at the first failure, and where the walk would end.
-func (f *Filler) runFromChain(c *chainFiller, child *packed, lowest uint64, pace *pace) {
+func (f *Filler) runFromChain(c *chainFiller, child *packed, lowest uint64, keep keeper) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(f.ctx, fetchTimeout)
 	wanted := min(maxRunHeaders, child.Number-lowest, maxRunLogs/uint64(max(1, child.logs)))
@@ -165,7 +167,7 @@ func (f *Filler) runFromChain(c *chainFiller, child *packed, lowest uint64, pace
 		for _, got := range run {
 			if got.packed != nil {
 				logs += got.logs
-				f.keepFetched(got.packed, got.cost, pace)
+				keep(got.packed, got.cost)
 			}
 		}
 		if err != nil || last >= 0 || logs >= maxRunLogs {

@@ -29,6 +29,8 @@ type walk struct {
 	owed cost
 	// objectRead is the segment whose object it read last. A second reading would give no more.
 	objectRead *segmentID
+	// The last run brought the blocks from ranTo to just below ranFrom. Any that the disk has not kept are fetched singly.
+	ranTo, ranFrom uint64
 }
 
 func (f *Filler) fillBack(c *chainFiller) {
@@ -119,7 +121,7 @@ func (w *walk) finalHeader(at height) (b Block, known bool) {
 	return w.chain.blockOf(header), err == nil && header.Number == at.number
 }
 
-// passBlock sees to it that a block is held and marked.
+// passBlock sees to it that a block is held and marked. It fetches some of the missing ones below with it.
 func (w *walk) passBlock(id blockID, at gap, pace *pace) (b Block, held bool) {
 	if b, held = w.index.header(id); !held {
 		w.fetchRun(id, at, pace)
@@ -131,24 +133,49 @@ func (w *walk) passBlock(id blockID, at gap, pace *pace) (b Block, held bool) {
 	return b, held
 }
 
-// fetchRun fetches a block, and with it some of the missing ones below: from the peers, the archive, or else the nodes.
+// fetchRun fetches a block and its run: from the peers, the archive, or else the nodes.
 func (w *walk) fetchRun(id blockID, at gap, pace *pace) {
-	in, lowest := id.segment(), w.index.disk.lacksDownTo(id.height, at.lowest)
-	if lowest < id.number && w.runFromPeers(id, lowest, pace) {
-		return
+	lowest := id.number
+	keep := func(p *packed, spent cost) bool {
+		w.ranTo, w.ranFrom = p.Number, id.number+1
+		w.keepFetched(p)
+		pace.pay(w.ctx, spent)
+		return !w.endsWalk(w.chain, p.Number, p.Time)
 	}
-	if unread := w.objectRead == nil || *w.objectRead != in; unread && w.chain.shelf.holds(in.first) {
-		if w.objectRead = &in; w.runFromArchive(w.chain, id, lowest, pace) {
+	if id.number < w.ranTo || id.number >= w.ranFrom {
+		lowest = w.index.disk.lacksDownTo(id.height, at.lowest)
+		if w.runFromCopies(id, lowest, keep) {
+			lowest = id.number
+		} else if w.awaitsArchive(at) {
 			return
 		}
-	}
-	if w.awaitsArchive(at) {
-		return
 	}
 	spent, err := w.obtain(w.ctx, w.chain, "backfill", id)
 	w.owed += spent
 	if p := w.index.memory.block(id); err == nil && p != nil && lowest < id.number && p.logs <= maxRunLogs/runReads {
-		w.runFromChain(w.chain, p, lowest, pace)
+		w.runFromChain(w.chain, p, lowest, keep)
+	}
+}
+
+// runFromCopies reports whether the peers or the archive gave a run.
+func (w *walk) runFromCopies(top blockID, lowest uint64, keep keeper) bool {
+	if lowest < top.number && w.runFromPeers(top, lowest, keep) {
+		return true
+	}
+	in := top.segment()
+	if (w.objectRead != nil && *w.objectRead == in) || !w.chain.shelf.holds(in.first) {
+		return false
+	}
+	w.objectRead = &in
+	return w.runFromArchive(w.chain, top, lowest, keep)
+}
+
+// keepFetched adds a block once memory has room for it.
+func (w *walk) keepFetched(p *packed) {
+	for w.index.memory.congested() && sleep.For(w.ctx, congestionPause) {
+	}
+	if _, held := w.index.header(p.id()); !held {
+		w.index.keep(p)
 	}
 }
 

@@ -86,8 +86,8 @@ func (d *disk) readSealedPage(id pageID, into *page) bool {
 	return counted(d.originalreadSealedPage(id, into), "a sealed segment is read by address")
 }
 
-func (f *Filler) runFromPeers(top blockID, lowest uint64, pace *pace) bool {
-	return counted(f.originalrunFromPeers(top, lowest, pace), "a run of blocks comes from a peer")
+func (f *Filler) runFromPeers(top blockID, lowest uint64, keep keeper) bool {
+	return counted(f.originalrunFromPeers(top, lowest, keep), "a run of blocks comes from a peer")
 }
 
 func (f *Filler) readPeersPage(id pageID, c class) (*page, cost, error) {
