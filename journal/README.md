@@ -84,6 +84,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [Digesting receipts](receipts.md): streaming a huge block, and hashing it in parallel.
 - [A vast batch](vast-batches.md): reading a settlement block that does not fit in memory.
 - [The log index](log-index.md): keyed fingerprints against whole hashes.
+- [Sealed segments](sealed-segments.md): a week read by address, two holders for each segment, and pages from peers.
 - [The archive](archive.md): a week of history in an object store, against the validators' own disks; what vouches for a page; who gets the reads.
 - [A missing log proves nothing](missing-logs.md): what an abandon fells.
 - [A dead chain's only copies](only-copies.md): receipts, scrubbing, and marks of finality.

@@ -1,4 +1,6 @@
-# C17: retry for old messages, just after a start (open)
+# C17: retry for old messages, just after a start
+
+It has since been [cured](sealed-segments.md): a check waits for its page from a peer, or for its block from a node. The rest is as it was written while the bug was open.
 
 **How it shows.** Five nodes to a chain, some minutes of history, and spare nodes down. Seconds after the start, old messages get `not-indexed`, and Meridian's judge reports `no-retry-for-a-spare-node`.
 
