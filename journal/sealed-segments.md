@@ -62,6 +62,15 @@ Each column is one run, on 16 cores of a quiet AMD EPYC. Both were valid, with n
 **That misses the aim of 100 ms and 99%.** What is left is mostly in checks of new messages, and was not traced. One suspect was Meridian's delay line, which passed every packet through one goroutine, behind
 each rollback's burst of receipts. It now has 16 queues. In one rough run of each on a crowded machine, that took the checks answered from 1,067 to 39,469 a second, but the crowding differed too. The table is from before that.
 
+`BenchmarkAWeekOnDisk` was run once, roughly, on a crowded machine, with a week's 14,000 segments but 8 logs a block (`-week-logs 8`). The page cache was emptied first. **None of 100,000 lookups missed,** from either place.
+
+| | Lookups a second | p50 / p99, ms | Heap, MB |
+|---|---|---|---|
+| Its own disk, 8 readers | 31,600 | 0.25 / 1.0 | 8 |
+| A peer's disk, 64 readers | 6,500 | 9.5 / 20 | 19 |
+
+With 500 million logs it had not finished after 110 s, and was stopped.
+
 Sharing and storing the target's 1.2 million logs a second takes each validator **0.049 core** (`BenchmarkShareAndStore`, one run, on loopback without TLS).
 
 The parts were not timed apart under load. The review's rows above give the first and the fourth by themselves.

@@ -23,7 +23,9 @@ import (
 var weekLogs = flag.Int("week-logs", 138, "the logs in each block of BenchmarkAWeekOnDisk")
 
 // BenchmarkAWeekOnDisk has the history of workloads/archive.yaml on one disk: 500 million logs in 3.6 million blocks.
-// It needs 9.5 GB, not on tmpfs. Logs are drawn evenly, after the page cache has been emptied. Eight readers ask the
+// It needs some minutes, and 9.5 GB that are not on tmpfs.
+//
+// Logs are drawn evenly, after the page cache has been emptied. Eight readers ask the
 // holder itself, and then 64 ask a validator with an empty disk, which has the holder for a peer.
 func BenchmarkAWeekOnDisk(b *testing.B) {
 	const chains, blocks = 12, message.DefaultExpiryWindowSeconds / 2
