@@ -97,8 +97,7 @@ defect 'A frozen node is heard' verdict/nodes.go 'return n.BlockTime > 0 && last
 defect 'An abandon is one event' safety/abandon.go 't.chains[i].Abandoned != nil && t.upholdAbandon(i)' 't.chains[i].Abandoned != nil && t.before.chains[i].Abandoned == nil && t.upholdAbandon(i)' 'goes dark'
 defect 'An announcement does not ask settlement' verdict/drops.go '!l.unposted(&a.wait) || ' '' 'under a batch'
 defect 'A match with a forgotten block counts as final' ingest/digest/matching.go 'final != s.link.Hash ||' 'final != s.link.Hash && false ||' 'alone reads'
-defect "A peer's page is taken for the final block's" logindex/peerpages.go 'id.blockID = x.resolve(id.blockID)' \
-	'for key := range x.memory.blocks.Range { if b := key.(blockID); id.wantsFinal() && b.height == id.height { id.blockID = b } }' 'empty disk|^crash$|^rollback$'
+defect "A peer's page is spoiled" logindex/peerpages.go 'return p, rest[len(data):]' 'p.entries[0]++; return p, rest[len(data):]' 'empty disk|^crash$'
 
 # What the simulation does not find. journal/simulation.md says why.
 tested 'A restarted voter counts before it has recovered' cluster/barrier.go 'serving.RosterAt, index)' '0*serving.RosterAt, index)' internal/cluster TestNothingOlderIsShownAfterwards
