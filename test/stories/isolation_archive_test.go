@@ -138,7 +138,7 @@ func TestIsolationFromAStoreThatSendsTooMuch(t *testing.T) {
 	v.config.Archive = &archive
 	v.start().hasFilled()
 	forgetPast(n, []*node{v})
-	v.hasFilled()
+	v.hears(n.A) // Its history is never done, as no node serves the blocks above the archive.
 	for range 3 {
 		new(siege).once(t.Context(), v, postOf("", forgeries(500, genesisTime+10, func() message.Position {
 			return message.Position{ChainID: n.A.ID, BlockNumber: 100, LogIndex: rand.Uint32(), Timestamp: genesisTime}
