@@ -73,6 +73,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [Bursts of receipts, and 1,200 chains](bursts.md): how a full link made more work, and each bottleneck after that.
 - [Reading from any node](any-node.md): hedging, and bounds on what nodes and clients can cost.
 - [Nodes behind providers and proxies](providers.md): rate limits, polls for strangers, large and pruned receipts, compression and headers.
+- [Catching up](catching-up.md): its pace after an outage, and the time left.
 - [Polls](polls.md): asking few nodes, sharing polls, and what an idle chain costs.
 - [Trying to break the gate](breaking-the-gate.md): how nodes leave a doubt, odd refusals, and slow validators.
 - [New seeds, after the doubts](seeds-after-the-doubts.md): what the simulation found, and three questions about the gate.

@@ -60,3 +60,23 @@ On the busy machine those polls alone took 1.5 ms a second, where the aim for ev
 After a rollback of five blocks, the simulator had the last chain's first new block ready 390 to 460 ms late, in the three runs above. Chains also wait 100 ms by design.
 So about 60 ms of the 549 to 615 are Belay's. All chains build at once on the simulator's few cores, and each piece of a push to the agent waited behind all their pieces.
 A push now keeps its turn. That is no gain of Belay's.
+That change showed no clear gain in two rough runs, which were 290 and 790 ms late.
+
+## Pushing compact frames
+
+An agent spent 1.9 µs on each log, and a third of that on receiving and copying the push. The Go client now makes the compact frames itself, so two fifths of the bytes cross the socket, and the agent only passes them on.
+At peak the agents fell from 0.29 to 0.18 cores, and the sequencers' pushing rose from 0.09 to 0.11. Those are one rough run each.
+
+## Other workloads
+
+These are rough, on a busy machine, and validators had no cores of their own. None gave a wrong answer.
+
+| Workload | Cores in all | Result |
+|---|---|---|
+| `huge-block.yaml`, 32 s | 4 | Cross-unsafe within 995 ms. |
+| `node-faults.yaml`, 60 s | 8 | Check p99 33 ms, and no violation. |
+| `node-faults.yaml`, whole, twice | 4, shared with other runs | p99 37,616 and 178 ms. Both broke `no-retry-for-a-spare-node`, and the first *recovery* and `chain-told` too. Starvation is the likely cause, but that is not shown. |
+| `fast-chains.yaml`, 40 s | 8 | **p99 120 ms,** mostly in the 8 s after the deep rollback. The simulator was late. No violation. |
+| `fast-chains.yaml`, 45 s | 4, shared with other runs | Invalid, and it broke `no-retry-for-a-spare-node`. |
+
+`many-chains.yaml` was not run, as it needs several machines.
