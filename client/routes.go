@@ -22,6 +22,11 @@ func (c *Client) Exposures(ctx context.Context) ([]api.ChainExposure, error) {
 	return read[[]api.ChainExposure](ctx, c, "belay_exposures")
 }
 
+// Route is [Client.Route] on the admin listeners.
+func (a *Admin) Route(ctx context.Context, route api.Route) (api.RouteStatus, error) {
+	return a.client.Route(ctx, route)
+}
+
 // SetRoute gives a route its least level, and returns once that is durable. It keeps trying until the deadline.
 // It is refused if somebody gives the route another level meanwhile.
 func (a *Admin) SetRoute(ctx context.Context, request api.RouteRequest) error {

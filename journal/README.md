@@ -101,6 +101,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [The console and the report](console.md): legible at 120 chains, and without colour.
 - [Following a transaction](transactions.md): finding one that was undone, with no index.
 - [Software that we did not write](real-software.md): what go-ethereum and viem turned up.
+- [Following the documents](following-the-documents.md): a new user's walk through routes, transfers, credentials and recovery.
 
 ## The simulator
 

@@ -45,6 +45,20 @@ func TestThePersonOnCallCanOnlyHaltAndSecretsRotateWithNoRestart(t *testing.T) {
 	}
 }
 
+func TestASecretThatWasRotatedDoesNotComeBackWithANewVoter(t *testing.T) {
+	c := newCluster(t, load(t, newNetwork(t).shortFile(t)).Network, 1)
+	outcome{0, "has a new secret"}.of(t, c.at("v0", "admins", "rotate", "admin")...)
+	outcome{0, "belay members add fresh"}.of(t, "init", "member", c.dir, "fresh", c.host, "--voter")
+	c.start("v0", "fresh")
+	add := c.at("v0", "members", "add", "fresh")
+	outcome{exitFailed, `fresh accepts the credential "admin"`}.eventuallyOf(t, add...)
+
+	present, err := os.ReadFile(c.file("v0", "jwt.hex"))
+	must(t, err)
+	must(t, os.WriteFile(c.file("fresh", "jwt.hex"), present, 0o600))
+	outcome{0, "fresh is a voter"}.eventuallyOf(t, add...)
+}
+
 func TestAWrongKeyShowsInTheReplyAndTheMetrics(t *testing.T) {
 	t.Parallel()
 	path := newNetwork(t).shortFile(t)

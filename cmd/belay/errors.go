@@ -25,7 +25,7 @@ func isRefusal(err error) bool {
 func errorText(err error) string {
 	text := strings.ReplaceAll(err.Error(), "belay: ", "") // as the client's errors begin
 	if _, unreachable := errors.AsType[*client.UnreachableError](err); unreachable {
-		return text + "\nIs it running? --config, --rpc or --admin can name another."
+		text += "\nIs it running? --config, --rpc or --admin can name another."
 	}
 	return strings.ReplaceAll(text, context.DeadlineExceeded.Error(), "no answer came in time")
 }

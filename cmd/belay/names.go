@@ -101,6 +101,9 @@ func (f *chainFlag) Type() string { return "CHAIN" }
 func (f *chainFlag) String() string { return f.text }
 
 func (f *chainFlag) Set(text string) error {
+	if f.text != "" && f.text != text {
+		return errors.New("it takes one chain; run the command once for each")
+	}
 	if id, err := message.ParseChainID(text); err == nil && id == (message.ChainID{}) {
 		return errors.New("no chain has the ID 0")
 	}

@@ -72,6 +72,9 @@ func (r *remote) urls(cfg *config.Config, listener, listen string) ([]string, er
 		return []string{own}, nil
 	}
 	urls := strings.Split(given, ",")
+	for i := range urls {
+		urls[i] = strings.TrimSpace(urls[i])
+	}
 	if *r.configPath != "" && !r.cmd.Flags().Changed(listener) && !slices.Contains(urls, own) {
 		return nil, misuse("$BELAY_CONFIG and $BELAY_%s may be of two clusters; unset one, or give --config or --%s", strings.ToUpper(listener), listener)
 	}

@@ -92,9 +92,12 @@ When it returns, the level is durable and in force on every validator.`,
 		return r.show(api.RouteLevel{Route: request.Route(), MinLevel: request.MinLevel}, func() {
 			messages := "messages " + api.HaltScope{Route: request.Route()}.Describe(r.chainText)
 			if request.MinLevel == api.LocalUnsafe {
-				r.line("The setting for %s is lifted. `belay routes` shows any other that applies to them.", messages)
+				r.line("The route of %s now has no setting. `belay routes` shows any other that applies to them.", messages)
 			} else {
 				r.line("All %s now need at least %v.", messages, request.MinLevel)
+			}
+			if now, err := admin.Route(ctx, request.Route()); err == nil && now.MinLevel > request.MinLevel {
+				r.line("They still need %v, by the setting of a wider route.", now.MinLevel)
 			}
 		})
 	})

@@ -1,6 +1,9 @@
 package main
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestAnOperatorSeesWhatIsExposedAndContainsIt(t *testing.T) {
 	t.Parallel()
@@ -26,4 +29,33 @@ func TestAnOperatorSeesWhatIsExposedAndContainsIt(t *testing.T) {
 	outcome{exitFailed, "not both"}.eventuallyOf(t, with("halt", "--chain", "901", "--to", "902", "--reason", "x")...)
 	halt := with("halt", "--from", "901", "--to", "902", "--reason", "x")
 	outcome{0, "of messages from chain 901 to chain 902 is in force"}.eventuallyOf(t, halt...)
+}
+
+func TestARouteThatAWiderOneOutranksIsSaidToKeepItsLevel(t *testing.T) {
+	t.Parallel()
+	path := newNetwork(t).shortFile(t)
+	with := func(args string) []string { return append(strings.Fields(args), "--config", path) }
+	background(t, with("serve")...)
+	outcome{0, "at least finalized"}.eventuallyOf(t, with("routes set finalized --from 901")...)
+	for _, level := range []string{"local-unsafe", "cross-safe"} {
+		outcome{0, "still need finalized"}.eventuallyOf(t, with("routes set --from 901 --to 902 "+level)...)
+	}
+}
+
+func TestASecondChainInOneFlagIsRefusedAndNotTakenForTheFirst(t *testing.T) {
+	t.Parallel()
+	for _, args := range []string{"halt --reason x --chain 901 --chain 902", "routes set finalized --to 901 --to 902"} {
+		outcome{exitUsage, "takes one chain"}.of(t, strings.Fields(args)...)
+	}
+}
+
+func TestAHaltTakesSpacesBetweenURLsAndItsAuthorCannotForgeALine(t *testing.T) {
+	t.Parallel()
+	path := newNetwork(t).shortFile(t)
+	background(t, "serve", "--config", path)
+	url := "http://" + load(t, path).Listen.Admin
+	halt := []string{"halt", "--reason", "x", "--by", "ada\nAll is well.\x1b[2J", "--config", path}
+	outcome{0, "is in force"}.eventuallyOf(t, halt...)
+	outcome{0, "ada?All is well.?[2J"}.eventuallyOf(t, "halts", "--config", path)
+	outcome{0, "is in force"}.eventuallyOf(t, append(halt, "--admin", url+", "+url)...)
 }

@@ -38,6 +38,7 @@ func TestTxAndUndoneFailOnceANodeHasDroppedAnUnrecordedBlock(t *testing.T) {
 	n.b.Forget(lost)
 	outcome{exitInvalid, "Notice 1"}.eventuallyOf(t, with("why", "902", lost.Hash.Hex())...)
 
+	outcome{exitFailed, "notice 2 is not among those that are kept"}.eventuallyOf(t, with("undone", "2")...)
 	outcome{exitFailed, "the answer is incomplete"}.eventuallyOf(t, with("undone", "1")...)
 	outcome{exitFailed, `"incomplete":`}.eventuallyOf(t, with("undone", "1", "--json")...)
 	outcome{exitRetry, "the answer is incomplete"}.eventuallyOf(t, with("tx", lost.Hash.Hex())...)

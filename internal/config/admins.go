@@ -60,6 +60,18 @@ func (a Admin) ReadSecret() ([32]byte, error) {
 	return ReadSecret(a.SecretFile)
 }
 
+// nameSecretFiles reads a credential's `secret: ${file:PATH}` as `secret_file: PATH`, so that deleting the file revokes
+// it. A reference that fails would keep the configuration from loading, which leaves every credential in force.
+func (c *Config) nameSecretFiles() {
+	for i, admin := range c.Admins {
+		written := string(admin.Secret)
+		path, isFile := strings.CutPrefix(written, "${file:")
+		if isFile && referencePattern.FindString(written) == written && admin.SecretFile == "" {
+			c.Admins[i].Secret, c.Admins[i].SecretFile = "", strings.TrimSuffix(path, "}")
+		}
+	}
+}
+
 // MainAdmin returns the credential that the admin secret stands for.
 func (c *Config) MainAdmin() Admin {
 	return Admin{Name: api.MainAdmin, Role: api.RoleAdmin, SecretFile: c.JWTSecretFile, Secret: c.JWTSecret}

@@ -59,6 +59,7 @@ func Parse(text []byte, dir string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.nameSecretFiles()
 	c.References = References{}
 	if err := c.References.Expand(c, dir); err != nil {
 		return nil, err

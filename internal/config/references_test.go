@@ -61,3 +61,25 @@ func TestAMissingSecretIsNamedAndKeepsNobodyFromHalting(t *testing.T) {
 		t.Errorf("got %+v, %v", c, err)
 	}
 }
+
+// A file that did not load would leave every credential in force.
+func TestDeletingTheFileThatACredentialRefersToRevokesIt(t *testing.T) {
+	dir := t.TempDir()
+	text := []byte(shortest + "admins: [{name: on-call, role: halt, secret: '${file:secret}'}]\n")
+	read := func() ([32]byte, error) {
+		c, err := Parse(text, dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return c.Admins[0].ReadSecret()
+	}
+	if secret, err := read(); err == nil {
+		t.Errorf("with no file, the secret is %x", secret)
+	}
+	if err := os.WriteFile(filepath.Join(dir, "secret"), []byte(strings.Repeat("5e", 32)+"\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if secret, err := read(); err != nil || secret[0] != 0x5e {
+		t.Errorf("got %x, %v", secret, err)
+	}
+}

@@ -38,6 +38,9 @@ func (o *Operator) addVoter(ctx context.Context, request api.VoterRequest) error
 	case !found || !member.Alive:
 		return rpc.Refused("no reader named %q is heard; start it first", request.Name)
 	default:
+		if err := o.checkCredentials(ctx, member); err != nil {
+			return err
+		}
 		if err := o.CheckCopied(ctx, member); err != nil {
 			return err
 		}

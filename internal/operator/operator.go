@@ -51,6 +51,8 @@ type Options struct {
 
 	// Node describes this validator and its peers.
 	Node func() api.Node
+	// Admins lists the credentials that this validator accepts now.
+	Admins func() []api.Admin
 	// ChainNames says what this validator calls each chain.
 	ChainNames func(context.Context) ([]api.ChainName, error)
 	// CheckCopied refuses a new voter that lacks logs which only its peers have.

@@ -31,7 +31,7 @@ func (e *Explainer) Undone(ctx context.Context, number uint64, cursor *api.Undon
 	}
 	notices, kept := NoticesAfter(snapshot, number-1)
 	if number == 0 || !kept || len(notices) == 0 {
-		return page, rpc.Refused("there is no notice %d; those from %d to %d are kept", number, snapshot.OldestNotice(), snapshot.LatestNotice())
+		return page, rpc.Refused("notice %d is not among those that are kept, which `belay notices` lists", number)
 	}
 	var collecting bool
 	awaitRecord(ctx, func() bool {

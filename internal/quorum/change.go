@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/crashpoint"
@@ -21,8 +23,15 @@ const ChangeTimeout = 5 * time.Second
 // ErrOutcomeUnknown is the answer to a change that may have been made.
 var ErrOutcomeUnknown = &api.Error{Code: api.CodeRetry, Message: "no quorum acknowledged the change; it may yet take effect, and is safe to repeat"}
 
-// Act says who makes a change, and why, as of now.
+// Act says who makes a change, and why, as of now. The name is shown without quotes, so it loses any
+// character that could begin a line, or steer a terminal.
 func Act(by, reason string) safety.Act {
+	by = strings.Map(func(r rune) rune {
+		if !unicode.IsGraphic(r) {
+			return '?'
+		}
+		return r
+	}, by)
 	return safety.Act{By: cmp.Or(by, "admin"), Reason: reason, UnixMilli: uint64(time.Now().UnixMilli())}
 }
 

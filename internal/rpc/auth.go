@@ -44,11 +44,14 @@ func (s *Server) SetCredentials(all ...Credential) {
 	s.credentials.Store(slices.DeleteFunc(slices.Clone(all), func(c Credential) bool { return c.Secret == [32]byte{} }))
 }
 
-func (s *Server) listAdmins(context.Context) (admins []api.Admin, _ error) {
+func (s *Server) listAdmins(context.Context) ([]api.Admin, error) { return s.Admins(), nil }
+
+// Admins describes the credentials in force.
+func (s *Server) Admins() (admins []api.Admin) {
 	for _, credential := range s.credentials.Load() {
 		admins = append(admins, credential.Describe())
 	}
-	return admins, nil
+	return admins
 }
 
 type tokenClaims struct {
