@@ -10,11 +10,11 @@ import (
 const fewChains, chainGarbageBytes, mostGarbageBytes = 12, 8 << 20, 1 << 30
 
 // ballast counts as live, and the collector lets the heap double. It is never touched, so it takes no memory itself.
-var ballast []byte //nolint:unused // Only the collector looks at it.
+var ballast [][]byte //nolint:unused // Only the collector looks at it.
 
 // prepareHeap sizes Go's heap for a validator.
 func prepareHeap(cfg *config.Config) {
-	garbage := min(max(0, len(cfg.Network.Chains)-fewChains)*chainGarbageBytes, mostGarbageBytes)
-	ballast = make([]byte, garbage)
-	hugepage.ForHeap(cfg.LimitsInForce().MemoryMB<<20 + int64(garbage))
+	garbage := min(int64(max(0, len(cfg.Network.Chains)-fewChains))*chainGarbageBytes, mostGarbageBytes)
+	ballast = hugepage.Untouched(garbage)
+	hugepage.ForHeap(cfg.LimitsInForce().MemoryMB<<20 + garbage)
 }

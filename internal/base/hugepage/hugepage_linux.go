@@ -14,6 +14,8 @@ func ForHeap(bytes int64) {
 	var machine unix.Sysinfo_t
 	_ = unix.Sysinfo(&machine)
 	half := int64(machine.Totalram) * int64(machine.Unit) / 2 //nolint:gosec // No machine has that much.
-	_ = unix.Madvise(make([]byte, min(bytes, half)), unix.MADV_HUGEPAGE)
+	for _, piece := range Untouched(min(bytes, half)) {
+		_ = unix.Madvise(piece, unix.MADV_HUGEPAGE)
+	}
 	debug.FreeOSMemory()
 }
