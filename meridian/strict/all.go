@@ -30,7 +30,7 @@ const (
 	workloads = "meridian/strict/workloads"
 )
 
-const promiseCount = 77
+const promiseCount = 87
 
 // What each kind of run takes, in tenths of a core.
 const sceneCost, operatorCost, chaosCost, workloadCost, floodCost, peakCost = 6, 7, 20, 27, 50, 80
@@ -353,6 +353,7 @@ func (c *campaign) plantLies(whole bool, out io.Writer) error {
 		return nil
 	}
 	dirs := []string{filepath.Join(c.out, fmt.Sprint("validators-", c.seed)), filepath.Join(c.out, "control"), filepath.Join(c.out, "return")}
+	dirs = append(dirs, filepath.Join(c.out, fmt.Sprint("routes-", c.seed)))
 	for _, s := range slices.Concat(furtherScenes, operatorScenes) {
 		if c.results[s.name] != nil && !slices.Contains(c.failed, s.name) {
 			dirs = append(dirs, filepath.Join(c.out, s.name))

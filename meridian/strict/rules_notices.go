@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/meridian/internal/history"
 )
 
 // The rules about what a notice says besides which blocks fell, and about those blocks' return.
@@ -159,4 +160,29 @@ func (j *judge) mayReturn(first, last *block) moment {
 		}
 	}
 	return at
+}
+
+// returnedDoomed reports whether a block that a notice only rolled back had come back by a moment, though it was no
+// longer sound. It then needs a notice of its own, as any doomed block does, and is never live after that one.
+func (j *judge) returnedDoomed(n *notice, first, b *block, by moment) bool {
+	onlyRolledBack := j.beginsWith(n, first) && (n.Cause == api.CauseRollback || n.Cause == api.CauseSettlementConflict)
+	if !onlyRolledBack || first.dead == nil || first.dead.root > by {
+		return false
+	}
+	hasIt := func(batch history.Batch) bool { return slices.Contains(batch.Hashes, b.Hash) }
+	posts := func(s *history.Settlement) bool {
+		return s.At <= by && slices.ContainsFunc(s.Batches, hasIt) && !j.droppedBy(s, j.faults.trail(settler, n.received))
+	}
+	buildsOn := func(child *block) bool { return child.covers(b) && n.received < child.born && child.born <= by }
+	return slices.ContainsFunc(j.settlement, posts) || slices.ContainsFunc(j.all, buildsOn)
+}
+
+// droppedBy reports whether another block of settlement had that one's height at a moment.
+func (j *judge) droppedBy(s *history.Settlement, at moment) (dropped bool) {
+	for _, later := range j.settlement {
+		if s.At < later.At && later.At <= at && later.Block.Number == s.Block.Number {
+			dropped = later.Block != s.Block
+		}
+	}
+	return dropped
 }

@@ -315,3 +315,16 @@ func TestADoomedBlockMayReturnUntilANoticeCallsItInvalid(t *testing.T) {
 		s.want(t, ruleUndone, c.broken)
 	}
 }
+
+func TestABatchThatSettlementDroppedBeforeTheNoticeBringsNoBlockBack(t *testing.T) {
+	s := newSketch(t)
+	source, consumer := s.build(0), s.build(1, 0)
+	s.publish(1, source, consumer)
+	s.post(1.2, consumer)
+	s.out.Write(&history.Settlement{At: after(1.4), Block: api.Block{Number: 1, Hash: common.Hash{4}}})
+	s.rewind(2, 1)
+	s.notice(3, api.CauseRollback, consumer)
+	s.publish(4, s.buildEmpty(0))
+	s.status(5, 1, api.Heads{LocalUnsafe: named(consumer)})
+	s.want(t, ruleUndone, true)
+}
