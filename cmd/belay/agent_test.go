@@ -106,6 +106,7 @@ func TestTheAgentRefusesABadFile(t *testing.T) {
 		start + "batcher: {listen: 127.0.0.1:0, hold: 1h}":  "batcher.hold",
 		start + "batcher: {listen: 127.0.0.1:0, sole: yes}": "unknown field",
 		start + "obey:":                             "dry_run: false",
+		start + "filter:":                           "give filter.listen",
 		start + "obey: {dry_run: true}":             "give engine.url",
 		start + "filter: {listen: 127.0.0.1:0}":     "belay.urls",
 		start + "engine: {listen: 127.0.0.1:0}":     "block_time",

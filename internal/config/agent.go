@@ -96,7 +96,7 @@ func ParseAgent(text []byte, dir string) (*Agent, error) {
 	if a.Engine != nil {
 		paths = append(paths, &a.Engine.JWTSecretFile)
 	}
-	return a, errors.Join(makeAbsolute(dir, paths...), refuseBareObey(text), a.check())
+	return a, errors.Join(makeAbsolute(dir, paths...), refuseBareParts(text), a.check())
 }
 
 // Marshal returns the text of a file.

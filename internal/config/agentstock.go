@@ -74,14 +74,22 @@ func (a *Agent) fillStockDefaults() {
 	}
 }
 
-// refuseBareObey fails if the key obey has nothing under it, as when dry_run was deleted. That would turn obeying off.
-func refuseBareObey(text []byte) error {
+// refuseBareParts fails if obey or filter has nothing under it, as when its one setting was deleted. That would turn
+// the part off.
+func refuseBareParts(text []byte) error {
 	keys, err := decode[map[string]any](text)
 	if err != nil {
 		return err
 	}
-	if value, given := (*keys)["obey"]; given && value == nil {
+	isBare := func(key string) bool {
+		value, given := (*keys)[key]
+		return given && value == nil
+	}
+	switch {
+	case isBare("obey"):
 		return errors.New("obey: give it dry_run: false in order to obey, or take the key out")
+	case isBare("filter"):
+		return errors.New("filter: give filter.listen, or take the key out")
 	}
 	return nil
 }
