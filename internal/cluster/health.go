@@ -184,9 +184,6 @@ func (p *Health) PeerIsCutOff(addr string) bool {
 	return slices.Contains(p.standing.Load().cutOffPeers, addr)
 }
 
-// Able reports whether a peer may leave work to this validator: it has a quorum, and keeps up with the log.
-func (p *Health) Able() bool { return p.works() && !p.Diverged() && !p.standing.Load().cutOff }
-
 // Describe says how a member looks from here.
 func (p *Health) Describe(member raftlog.Member) api.Member {
 	described := api.Member{Name: member.Name, Peer: member.Peer, Voter: member.Voter}

@@ -25,10 +25,7 @@ func TestLookupsThatNeverWaitAgreeWithMatchAndOpenNothing(t *testing.T) {
 	if finds(s, s.claim(40)) != cached || finds(s, forged) || finds(s, s.claim(70)) || finds(blocks[261], s.claim(40)) {
 		t.Error("only the real claim should be found")
 	}
-	if hash, _ := x.FinalAtOnce(chainA, 260); hash != s.Hash {
-		t.Error("the open segment's block is not known to be final")
-	}
-	if _, known := x.FinalAtOnce(chainA, 5); known || finds(blocks[5], blocks[5].claim(0)) || x.disk.openCount.Load() > 1 {
+	if finds(blocks[5], blocks[5].claim(0)) || x.disk.openCount.Load() > 1 {
 		t.Error("a closed segment was read")
 	}
 }

@@ -169,11 +169,6 @@ func (w *Watcher) Evidence() *verdict.Nodes {
 	return &watched.Nodes
 }
 
-// HeardBetterElsewhere reports whether a peer has said so. [Watcher.Evidence] may have yet to show what it hears.
-func (w *Watcher) HeardBetterElsewhere(now time.Time) bool {
-	return w.lenders.best(now, true).hearing > w.hearing(now)
-}
-
 // ReachedByPeer reports whether a peer has lately said that it reaches the nodes itself.
 func (w *Watcher) ReachedByPeer(now time.Time) bool {
 	return w.lenders.best(now, false).hearing == reached

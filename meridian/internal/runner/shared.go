@@ -19,7 +19,7 @@ func (o *Options) mayShare(name workload.Node) bool {
 	anyMayBeHarmed := o.endless || o.Supervise
 	everyLinkIsHarmed := w.Network.LongestDelay() > 0 || stages(w, workload.LosePackets)
 	named := slices.ContainsFunc(w.Events, func(e workload.Event) bool { return e.Names(name) })
-	isBusyEntry := name.Role() == workload.RoleEntry && entry.IsHeavy(w) && w.Network.LongestDelay() == 0
+	isBusyEntry := name.Role() == workload.RoleEntry && entry.IsHeavy(w)
 	return (name.ServesBlocks() || isBusyEntry) && !anyMayBeHarmed && !everyLinkIsHarmed && !named
 }
 
