@@ -121,5 +121,6 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [Hours of unposted blocks](unposted-hours.md): what it costs to hold them, and to roll them all back.
 - [Judging doubts](judging-doubts.md): how the four judges time a wait, and forbid a notice that has no proof.
 - [Reviewing the judges](reviewing-the-judges.md): which allowances the contract bears out, and the wrong answer that one hid.
+- [Reviewing the tests again](reviewing-the-tests-again.md): what changed in the judges and the simulator as routes, transfers and the target came.
 - [Simulating whole clusters](simulation.md): the real validator under a seeded scheduler, and what still has a stand-in.
 - [Moving code](moves.md): taking `validator` apart, with the same simulated traces before and after; and the side files.
