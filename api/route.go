@@ -63,7 +63,7 @@ type RouteStatus struct {
 	Exposed hexutil.Uint64 `json:"exposed"`
 	// Setting is the route's own, if it has one.
 	Setting *RouteSetting `json:"setting,omitempty"`
-	// Changes counts how often the route's own setting has been made or lifted.
+	// Changes counts how often the route's own setting has been made or lifted. It leaps at a restore.
 	Changes hexutil.Uint64 `json:"changes,omitzero"`
 }
 

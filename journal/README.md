@@ -81,6 +81,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [The record of transfers](transfers.md): deliveries by block, hashes kept once until they fall, and a fixed share.
 - [Acting for a stock sequencer](stock-sequencers.md): obeying with no list of steps, a failsafe that asks at each poll, and a block with only deposits.
 - [The agent](agent.md): asking after the drop, a lost state file, who may speak, and falling back to the nodes.
+- [Breaking the agent](breaking-the-agent.md): programs that die or restart during a rebuild, and two faults of routes.
 - [Moving a block's logs](moving-logs.md): JSON against eth/70 on stock geth, and a transaction for each log.
 - [Digesting receipts](receipts.md): streaming a huge block, and hashing it in parallel.
 - [A vast batch](vast-batches.md): reading a settlement block that does not fit in memory.

@@ -43,4 +43,4 @@ A new secret for each new voter would have broken every list of admin URLs.
 
 - A revocation is made at each voter, and nothing warns of a voter that was missed. `belay admins` shows each one's list.
 - For a second after its start, a validator says that its peers are not heard from.
-- A restore takes a route's count of changes back. A lift that was sent before it could match that count again, if it were sent anew with the same `after`. This was read in the code, and not run.
+- A restore takes a route's count of changes back. A lift that was sent before it could match that count again, if it were sent anew with the same `after`. This was read in the code, and not run. It has [since been mended](breaking-the-agent.md).

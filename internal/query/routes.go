@@ -75,7 +75,10 @@ func (e *Explainer) RoutesIn(ctx context.Context, state *safety.State, only *api
 		set[status.Route] = status
 	}
 	describe := func(route api.Route) api.RouteStatus {
-		status := set[route]
+		status, everSet := set[route]
+		if !everSet {
+			status.Changes = hexutil.Uint64(state.NoticeBase())
+		}
 		status.Route, status.MinLevel, status.Exposed = route, api.LocalUnsafe, hexutil.Uint64(exposed[route])
 		for _, wider := range including(route) {
 			if setting := set[wider].Setting; setting != nil {

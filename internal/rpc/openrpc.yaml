@@ -262,6 +262,24 @@ methods:
             key: { type: string }
             after: { $ref: "#/components/schemas/Quantity" }
     result: { name: halt, schema: { $ref: "#/components/schemas/Quantity" } }
+  - name: admin_haltRoute
+    summary: The same as admin_halt, under a name that a validator with no routes refuses.
+    tags: [{ name: admin }]
+    paramStructure: by-position
+    params:
+      - name: request
+        required: true
+        schema:
+          type: object
+          properties:
+            reason: { type: string }
+            chainID: { $ref: "#/components/schemas/ChainID" }
+            from: { $ref: "#/components/schemas/ChainID" }
+            to: { $ref: "#/components/schemas/ChainID" }
+            by: { type: string }
+            key: { type: string }
+            after: { $ref: "#/components/schemas/Quantity" }
+    result: { name: halt, schema: { $ref: "#/components/schemas/Quantity" } }
   - name: admin_resume
     summary: Lifts one halt. It is safe to repeat.
     tags: [{ name: admin }]

@@ -18,6 +18,7 @@ var leastRoles = map[string]api.AdminRole{
 	"admin_lostChains":    api.RoleRead,
 
 	"admin_halt":               api.RoleHalt,
+	"admin_haltRoute":          api.RoleHalt,
 	"admin_setFailsafeEnabled": api.RoleHalt, // To turn it off is to resume, and that is checked too.
 
 	"admin_resume":   api.RoleOperate,

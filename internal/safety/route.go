@@ -67,20 +67,22 @@ func (s *State) requireChains(ids ...message.ChainID) error {
 }
 
 // RouteSetting returns the level of a route's own setting, which is local-unsafe if it has none, and
-// its number of changes.
+// its number of changes. At a restore that leaps, as notices' numbers do, past any that a lost log can have reached.
 func (s *State) RouteSetting(route api.Route) (level api.Level, changes uint64) {
 	for k := range s.routes.last {
 		if set := &s.routes.last[k]; set.Route == route {
-			return set.MinLevel, set.After + 1
+			return set.MinLevel, s.changesAfter(set)
 		}
 	}
-	return api.LocalUnsafe, 0
+	return api.LocalUnsafe, s.notices.base
 }
+
+func (s *State) changesAfter(set *SetRoute) uint64 { return max(set.After+1, s.notices.base) }
 
 // RouteSettings returns each route that has ever been set. It fills in only Route, Setting and Changes.
 func (s *State) RouteSettings() []api.RouteStatus {
 	return mapped(s.routes.last, func(set SetRoute) api.RouteStatus {
-		status := api.RouteStatus{Route: set.Route, Changes: hexutil.Uint64(set.After + 1)}
+		status := api.RouteStatus{Route: set.Route, Changes: hexutil.Uint64(s.changesAfter(&set))}
 		if set.MinLevel > api.LocalUnsafe {
 			status.Setting = &api.RouteSetting{MinLevel: set.MinLevel, Act: set.wire()}
 		}

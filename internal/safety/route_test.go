@@ -125,6 +125,23 @@ func TestADelayedRouteRecordUndoesNoLaterOne(t *testing.T) {
 	}
 }
 
+func TestARouteRecordFromBeforeARestoreUndoesNoLaterOne(t *testing.T) {
+	route := routeOf([2]int{0, 1})
+	for backedUp := range uint64(2) {
+		state := newHarness(t, 2).state
+		for after := range backedUp {
+			state = mustApply(t, state, &safety.SetRoute{Route: route, MinLevel: api.CrossSafe, After: after})
+		}
+		state = mustApply(t, state, &safety.Restored{NoticeBase: 1000})
+		_, changes := state.RouteSetting(route)
+		state = mustApply(t, state, &safety.SetRoute{Route: route, MinLevel: api.Finalized, After: changes})
+		lostLift := &safety.SetRoute{Route: route, MinLevel: api.LocalUnsafe, After: backedUp + 1}
+		if _, err := state.Apply(lostLift); !errors.Is(err, safety.ErrStale) {
+			t.Errorf("with %d changes in the backup, the lost log's lift got %v", backedUp, err)
+		}
+	}
+}
+
 // BenchmarkExposure has 120 chains that all consume from each other, with a minute of blocks unposted.
 func BenchmarkExposure(b *testing.B) {
 	const chains = 120

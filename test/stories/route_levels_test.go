@@ -140,6 +140,10 @@ func TestRouteOutlivesARestartACheckpointAndARestore(t *testing.T) {
 	v.confirm()
 	v.resume(api.ResumeRequest{Halt: v.status().Halt.Number})
 	bothHold()
+
+	v.setRoute(n.C, n.A, api.CrossSafe)
+	lostLift := api.RouteRequest{From: n.C.ID, To: n.A.ID, MinLevel: api.LocalUnsafe, After: new(hexutil.Uint64(1))}
+	wantCode(t, v.admin.SetRoute(t.Context(), lostLift), api.CodeRefused)
 }
 
 func TestRouteThatOnlyTheArchivesCopyHasOutlivesARestore(t *testing.T) {

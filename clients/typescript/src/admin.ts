@@ -37,7 +37,11 @@ export function createBelayAdmin(urls: string[], { secret, ...options }: { secre
   Object.defineProperty(cluster.headers, 'Authorization', { enumerable: true, get: () => `Bearer ${token(hex)}` })
   return {
     /** Begins one halt, and returns its number once it is durable. If it throws, the halt may be in force or not. */
-    halt: async (request: HaltRequest) => BigInt((await cluster.call('admin_halt', [{ ...request, key: randomUUID(), after: 0n }])) as string),
+    halt: async (request: HaltRequest) => {
+      // The admin_halt of a validator with no routes would ignore the route, and halt every chain.
+      const method = request.from === undefined && request.to === undefined ? 'admin_halt' : 'admin_haltRoute'
+      return BigInt((await cluster.call(method, [{ ...request, key: randomUUID(), after: 0n }])) as string)
+    },
     /** Lifts one halt. */
     resume: async (request: { halt: bigint; reason?: string; by?: string }): Promise<void> => void (await cluster.call('admin_resume', [request])),
     /** Returns a page of acts, newest first. For the next, give the last one's number as `before`. */

@@ -10,7 +10,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -153,30 +155,60 @@ func (f *Filter) ask(ctx context.Context, entries []common.Hash, safety string, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, replyWithin)
 	defer cancel()
-	answer, err := f.answer(ctx, api.Check{
-		AccessList: entries, MinLevel: level, WaitMS: hexutil.Uint64(maxHold.Milliseconds()),
+	sources := bySource(claims)
+	answers, err := f.answers(ctx, sources, api.Check{
+		MinLevel: level, WaitMS: hexutil.Uint64(maxHold.Milliseconds()),
 		Executing: api.Executing{ChainID: f.chain, Timestamp: *at.Timestamp, Timeout: at.Timeout},
 	})
 	if err != nil {
 		return refusal{api.CodeRetry, "retry: Belay gave no answer: " + err.Error()}
 	}
-	if answer.Verdict != api.Valid {
+	if answer := worst(answers); answer.Verdict != api.Valid {
+		wholeChain := answer.HaltedAltogether || f.failsafe.halted.Load()
+		answer.HaltedAltogether = answer.Reason == api.ReasonHalted && wholeChain
 		return refusal{int(opstack.Code(answer)), fmt.Sprintf("%s: %s", answer.Verdict, answer.Reason)}
 	}
-	f.failsafe.admit(claims, answer)
+	for i, claims := range sources {
+		f.failsafe.admit(claims, answers[i])
+	}
 	return nil
 }
 
-// answer asks Belay. An empty list is a probe, which belay_check does not take: it is valid unless the chain is halted.
-func (f *Filter) answer(ctx context.Context, check api.Check) (api.Answer, error) {
-	if len(check.AccessList) > 0 {
-		answer, err := f.belay.Check(ctx, check)
-		answer.HaltedAltogether = answer.Reason == api.ReasonHalted && f.failsafe.halted.Load()
-		return answer, err
+func bySource(claims []message.Claim) [][]message.Claim {
+	sources := map[message.ChainID][]message.Claim{}
+	for _, claim := range claims {
+		sources[claim.ChainID] = append(sources[claim.ChainID], claim)
 	}
-	gate, err := f.belay.Gate(ctx, f.chain)
-	if whollyHalted(f.chain, gate) {
-		return api.Answer{Verdict: api.Retry, Reason: api.ReasonHalted, HaltedAltogether: true}, nil
+	return slices.Collect(maps.Values(sources))
+}
+
+func worst(answers []api.Answer) api.Answer {
+	found := answers[0]
+	for _, answer := range answers {
+		if found.Verdict == api.Valid || answer.Verdict == api.Invalid {
+			found = answer
+		}
 	}
-	return api.Answer{Verdict: api.Valid}, err
+	return found
+}
+
+// answers asks Belay about each source by itself, as an answer has one level, and each route may need another.
+// An empty list is a probe, which belay_check does not take: it is valid unless the chain is halted.
+func (f *Filter) answers(ctx context.Context, sources [][]message.Claim, check api.Check) ([]api.Answer, error) {
+	checks := slices.Repeat([]api.Check{check}, len(sources))
+	for i, claims := range sources {
+		checks[i].AccessList = message.AccessList(claims...)
+	}
+	switch len(checks) {
+	case 0:
+		gate, err := f.belay.Gate(ctx, f.chain)
+		if whollyHalted(f.chain, gate) {
+			return []api.Answer{{Verdict: api.Retry, Reason: api.ReasonHalted, HaltedAltogether: true}}, nil
+		}
+		return []api.Answer{{Verdict: api.Valid}}, err
+	case 1: // It shares a batch with other transactions' checks.
+		answer, err := f.belay.Check(ctx, checks[0])
+		return []api.Answer{answer}, err
+	}
+	return f.belay.CheckAll(ctx, checks)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -260,5 +261,33 @@ func TestBesideAnotherFilterThePoolGetsThatOnesAnswers(t *testing.T) {
 	offer(0, &want.Refused, &want.Stricter)
 	if r.pool.Poll() {
 		t.Error("the pool got the agent's own failsafe")
+	}
+}
+
+// An answer has the lowest level among its messages, which may be below what one source's route needs.
+func TestATransactionWithTwoSourcesIsHeldToEachOnesLevel(t *testing.T) {
+	r := newRig(t)
+	var otherMessage message.Message
+	otherMessage.Identifier.ChainID = other
+	r.belay.With(func(s *script) {
+		s.Gate.Routes = []api.RouteLevel{{Route: api.Route{From: source}, MinLevel: api.CrossSafe}}
+	})
+	r.belay.Intercept(func(c optest.Call, next optest.Handler) (any, error) {
+		if c.Method == "belay_check" && slices.Equal(optest.Param[api.Check](c, 0).AccessList, entries) {
+			return api.Answer{Verdict: api.Valid, Level: api.CrossSafe}, nil
+		}
+		return next(c)
+	})
+	check := func() error {
+		both := slices.Concat(entries, message.AccessList(otherMessage.Claim()))
+		return r.filter.check(t.Context(), both, "cross-unsafe", descriptor{Timestamp: new(hexutil.Uint64(100))})
+	}
+	eventually.Holds(t, "the failsafe falls", func() bool { return !r.raised() })
+	if eventually.Succeeds(t, check); r.raised() {
+		t.Error("a sound transaction has emptied the pool")
+	}
+	r.belay.With(func(s *script) { s.Answer = api.Answer{Verdict: api.Invalid, Reason: api.ReasonRolledBack} })
+	if check() == nil {
+		t.Error("a transaction was admitted for one of its two messages")
 	}
 }

@@ -56,8 +56,10 @@ type Obeyer struct {
 	file *planFile
 	plan plan
 	wait batchWait
-	// heldSince, unless zero, is since when the agent has held the chain up for a block that is still in place.
+	// heldSince, unless zero, is since when the agent has held the chain up without moving its head.
 	heldSince time.Time
+	// letGo is set while the other programs no longer wait for a sequencer that the agent cannot start.
+	letGo bool
 	// resetAt is when the rollup node was last told to reset, or zero if the head has been moved since.
 	resetAt time.Time
 	// left is the last block that the agent chose not to replace, and leftFor says why. That is nil in a dry run.
@@ -87,7 +89,7 @@ func Open(
 	}
 	o.file, o.plan, err = openPlan(cfg.DataDir)
 	if o.plan.begun() {
-		o.heldSince = time.Now()
+		o.hold()
 	}
 	return o, err
 }
@@ -151,6 +153,12 @@ func (o *Obeyer) pass(ctx context.Context) error {
 		return errors.Join(o.leftFor, o.finish(ctx))
 	}
 	return o.finish(ctx)
+}
+
+func (o *Obeyer) hold() {
+	if o.heldSince.IsZero() {
+		o.heldSince, o.letGo = time.Now(), false
+	}
 }
 
 func (o *Obeyer) overdue() bool {

@@ -48,7 +48,7 @@ func changesSomething(method string) bool {
 
 // The agent dies at each call that changes something, both before the call takes effect and after.
 func TestTheAgentSurvivesItsCrashAtEachStep(t *testing.T) {
-	const steps = 13 // two pauses, two stops, three calls of the engine, a reset, two starts, a flush and two resumes
+	const steps = 14 // two pauses, three stops, three calls of the engine, a reset, two starts, a flush and two resumes
 	for step := int64(1); step <= steps; step++ {
 		for _, takesEffect := range []bool{false, true} {
 			t.Run(fmt.Sprint(step, takesEffect), func(t *testing.T) {

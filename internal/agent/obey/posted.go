@@ -1,13 +1,13 @@
 package obey
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/agent/engine"
@@ -44,10 +44,11 @@ func (o *Obeyer) syncStatus(ctx context.Context) (status syncStatus, err error) 
 	return status, err
 }
 
-// safeTag returns the zero block if the node calls none safe. It says that with an error.
+// safeTag returns the zero block if the node calls none safe.
+// It says that with an error. Any other proves nothing.
 func (o *Obeyer) safeTag(ctx context.Context) (safe api.Block, err error) {
 	err = o.node.Ask(ctx, &safe, "eth_getBlockByNumber", "safe", false)
-	if _, nodesOwn := errors.AsType[rpc.Error](err); nodesOwn {
+	if says(err, "block not found") || says(err, "header not found") || says(err, "unknown block") {
 		return api.Block{}, nil
 	}
 	return safe, err
@@ -85,7 +86,7 @@ func (o *Obeyer) awaitBatches(ctx context.Context) error {
 	besideStandby := len(o.conductors) > 0 && !o.plan.Sequencer
 	stopsBatcher := o.batcher != nil && !besideStandby
 	if stopsBatcher && o.wait.stoppedAt.IsZero() {
-		if err := o.stopBatcher(ctx); err != nil {
+		if _, err := o.stopBatcher(ctx); err != nil {
 			return err
 		}
 		o.wait.stoppedAt = time.Now()
@@ -93,6 +94,20 @@ func (o *Obeyer) awaitBatches(ctx context.Context) error {
 	if o.config.Inbox {
 		return nil
 	}
+	if err := o.awaitSettlement(ctx, stopsBatcher); err != nil || !stopsBatcher {
+		return err
+	}
+	// A batcher runs again once its process restarts.
+	wasRunning, err := o.stopBatcher(ctx)
+	if wasRunning {
+		o.wait = batchWait{}
+		return cmp.Or(err, errors.New("the batcher had started again, so the wait begins anew"))
+	}
+	return err
+}
+
+// awaitSettlement returns nil once the rollup node has read all that can have landed.
+func (o *Obeyer) awaitSettlement(ctx context.Context, stopsBatcher bool) error {
 	if stopsBatcher && time.Since(o.wait.stoppedAt) < o.config.BatchWait {
 		return fmt.Errorf("waiting %v for what the batcher has sent to land", o.config.BatchWait)
 	}

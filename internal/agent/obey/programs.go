@@ -74,20 +74,20 @@ func (o *Obeyer) pauseConductors(ctx context.Context) error {
 // says reports whether a program refused a call with some words. op-batcher has no other way to tell if it runs.
 func says(err error, words string) bool {
 	refusal, refused := errors.AsType[rpc.Error](err)
-	return refused && strings.Contains(refusal.Error(), words)
+	return refused && strings.Contains(strings.ToLower(refusal.Error()), words)
 }
 
-func (o *Obeyer) stopBatcher(ctx context.Context) error {
+func (o *Obeyer) stopBatcher(ctx context.Context) (wasRunning bool, err error) {
 	triedBefore := o.plan.Batcher
 	if err := o.amend(func(p *plan) { p.Batcher = true }); err != nil {
-		return err
+		return false, err
 	}
-	o.logger.Info("stopping the batcher")
-	err := o.batcher.Ask(ctx, nil, "admin_stopBatcher")
+	o.logger.Info("stopping the batcher, if it runs")
+	err = o.batcher.Ask(ctx, nil, "admin_stopBatcher")
 	if says(err, "not running") { // Unless the agent stopped it, an operator did, and it stays stopped.
-		return o.amend(func(p *plan) { p.Batcher = triedBefore })
+		return false, o.amend(func(p *plan) { p.Batcher = triedBefore })
 	}
-	return err
+	return true, err
 }
 
 // resetRollupNode returns nil once the rollup node's unsafe head is on the new branch.
@@ -156,17 +156,30 @@ func (o *Obeyer) resumeConductors(ctx context.Context, replaced bool) error {
 	if len(o.plan.Conductors) == 0 {
 		return nil
 	}
-	head, err := o.node.Head(ctx)
-	if err != nil {
-		return err
-	}
-	if replaced && head.Number <= o.plan.OldHead {
-		return fmt.Errorf("the conductors stay paused until the chain has passed block %d", o.plan.OldHead)
-	}
-	for _, conductor := range o.conductors {
-		if slices.Contains(o.plan.Conductors, conductor.Name()) {
-			err = errors.Join(err, conductor.Ask(ctx, nil, "conductor_resume"))
+	if replaced {
+		if head, err := o.node.Head(ctx); err != nil {
+			return err
+		} else if head.Number <= o.plan.OldHead {
+			return fmt.Errorf("the conductors stay paused until the chain has passed block %d", o.plan.OldHead)
 		}
 	}
+	var err error
+	for _, name := range o.plan.Conductors {
+		err = errors.Join(err, o.resume(ctx, name))
+	}
 	return err
+}
+
+// resume takes a conductor out of the plan, so that an operator can pause it while another is yet to answer.
+func (o *Obeyer) resume(ctx context.Context, name string) error {
+	for _, conductor := range o.conductors {
+		if conductor.Name() != name {
+			continue
+		}
+		if err := conductor.Ask(ctx, nil, "conductor_resume"); err != nil {
+			return err
+		}
+	}
+	rest := slices.DeleteFunc(slices.Clone(o.plan.Conductors), func(other string) bool { return other == name })
+	return o.amend(func(p *plan) { p.Conductors = rest })
 }

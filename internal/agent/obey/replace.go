@@ -2,6 +2,7 @@ package obey
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -25,9 +26,7 @@ func (o *Obeyer) carryOut(ctx context.Context, order order) error {
 		o.rebuilds.Add(1)
 		return nil
 	}
-	if o.heldSince.IsZero() {
-		o.heldSince = time.Now()
-	}
+	o.hold()
 	unsent := o.holdback != nil && o.holdback.Withhold(order.FirstReplaced.Number, uint64(replaced.Timestamp))
 	if err := o.stopSequencer(ctx, unsent); err != nil {
 		return err
@@ -101,31 +100,38 @@ func (o *Obeyer) replace(ctx context.Context) error {
 	return nil
 }
 
-// finish completes a replacement that was cut short, and starts whatever the agent has stopped.
+// finish starts whatever the agent has stopped. No program that is dead keeps the others stopped for ever.
 func (o *Obeyer) finish(ctx context.Context) error {
-	replaced, err := o.completeReplacement(ctx)
-	if err != nil {
-		return err
+	replaced, err := o.restartChain(ctx)
+	if err != nil && !o.letGo {
+		if o.hold(); !o.overdue() {
+			return err
+		}
 	}
-	if replaced {
-		if err := o.resetRollupNode(ctx); err != nil {
+	o.heldSince, o.letGo = time.Time{}, err != nil
+	if o.letGo && len(o.plan.Conductors) > 0 { // They will choose a sequencer, so the agent must not start a second.
+		if err := o.amend(func(p *plan) { p.Sequencer = false }); err != nil {
 			return err
 		}
 	}
 	if o.holdback != nil {
 		o.holdback.StopWithholding()
 	}
-	if err := o.startSequencer(ctx); err != nil {
+	if err := errors.Join(err, o.startBatcher(ctx), o.resumeConductors(ctx, replaced && !o.letGo)); err != nil {
 		return err
 	}
-	if err := o.startBatcher(ctx); err != nil {
-		return err
-	}
-	if err := o.resumeConductors(ctx, replaced); err != nil {
-		return err
-	}
-	o.heldSince = time.Time{}
 	return o.amend(func(p *plan) { *p = plan{} })
+}
+
+// restartChain completes a replacement that was cut short, and starts the sequencer.
+func (o *Obeyer) restartChain(ctx context.Context) (replaced bool, err error) {
+	if replaced, err = o.completeReplacement(ctx); err == nil && replaced {
+		err = o.resetRollupNode(ctx)
+	}
+	if err != nil {
+		return replaced, err
+	}
+	return replaced, o.startSequencer(ctx)
 }
 
 // completeReplacement reports whether the node is on a new branch. It is not if the agent has given the order up.
