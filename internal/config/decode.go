@@ -23,10 +23,30 @@ import (
 // decode reads a file's text as it stands, with no defaults and no checks.
 func decode[File any](text []byte, options ...yaml.DecodeOption) (*File, error) {
 	c, text := new(File), PlainText(text)
-	if err := yaml.UnmarshalWithOptions(text, c, append(options, decoding...)...); err != nil {
+	var root ast.Node
+	err := yaml.UnmarshalWithOptions(text, &root, options...)
+	if err == nil && root != nil {
+		unlinkTokens(root)
+		err = yaml.NodeToValue(root, c, decoding...)
+	}
+	if err != nil {
 		return nil, errors.New(HideURLs(explain(err, text, reflect.TypeFor[File]())))
 	}
 	return c, nil
+}
+
+// unlinkTokens keeps the library from walking the whole file for each ID, hash and time, which would take minutes with
+// a thousand chains.
+func unlinkTokens(root ast.Node) {
+	token := root.GetToken()
+	for token != nil && token.Prev != nil {
+		token = token.Prev
+	}
+	for token != nil {
+		next := token.Next
+		token.Prev, token.Next = nil, nil
+		token = next
+	}
 }
 
 // PlainText takes away the byte order mark that some editors write, and converts a file in UTF-16.
