@@ -15,9 +15,11 @@ No OP Stack program was run, and none of these trials was under load.
 | **One sound transaction emptied the pool.** If it had two sources, its answer had the lower level, which seemed to break the other source's route. | The filter asks about each source by itself. |
 | **After a restore, an old lift could lift a newer level,** as the route's `changes` went back. | `changes` leaps with the notices' numbers. |
 | **A route's halt stopped every chain** at a validator of de916af3. | The clients call `admin_haltRoute`, which that refuses. This was also run against that release. Asking for the version first would not do, as the halt may go to another URL. |
-| **Reading a configuration took time by the square of its chains.** The YAML library walks all the file's tokens for each ID, hash and time. SIGTERM has no effect meanwhile, and `belay halt --config` waits too. | The tokens are unlinked first. A file of 1,200 chains now loads in about 0.2 s, in a rough trial. |
+| **Reading a configuration took time by the square of its chains.** The YAML library walks all the file's tokens for each ID, hash and time. SIGTERM has no effect meanwhile, and `belay halt --config` waits too. | The tokens are unlinked first. A file of 1,200 chains took 28 s and now takes 0.2 s, in one rough trial. |
 
-The last was found by sending SIGTERM, and then SIGQUIT, to a `belay found` of `many-chains.yaml` on two starved cores. `belay serve` reads its file in the same way.
+The first cure for dead programs stopped the clock, and so gave up a failed start for as long as Belay was down. That has a test too.
+
+The configuration's fault was found by sending SIGTERM, and then SIGQUIT, to a `belay found` of `many-chains.yaml` on two starved cores. `belay serve` reads its file in the same way.
 
 ## Read, with no fault found
 

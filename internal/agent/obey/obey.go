@@ -129,8 +129,8 @@ func (o *Obeyer) close() {
 func (o *Obeyer) pass(ctx context.Context) error {
 	order, unknown := o.orders.current(ctx)
 	if unknown != nil {
-		// Once the node has left the block, starting the chain again must not wait for Belay.
-		if o.hasLeftBlock(ctx) || o.overdue() {
+		// Once the node has left the block, or the agent has given it up, starting again must not wait for Belay.
+		if o.heldSince.IsZero() || o.hasLeftBlock(ctx) || o.overdue() {
 			return errors.Join(o.finish(ctx), unknown)
 		}
 		return unknown

@@ -118,3 +118,15 @@ func TestANodeThatFailsIsNoProofThatABlockIsUnposted(t *testing.T) {
 		t.Errorf("a node with no safe block is at %v", head)
 	}
 }
+
+func TestAStartThatFailsIsTriedAgainWhileBelayIsDown(t *testing.T) {
+	r := newRig(t)
+	r.heldUpBy("to pass settlement's block")
+	r.belay.Intercept(optest.Down)
+	r.batcher.Intercept(optest.Down)
+	r.loseAllPatience()
+	r.heldUpBy("admin_startBatcher")
+	r.batcher.Intercept(nil)
+	r.heldUpBy("asking Belay")
+	r.wantRunningOn(r.oldHead.Block())
+}
