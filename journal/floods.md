@@ -74,6 +74,14 @@ over a fixed number of connections.
 
 That capacity is the public's share, and not the machine's: the validator used 1.5 to 1.7 of its 2 cores, of which about 1 is for following the chains.
 
+534c348d ran `flood.yaml` once with `--validator-cores 2`, on 14 cores of a quiet virtual AMD EPYC of family 25, with no AVX-512. The host took 1 core-second.
+The run was valid, with no violation. Outside the floods the check p99 was 5.1 ms. In them, halts took 3 ms, and notices 1,055 to 1,064 ms.
+
+| p99 in a flood of, ms | Checks | Reads | Subscriptions | Connections | Junk |
+|---|---|---|---|---|---|
+| Checks | 9.4 | 9.5 | 16.2 | 9.3 | 13.9 |
+| Sequencers' checks | 10.0 | 17.5 | 35.5 | 14.4 | 28.8 |
+
 ## What the tests found
 
 - Pings were never made to wait. Writing each pong settled what the connection owed, so it never added up to a turn.

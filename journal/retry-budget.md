@@ -20,6 +20,20 @@ The CPU time includes the three front doors. The second row also has the check s
 
 With the budget, JSON and the stream make about as many attempts: 38,900 and 36,900 in `TestAnOutageDoesNotMultiplyChecksAndLosesNone`, where 8fa54240 makes 88,500.
 
+## At peak
+
+534c348d ran each workload once with `--validator-cores 2`, on a quiet virtual AMD EPYC of family 25, with no AVX-512. Both runs were valid, with no violation.
+
+| | `outage-at-peak.yaml` | `faults.yaml` |
+|---|---|---|
+| Cores for the run; core-seconds that the host took | 16; 1 | 14; 4 |
+| Entry points' cores, over the whole run | 1.16 | 1.16 |
+| Check p99, ms | 7,887 | 26.6 |
+| Checks answered within 1 s | 42.6% | 92.6% |
+| Validators' returns, s | 9.7, 9.7, 9.8 | 2.0, 0.2, 27.0, 25.0, 23.0 |
+
+In the first, all validators are dead for 60 of the 115 s. The wait p99 was under 1 s again 9 s after they started.
+
 ## Designs that were set aside
 
 These lost by reasoning, and were not built.

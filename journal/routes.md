@@ -67,6 +67,16 @@ The rest is about the share of checks that name the silent chain's own rolled-ba
 A single consumer that goes around the route undoes this. In the strict check's `routes` run, 1% of messages had their block's own timestamp, and those bypass routes.
 A rollback of the routed chain then reached ten of the eleven others.
 
+At full load, 534c348d ran `contained.yaml` once, and also `one-chain-silent-at-peak.yaml`, which has no route and whose faults come at other times. Each had 16 cores of a quiet virtual AMD EPYC of family 25, with no AVX-512,
+and 2 for a validator. The host took 1 or 2 core-seconds. Both were valid, with no violation.
+
+| | With no route | `contained.yaml` |
+|---|---|---|
+| blocks undone | 35 | 4 |
+| checks answered within 1 s; in the worst 10 s | 70.5%; 18.3% | 99.4%; 98.6% |
+| check p99; wait p99, ms | 8.2; 11,016 | 12.4; 516 |
+| messages consumed | 67.5% | 100% |
+
 ## Heads
 
 An update is whole, so a slow subscriber skips some and the validator queues nothing. Sending only the changed chains would save little, since all publish at once.

@@ -75,6 +75,17 @@ Sharing and storing the target's 1.2 million logs a second takes each validator 
 
 The parts were not timed apart under load. The review's rows above give the first and the fourth by themselves.
 
+## The whole workloads
+
+534c348d ran each once, on a quiet virtual AMD EPYC of family 25, with no AVX-512, with 4 cores for a validator.
+
+**`far-apart.yaml` missed both aims.** The check p99 was 180 ms, and 96.0% of checks were answered within 1 s in the worst 10 s. Old checks had a p99 of 155 ms, and recent ones 187.
+In 141 of 151 seconds the p99 was 53 to 98 ms. The six worst seconds, at 327 to 1,006 ms, followed the three rollbacks.
+The run had 32 cores, and the host took 4 core-seconds. It was valid, with no violation, but the simulator sent checks late, by 34 ms at p99.
+
+**`archive.yaml` gave no report.** It had 18 cores, its files in memory and `index_budget_mb: 8000`, and was stopped at a limit of 730 s. The history was made after 140 s, and archived after 574 s.
+The nodes' folders took 29 GB. In the first 30 s of load, 39,800 checks a second were answered. So the p99 of old checks on a whole week is still unmeasured.
+
 ## What went wrong on the way
 
 - **Holders opened a way to lose a dead chain's logs.** A new disk took 256 missing blocks for the end of what its peers had. Disks now differ from segment to segment, so it asks where the hole ends (`TestANewDiskCopiesADeadChainsSegmentsBelowALongHole`).

@@ -99,6 +99,13 @@ What it does not show:
   That was not traced, and the runs' folders were not kept.
 - What happens on a quiet host, or with AVX-512. The next run should be on a quiet host, with 2 cores, and take turns with a copy of the workload that kills validator-2 wherever this one slows it.
 
+### At peak, on a quiet host
+
+534c348d ran `one-slow-link-at-peak.yaml` once with `--validator-cores 2`, on 16 cores of a quiet virtual AMD EPYC of family 25, with no AVX-512. The host took 2 core-seconds. The run was valid, and the simulator on time.
+
+**It broke `no-retry-for-a-slow-validator` 25 times.** The first came at 98.8 s, 3.8 s after the last rollback. Both healthy validators said retry, `below-level`, of block 48 of chain 0. The cause was not traced.
+The check p99 was 17.5 ms while the link was slow, and 8.7 ms otherwise. Of all checks, 99.1% were answered within 1 s, and 93.6% in the worst 10 s. Cascades took 1.2 s, and the freshness p99 was 1.3 s.
+
 ## Limits
 
 - A block that takes a healthy validator over 670 ms to fetch is overtaken more than a second late, until the slow validator has lost one race. The alternative asks a slow node for every such block twice.

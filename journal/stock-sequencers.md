@@ -44,3 +44,19 @@ The sequencer then sees no error, the agent keeps no state between tries, and ob
 
 - op-node derives blocks from batches by the same calls. To refuse one would stop derivation, so forced transactions are never judged.
 - Our first plan was to declare links from the access lists. A transaction may name a message and not consume it, and a false declaration can make a sound block invalid. So links come from the logs, after publication.
+
+## At peak
+
+378118dd ran `scripts/measure.sh stock-peak --agents` twice, on 32 cores of a quiet virtual AMD EPYC of family 25, with no AVX-512. The host took 4 and 2 core-seconds. Both runs were valid, with no violation.
+
+| ms | First run | Second run |
+|---|---|---|
+| Check p50 / p99 | 2.8 / 10.2 | 2.7 / 9.0 |
+| Wait p99 | 717 | 696 |
+| Freshness p50 / p99 | 696 / 849 | 689 / 761 |
+| Chain 3's cascades, from the first rival | 694, 484, 65, 65, 58 | 586, 451, 66, 59, 686 |
+| Chain 0's | 493, 472 | 485, 463 |
+
+Checks met their aim of 25 ms. That figure leaves out a fifth of them, which the wait counts. The nodes themselves need 540 ms for the largest block: 77,000 logs at 7 µs.
+
+**Nine of 14 cascades missed the aim of 100 ms from the first rival,** though every notice came within 70 ms of it. The guess had been that only chain 0's would, as its receipts are the slowest. The cause was not traced.

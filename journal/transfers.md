@@ -75,3 +75,20 @@ A consumed message takes 17 bytes on disk. The record's cost at the target was n
 Three validators then record the hashes of a fifth of all transactions, those of the smallest chains first.
 
 `belay undone` listed 35,000 transactions a second, decoding a whole block for each page of 1,000. The last large block is now kept decoded. That gain was not measured.
+
+## On and off, on a quiet machine
+
+45124dce, as it was before a rebase, took turns with [a build that keeps no record](experiments/transfers-off.patch), at `scripts/measure.sh real-peak --agents --duration 40s`. They had 32 cores of a quiet virtual AMD EPYC of family 25, with no AVX-512.
+The host took 1 or 2 core-seconds a run. All six runs were valid, with no violation.
+
+| | Off | On |
+|---|---|---|
+| Check p99, ms | 7.2, 6.4, 6.4 | 7.2, 7.5, 7.0 |
+| Wait p99, ms | 82, 73, 77 | 74, 78, 74 |
+| Freshness p99, ms | 364, 302, 395 | 314, 281, 314 |
+| Worst cascade, ms | 6.7, 7.6, 6.3 | 6.7, 6.8, 7.6 |
+| Validators' cores | 2.62, 2.56, 2.62 | 2.54, 2.76, 2.52 |
+| Simulated chains' cores | 1.16, 1.08, 1.08 | 1.32, 1.34, 1.27 |
+| A validator's memory, MB | 331, 385, 333 | 419, 470, 415 |
+
+By the medians, the record costs a validator 86 MB, and the nodes 0.24 cores. The validators' CPU is lost in the noise. The check p99 may be 0.8 ms higher, but the ranges overlap.
