@@ -39,7 +39,7 @@ func codeOf(err error) int {
 
 func TestEachRoleMayCallOnlyItsOwnMethods(t *testing.T) {
 	var want []string
-	for k, more := range []string{"admins finalizedTime keys lostChains", "halt setFailsafeEnabled", "resume setRoute"} {
+	for k, more := range []string{"admins finalizedTime keys lostChains", "halt haltRoute setFailsafeEnabled", "resume setRoute"} {
 		role := api.AdminRoles[k]
 		server, admin := withRole(t, role)
 		var got []string
