@@ -119,6 +119,18 @@ func (c *catalog) firsts(chain message.ChainID) []uint64 {
 	return firsts
 }
 
+// listSealed returns the segments that have a seal.
+func (c *catalog) listSealed() sealedList {
+	list := sealedList{}
+	for _, chain := range c.chains() {
+		c.mu.RLock()
+		list[chain] = slices.Collect(maps.Keys(c.sealed[chain]))
+		c.mu.RUnlock()
+		slices.Sort(list[chain])
+	}
+	return list
+}
+
 // survey completes the catalog. It leaves the files of other formats and keys, which may be a dead chain's only logs.
 // A folder that cannot be listed counts as empty.
 func (d *disk) survey(cancel <-chan struct{}) {

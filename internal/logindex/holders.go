@@ -3,12 +3,14 @@ package logindex
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 )
 
 // Two voters hold each segment. They are chosen by rendezvous hashing of their names, so every validator knows whom to
 // ask, and a change of voters moves only the segments that it must. A voter keeps the other segments too, while it has
-// room. Those are spare copies: they make room first, and are not fetched once the disk is nearly full.
+// room. Those are spare copies. They are not fetched once the disk is nearly full, and make room first if a voter that
+// ranks higher has the segment (spare.go).
 
 const (
 	holdersPerSegment = 2
@@ -30,6 +32,31 @@ func (x *Index) listVoters() []Voter {
 	return x.voters()
 }
 
+// sharedAmong has the names of the voters for whom the backfill's progress counts, in order.
+type sharedAmong struct {
+	mu    sync.Mutex
+	names []string
+}
+
+// followVoters begins the backfill again if the voters have changed. This validator may have been given more segments,
+// and room for older ones: a reader's disk is full of the newest.
+func (f *Filler) followVoters() {
+	f.sharedAmong.mu.Lock()
+	defer f.sharedAmong.mu.Unlock()
+	var names []string
+	for _, v := range f.index.listVoters() {
+		names = append(names, v.Name)
+	}
+	if slices.Sort(names); slices.Equal(names, f.sharedAmong.names) {
+		return
+	}
+	f.sharedAmong.names = names
+	f.index.horizon.Store(0)
+	for _, c := range f.chains.Range {
+		c.(*chainFiller).backfill.again()
+	}
+}
+
 // rankFor sorts voters for a segment, its holders first.
 func (f format) rankFor(id segmentID, voters []Voter) {
 	seed := f.recordSeed(id.chain) + id.first
@@ -40,8 +67,13 @@ func (f format) rankFor(id segmentID, voters []Voter) {
 
 // othersHold reports whether this validator is a voter, and is not among a segment's holders. It reorders voters.
 func (f format) othersHold(id segmentID, voters []Voter) bool {
+	return len(f.rankedHigher(id, voters)) >= holdersPerSegment
+}
+
+// rankedHigher returns the voters that come before this validator for a segment, or none if it is no voter.
+func (f format) rankedHigher(id segmentID, voters []Voter) []Voter {
 	f.rankFor(id, voters)
-	return slices.IndexFunc(voters, func(v Voter) bool { return v.Self }) >= holdersPerSegment
+	return voters[:max(0, slices.IndexFunc(voters, func(v Voter) bool { return v.Self }))]
 }
 
 // isSpare reports whether this validator's copy of a segment would be spare, given the timestamp of a block in it.

@@ -166,3 +166,21 @@ func TestPeersDoNotWaitForEachOtherToLinkBlocksThatNeitherCan(t *testing.T) {
 	}
 	eventually.Holds(t, "the copying ends", func() bool { return !nodes[0].Copying(chainA) && !nodes[1].Copying(chainA) })
 }
+
+// An earlier release took the lower object from a drill's index. An object names no parents, but the nodes do.
+func TestTheBackfillIsNotLedOffTheChainByALowerObjectOfAnotherHistory(t *testing.T) {
+	t.Parallel()
+	blocks := run(chainA, 0, 2*segmentHeights, 1)
+	mixed := append(forkOf(blocks[:segmentHeights]), blocks[segmentHeights:]...)
+	mixed[segmentHeights].Parent = mixed[segmentHeights-1].Hash
+	store := archived(t, Options{}, mixed)
+	n := startArchiving(t, store.Archive, noBackfill, &fakeChain{blocks: blocks}, blocks[len(blocks)-1], always(1))
+	var lowest Block
+	n.runFromArchive(n.chain(chainA), blocks[300].id(), segmentHeights, func(p *packed, _ cost) bool {
+		lowest = p.Block
+		return true
+	})
+	if want := blocks[segmentHeights].Block; lowest != want {
+		t.Errorf("the run ends with %+v, want %+v", lowest, want)
+	}
+}

@@ -26,6 +26,7 @@ type Progress struct {
 
 // Progress reports on each chain, in the order of their IDs.
 func (f *Filler) Progress() []Progress {
+	f.followVoters()
 	var all []Progress
 	for _, held := range f.chains.Range {
 		p := f.progress(held.(*chainFiller))

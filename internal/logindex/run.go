@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/internal/base/hedge"
 	"github.com/meridian-network/belay/internal/ethrpc"
 )
@@ -114,16 +116,16 @@ func (f *Filler) runFromArchive(c *chainFiller, top blockID, lowest uint64, keep
 	ctx, stop := context.WithCancel(f.ctx)
 	defer stop()
 	began, digest := time.Now(), x.archive.digest(id)
-	keepChildOf := func(parent *record) {
+	keepChildOf := func(parent common.Hash) {
 		if child != nil && ctx.Err() == nil && x.archive.digest(id) == digest {
-			child.Parent, found = parent.Hash, true
+			child.Parent, found = parent, true
 			if !keep(child, runCost(child.logs)) || child.Number <= lowest {
 				stop()
 			}
 		}
 	}
 	_, err := x.readObject(ctx, id, digest, func(p *packed) {
-		if keepChildOf(&p.record); child != nil || p.id() == top {
+		if keepChildOf(p.Hash); child != nil || p.id() == top {
 			child = p
 		}
 	})
@@ -137,15 +139,34 @@ func (f *Filler) runFromArchive(c *chainFiller, top blockID, lowest uint64, keep
 	if err != nil {
 		return found
 	}
-	if below := (height{id.chain, id.first - 1}); id.first == 0 {
-		keepChildOf(new(record))
-	} else if f.inArchive(below) {
-		if p, _, err := f.readArchivedPage(pageID{blockID: blockID{height: below}}, digests); err == nil {
-			keepChildOf(&p.record)
+	if child != nil {
+		if parent, known := f.parentOfLowest(c, child.id()); known {
+			keepChildOf(parent)
 		}
 	}
 	fetchSeconds.WithLabelValues("run", "archive").Observe(time.Since(began).Seconds())
 	return found
+}
+
+// parentOfLowest returns the parent of an object's lowest block. Only its header proves that: the object below may be
+// of another history, if an earlier release took it from a drill's index. So that is read only if no node has the header.
+func (f *Filler) parentOfLowest(c *chainFiller, id blockID) (parent common.Hash, known bool) {
+	if id.number == 0 {
+		return parent, true
+	}
+	if !f.index.isUnserved(c.id) {
+		ctx, cancel := context.WithTimeout(f.ctx, fetchTimeout)
+		defer cancel()
+		if header, err := c.header(ctx, id); err == nil {
+			return header.Parent, true
+		}
+	}
+	if below := (height{id.chain, id.number - 1}); f.inArchive(below) {
+		if p, _, err := f.readArchivedPage(pageID{blockID: blockID{height: below}}, digests); err == nil {
+			return p.Hash, true
+		}
+	}
+	return parent, false
 }
 
 // runFromChain reads a run's headers together, and then the receipts of small blocks side by side.

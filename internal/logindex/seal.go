@@ -142,6 +142,36 @@ func (d *disk) sealedBelow(top blockID) (lowest Block, whole bool) {
 	return lowest, true
 }
 
+// completeFromSeal gives a segment that is being loaded the blocks and marks whose records are lost. The backfill
+// passes it for its seal, so they would never be fetched again.
+func (s *segment) completeFromSeal(pagesEnd int64) {
+	var data []byte
+	for i := range uint64(segmentHeights) {
+		mark := s.mark(i)
+		if mark != nil && s.block(i, mark.Hash) != nil {
+			continue
+		}
+		if data == nil {
+			data, _ = os.ReadFile(s.path + sealSuffix) // An error is a short read.
+		}
+		if len(data) != sealBytes || s.pages == nil {
+			return
+		}
+		r := s.format.decodeRow(height{s.id.chain, s.id.first + i}, data[i*rowBytes:][:rowBytes])
+		if r == nil {
+			continue
+		}
+		if s.block(i, r.Hash) == nil && r.pagesBytes() <= pagesEnd-r.offset {
+			s.publish(&r.record)
+		}
+		if mark == nil { // The block is an ancestor of the one that this writer marked, and so is on its branch.
+			mark = &finalMark(r.id()).record
+			mark.Time = r.markedBy
+			s.publish(mark)
+		}
+	}
+}
+
 // encodeSeal returns nil unless a segment has all of its final blocks, whole.
 func (d *disk) encodeSeal(s *segment) []byte {
 	mark := s.mark(s.id.top())

@@ -155,3 +155,20 @@ func TestASealExpiresWithItsSegment(t *testing.T) {
 		t.Errorf("%d bytes are left, and %d are counted", folderBytes(t, dir), x.disk.catalog.totalBytes.Load())
 	}
 }
+
+// The backfill passes a sealed segment, so nothing would fetch the blocks whose records a loss of power has taken.
+func TestASealedSegmentThatHasLostRecordsIsStillCopiedOnceItsChainIsDead(t *testing.T) {
+	t.Parallel()
+	blocks, dir := slowPast(2), t.TempDir()
+	sealedIn(t, dir, blocks)
+	path := manual(t, dir, Options{}).disk.path(blocks[0].id().segment())
+	if err := os.Truncate(path+recordsSuffix, 100*recordBytes+7); err != nil {
+		t.Fatal(err)
+	}
+	holder := startNode(t, dir, deadA, new(fakeChain))
+	holder.setFinal(blocks[len(blocks)-1])
+	n := startNode(t, t.TempDir(), deadA, new(fakeChain), holder.addr)
+	n.setFinal(blocks[len(blocks)-1])
+	eventually.Holds(t, "it is ready", func() bool { return !n.Copying(chainA) })
+	expectOnDisk(t, n.index, true, blocks...)
+}

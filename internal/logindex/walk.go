@@ -2,7 +2,6 @@ package logindex
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/sleep"
@@ -23,8 +22,6 @@ const (
 type walk struct {
 	*Filler
 	chain *chainFiller
-	// voters are the names of those among whom the segments were shared out when it last began from the top.
-	voters []string
 	// owed is what it has yet to pay for.
 	owed cost
 	// objectRead is the segment whose object it read last. A second reading would give no more.
@@ -35,12 +32,10 @@ type walk struct {
 
 func (f *Filler) fillBack(c *chainFiller) {
 	w := &walk{Filler: f, chain: c}
-	w.votersHaveChanged()
 	for retry := backfillRetry; f.ctx.Err() == nil; {
+		f.followVoters()
 		g, at := c.backfill.newestGap()
 		switch copying := f.lacksUnserved(c) && !c.copied.Load() && len(f.peers()) > 0; {
-		case g == nil && w.votersHaveChanged():
-			c.backfill.again()
 		case g == nil:
 			sleep.Unless(f.ctx, maxBackfillRetry, c.backfill.wake)
 		case copying || f.index.memory.congested():
@@ -56,17 +51,6 @@ func (f *Filler) fillBack(c *chainFiller) {
 			}
 		}
 	}
-}
-
-// votersHaveChanged reports whether this validator may have been given more segments since the last call.
-func (w *walk) votersHaveChanged() bool {
-	before := w.voters
-	w.voters = nil
-	for _, v := range w.index.listVoters() {
-		w.voters = append(w.voters, v.Name)
-	}
-	slices.Sort(w.voters)
-	return !slices.Equal(before, w.voters)
 }
 
 // step moves a gap on from where it is, and reports whether it could.

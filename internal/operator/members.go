@@ -19,6 +19,8 @@ const (
 	operationTimeout = 2 * time.Minute
 	// stoppedAfter is the silence after which a former voter is taken to have stopped.
 	stoppedAfter = 3 * time.Second
+	// copiesWait is how long a removal waits for another voter to copy a dead chain's logs.
+	copiesWait = 3 * time.Second
 	// skipTimeout is the time within which voters rejoin.
 	skipTimeout = 15 * time.Second
 )
@@ -73,11 +75,34 @@ func (o *Operator) removeMember(ctx context.Context, name string) error {
 	case !found:
 		return rpc.Refused("there is no member named %q", name)
 	case member.Voter:
+		if err := o.awaitOtherCopies(ctx, member); err != nil {
+			return err
+		}
 		return o.changeMembers(ctx, func(ctx context.Context) error { return o.Log.RemoveVoter(ctx, name) })
 	case member.Alive:
 		return rpc.Refused("%s is a running reader; stop it first, or shut it out with `belay members revoke`", name)
 	}
 	return o.revokeMember(ctx, name)
+}
+
+// awaitOtherCopies refuses to remove a running voter until one that stays has the logs that no node serves.
+// Only a segment's holders need have had it when its chain died.
+func (o *Operator) awaitOtherCopies(ctx context.Context, leaving api.Member) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	for began := time.Now(); leaving.Alive && time.Since(began) < copiesWait; time.Sleep(retryPause) {
+		for _, m := range o.Node().Members {
+			if stays := m.Voter && m.Alive && m.Name != leaving.Name; stays {
+				if err = o.CheckCopied(ctx, m); err == nil {
+					return nil
+				}
+			}
+		}
+		if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Code != api.CodeRefused {
+			break
+		}
+	}
+	return err
 }
 
 // RevokeIfStopped shuts out a former voter, unless it is heard to go on as a reader.

@@ -55,7 +55,7 @@ type Options struct {
 	Admins func() []api.Admin
 	// ChainNames says what this validator calls each chain.
 	ChainNames func(context.Context) ([]api.ChainName, error)
-	// CheckCopied refuses a new voter that lacks logs which only its peers have.
+	// CheckCopied refuses a member that lacks logs which only its peers have.
 	CheckCopied func(context.Context, api.Member) error
 }
 

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -176,6 +177,42 @@ func TestArchive_AValidatorThatIsStillCopyingIsNotMadeAVoter(t *testing.T) {
 	for k := 0; k < len(a); k += 37 {
 		next.says(a[k].Message(0), "valid finalized")
 	}
+}
+
+// Only a segment's holders need have had it when its chain died. The voter that would stay cannot yet write A's logs.
+func TestArchive_AVoterIsNotRemovedUntilOneThatStaysHasADeadChainsLogs(t *testing.T) {
+	n := newNetwork(t)
+	voters := n.found(2)
+	stays, goes := voters[0], voters[1]
+	start(stays, goes)
+	a := n.finalize(3, hello)
+	goes.says(a[0].Message(0), "valid finalized")
+	var folders []string
+	waitFor(t, "A's folder", func() bool {
+		folders, _ = filepath.Glob(filepath.Join(stays.config.DataDir, "index", "*", n.A.ID.String()))
+		return len(folders) == 1
+	})
+	refusesAll(stays.endpoints[n.A])
+	refusesAll(goes.endpoints[n.A])
+	stays.stop()
+	must(t, os.RemoveAll(folders[0]))
+	must(t, os.WriteFile(folders[0], nil, 0o600))
+	stays.launch()
+	remove := func() error { return stays.admin.Call(t.Context(), nil, "admin_removeMember", goes.config.Name) }
+	waitFor(t, "a refusal", func() bool {
+		err := remove()
+		if err == nil {
+			t.Fatal("the voter with the only copies was removed")
+		}
+		return strings.Contains(err.Error(), "still copying")
+	})
+	must(t, os.Remove(folders[0]))
+	waitFor(t, "the removal", func() bool { return remove() == nil })
+	goes.stop()
+	stays.stop()
+	stays.config.Voters = stays.config.Voters[:1]
+	stays.launch()
+	stays.says(a[0].Message(0), "valid finalized")
 }
 
 // The validator has lost its index. A's node thinks about each request for receipts for longer than it is given at first.
