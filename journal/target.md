@@ -70,3 +70,51 @@ that 3 times and `keeps-up` 26,105 times. Starvation is the likely cause, but th
 3. Measure with the simulator on another machine, or with AVX-512. On this one it cannot offer the load from 14 cores.
 4. Share polls among chains, as they are the validators' largest cost.
 5. Find why a starved run has millions of `unconfirmed` answers. A rollback alone does not do it: at a quarter of the target one gave 600.
+
+## Second attempt: the collapse
+
+**The aims are still not met.** But the cluster now comes back from an overload, where it used to stay down. Unless a run says otherwise, it shared a machine with AVX-512 with other work.
+That work doubled every cost, so these are rough, and no change but the huge pages was timed by itself.
+
+One whole run fell behind in its third second, and never caught up. Its profiles showed four loops, each of which made a slow validator slower.
+
+| Loop | Cure |
+|---|---|
+| A queued batch first looked at the barrier when its turn came, and then waited for the newest mark. So each waited one delay of applying after the last, and the queue grew until all got `no-quorum`. | The barrier keeps a trail of tallies, and a batch needs only the mark of its own round. In whole runs, `no-quorum` fell from 26.7 million to 0.1. |
+| Blocks were hashed ahead, and expired before their turn. 1.2 million logs a second were hashed, and 170,000 used. | None is hashed ahead while its chain is 4 s behind. An agent keeps a block that nobody has read for 30 s. |
+| A check of an unread block took the slow path, through the disk's tables and a lock. Those are most checks while digesting is behind. | The table says that it is unread. |
+| At nice 5, digesting got a ninth of the CPU beside the checks that waited for it. | Its threads keep their share, and only give way to a woken thread. **So switch N above was a wrong guess.** |
+
+A validator also gave up its share for one lost race among 40 blocks, which put half as much again on the others. It may now lose one in nine.
+
+| Other change | Gain |
+|---|---|
+| One table for all goroutines, which shares unchanged chains with the last state's | Working out rows and whether they stand took 4.9 s in 8. The rest of deciding is cache misses, and did not fall. |
+| Held checks expire in slots of 4 ms. A busy stream's woken checks leave with its next frame. | Not seen above the noise. |
+| The default memory grows with the chains (switch C). | No held check is refused, but in a halt. Buffers are no longer regrown, so switch L is not needed. |
+| Huge pages for the heap | With one validator of three on them, its deciding took 6.5 s, against 7.3 and 8.5. Asking with one large object cleared all of it two times in three, so it is done in pieces. |
+| More garbage between collections, with many chains | One each 3 to 5 s, from each 2 s. Each marks for 100 to 350 ms. It costs 0.9 GB. |
+| [Rounds of up to 6 ms](experiments/longer-rounds.patch) | Not kept. No gain was seen, and it slows clients that await each answer. |
+
+`journal/experiments/target-timeline.sh target --agents`, one run each:
+
+| Build | Length | Machine | Valid | Check p50; p99 | Consumed | Validators' cores | Violations |
+|---|---|---|---|---|---|---|---|
+| 7cdb8adc | 30 s | busy | yes | 2,343; 34,737 | 64% | 10.0 | none |
+| the table and memory, at a ninth of the CPU | 26 s | starved | no | 2,121; 79,336 | 67% | 3.4 | none |
+| the same | 26 s | busy | yes | 25; 2,640 | 79% | 12.2 | none |
+| with longer rounds | 21 s | very busy | yes | 82; 2,887 | 82% | 11.6 | none |
+| huge pages on one | 21 s | very busy | yes | 12; 1,277 | 95% | 10.9 | none |
+| with [cheaper polls](polls.md) | 34 s | busy | yes | 10; 2,319 | 83% | 10.1 | none |
+| the same, with the rollback at 11 s | 24 s | less busy | yes | **8.2; 91** | 100% | 9.9 | none |
+| 50a65730 | whole | busy | no | 73,266; 194,265 | 11% | 11.0 | **cascade, recovery** |
+| with the four cures | 40 s | busy | no | 703; 57,702 | 72% | 11.3 | none |
+| 1599d85f | whole | its own, no AVX-512 | no | 18; 113,512 | 87% | 13.9 | none |
+| 378118dd | whole | busy | no | 63; 139,891 | 83% | 13.6 | none |
+
+In the run with no AVX-512, the chains and agents took 8.2 of their 9 cores, and the workload's events came up to 72 s late. It had 19 million `unconfirmed` answers after 108 s, which were not traced.
+
+At 100 s of the last run, the validators' CPU went on deciding 34% (over a third of it old messages, each a system call and three tables), verifying 17%, polls 12%, Go's scheduler 7%, reading checks 5% and matching 5%.
+
+**Next.** A deep rollback makes 590 blocks again within 3 s, which is the worst load for the validators and the simulator alike. Old messages should be found in batches, with no system call each.
+The question for separate machines is whether three validators keep up once the simulator has cores to spare, and whether six do better. That has not been run.
