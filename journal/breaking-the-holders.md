@@ -14,4 +14,8 @@ A review of [sealed segments](sealed-segments.md) found six faults. Each has a t
 Three of those tests failed at first by faults of their own, and were corrected with their assertions unchanged. One restarted a voter whose file still listed the removed one.
 One had no spare copy among the segments that the holder had. One promoted a reader that was already in the list of voters. They were not then run without the cures.
 
-The review ended early. Nothing shows that it covered de916af3's files, restores, or the quicker paths of checks and polls.
+`TestTheLastSoundCopyDoesNotMakeRoomOnTheStrengthOfADamagedObject` failed once. The new backfill had taken the lacking block from the object before the test damaged that, so the object was mended, and the segment could go.
+A pause of 4 s made it fail three times in three, each with a sound object. The test now ends the backfill, and asserts that the block is lacking.
+
+**Left:** with no header to be had, the parent's hash still comes from the object below. By reading, a validator that has one page can count a whole block as audited, so a holder's spoiled page may go on spoiling checks.
+Going back to de916af3, crashes during sealing, and faults under load were not tried. A reading of the table, the barrier's trail and the polls found no stale answer.

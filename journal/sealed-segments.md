@@ -97,7 +97,7 @@ The nodes' folders took 29 GB. In the first 30 s of load, 39,800 checks a second
 
 - A new cluster must read its history from the nodes. Until then, many checks of different old blocks are as slow as the nodes' ration (E5).
 - Nothing waits for two disks to have synced a live chain's segment. Its nodes and the archive stand behind them, as before.
-- A spare copy is dropped without asking whether its holders have theirs.
+- A spare copy is dropped without asking whether its holders have theirs. ([Cured since](breaking-the-holders.md).)
 - A read of the store is not hedged. It is now rare.
 - The catalog of segments takes about 100 bytes for each, and the agreed digests about as much. Only those grow with the history.
 - The simulation has seals, holders and peers' pages, on files that it damages. It has no object store.

@@ -95,10 +95,13 @@ func TestTheLastSoundCopyDoesNotMakeRoomOnTheStrengthOfADamagedObject(t *testing
 	blocks, dir := run(chainA, 0, segmentHeights, pageEntries), t.TempDir()
 	s3, last := archived(t, Options{}, blocks), blocks[len(blocks)-1]
 	store(t, manual(t, dir, Options{}), blocks[1:]...)
-	n := startOnDisk(t, dir, Options{BudgetBytes: 2 * fullSegmentBytes, Unserved: chainAIsDead}, s3, last)
+	n := openOnDisk(t, dir, Options{BudgetBytes: 2 * fullSegmentBytes, Unserved: chainAIsDead}, s3.Archive)
+	n.index.horizon.Store(last.Time + 1) // Or the backfill could take the lacking block from the object while that is sound.
+	n.setFinal(last)
 	awaitReceipt(t, s3, true)
 	flipBitOf(t, s3.Objects()[0], tableBytes+leafHeadBytes)
 	awaitReceipt(t, s3, false)
+	expectOnDisk(t, n.index, false, blocks[0])
 	n.fillWithB(t)
 	expectOnDisk(t, n.index, true, last)
 }
