@@ -18,4 +18,5 @@ One had no spare copy among the segments that the holder had. One promoted a rea
 A pause of 4 s made it fail three times in three, each with a sound object. The test now ends the backfill, and asserts that the block is lacking.
 
 **Left:** with no header to be had, the parent's hash still comes from the object below. By reading, a validator that has one page can count a whole block as audited, so a holder's spoiled page may go on spoiling checks.
+`TestArchive_ReplacingDisksKeepsARetiredChainsLogsThoughAnObjectIsDamaged` and `TestTheAgreedDigestProvesBlocksThatNoParentLinkReaches` may now pass by way of that backfill, and should be tightened likewise.
 Going back to de916af3, crashes during sealing, and faults under load were not tried. A reading of the table, the barrier's trail and the polls found no stale answer.

@@ -240,7 +240,7 @@ func TestDerived_AnAbandonAfterARestoreLinksNothingToTheBackupsBranch(t *testing
 
 	restore()
 	v.endpoints[n.A].Hold(chaintest.Everything)
-	v.start().confirm()
+	v.confirm()
 	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
 	v.keeps(quorum.ErrCatchingUp.Error(), a1)
 

@@ -241,7 +241,7 @@ func TestDerivedChainsShowNoLowerFinalizedHeadAfterARestore(t *testing.T) {
 
 	restore()
 	rollups[0].Distort(func(s *chaintest.SyncStatus) { s.CurrentL1, s.LocalSafe, s.Safe = s1, a1, a1 })
-	v.start().confirm()
+	v.confirm()
 	v.shows("finalized", a1)
 	if heads := v.status().Chains[0].Heads; heads.Finalized != nil {
 		t.Fatalf("A's finalized head is %v, and was A2", heads.Finalized)
@@ -260,7 +260,7 @@ func TestDerived_OneNodeThatIsResettingLowersNoHeadAfterARestore(t *testing.T) {
 	restore()
 	rollups[0].Distort(func(s *chaintest.SyncStatus) { s.LocalSafe, s.Safe = a1.Parent, a1.Parent })
 	rollups[1].Hold(chaintest.Everything)
-	v.start().confirm()
+	v.confirm()
 	v.neverShowsLess(n.B.Head())
 	v.keeps("cross-unsafe", n.B.Add())
 	if heads := v.status().Chains[0].Heads; heads.Finalized != nil {

@@ -25,7 +25,7 @@ func TestDerived_WhatWasJudgedAfreshAndFinalizedSinceABackupStandsAfterARestore(
 
 	restore()
 	v.endpoints[n.A].Hold(chaintest.Everything)
-	v.start().confirm()
+	v.confirm()
 	for range 2 { // One chance is to hear B's safe head, and the other to draw conclusions.
 		waitFor(t, "the validator to have had its chance", v.hadItsChance())
 	}

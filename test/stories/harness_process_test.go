@@ -109,6 +109,9 @@ func (v *node) launch(env ...string) {
 	process.Env = append(env, configVariable+"="+v.configPath, "GORACE=atexit_sleep_ms=0")
 	proctest.Start(v.t, process, &v.said)
 	go func() { _ = process.Wait(); close(exited) }()
+	if earlier, ended := v.process, v.exited; earlier != nil { // If it still runs, it must not outlive its folder.
+		v.t.Cleanup(func() { _ = earlier.Process.Kill(); <-ended })
+	}
 	v.process, v.exited = process, exited
 }
 
