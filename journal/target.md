@@ -118,3 +118,18 @@ At 100 s of the last run, the validators' CPU went on deciding 34% (over a third
 
 **Next.** A deep rollback makes 590 blocks again within 3 s, which is the worst load for the validators and the simulator alike. Old messages should be found in batches, with no system call each.
 The question for separate machines is whether three validators keep up once the simulator has cores to spare, and whether six do better. That has not been run.
+
+### Peak, after those changes
+
+One run each of 9349519c or a7558ba1, alone on an AMD EPYC of family 25 with no AVX-512, by `scripts/measure.sh`. All were valid, with no violation.
+
+| Workload | Check p99 | Wait p99 | Freshness p99 | Cascade: healthy; leader lost | Resume | Validators' cores |
+|---|---|---|---|---|---|---|
+| `real-peak --agents` | 8.7 | 95 | 364 | 4.9; 21 | 752 | 2.85 |
+| `real-peak`, 60 s | 7.2 | 242 | 501 | 6.1 | 572 | 2.89 |
+| the same, with `--json` | 11 | 270 | 588 | 6.5 | 627 | 3.15 |
+| `node-faults` | 6.5 | 808 | 175 | none; 1,163 | 1,417 | 2.51 |
+| `fast-chains` | 9.9 | 387 | 624 | 10; 20 | 774 | 3.7 |
+
+One validator of 4 cores missed a p99 of 50 ms at every rate that was tried: 201 to 320 ms at 70,000 single calls a second, and 82 to 127 ms at 1.5 million on the stream.
+`many-chains.yaml` never began its load, as the simulated chains kept exiting. Their log was not kept.
