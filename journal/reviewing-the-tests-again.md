@@ -44,3 +44,14 @@ None of that judges less. Two changes bear on figures:
 - **From 200,000 checks a second the entry points share a process,** with twice the checks to a lane. Larger batches are cheaper to answer. Each keeps its own client, key and schedule.
 
 So compare two builds under one simulator, with `--belay`.
+
+## Replaced tests
+
+These changes are within the range that was read.
+
+| Was | Is | Why |
+|---|---|---|
+| `TestDerived_AnAbandonCreditsNothingToAFrozenHeadOfSettlement` | `TestDerived_AnAbandonNeitherPostsNorUndoesWhatOnlyTheTagHasCalledSafe` | The old one demanded finality on a dead node's tag, which was a wrong answer. |
+| `TestRollCallIsOnlyForAVotersUrgentRecord` | `TestRollCallIsOnlyForAnUrgentRecord` and `TestRollCallCannotBeKeptUpByAReader` | They allow more: readers may now call the roll once in 50 timeouts. |
+| `TestTxAndUndoneFailOnceANodeHasDroppedTheUndoneBlock` | The same assertions, for a block that the record lacks too | The record of transfers now knows a dropped block. |
+| The two tests of the rebuild example | `TestAnAgentGoesBackToPostedBlocks` and `TestAnAgentLeavesNoSafeBlockOnTheBranchThatWent` | The agent replaces the example. The assertions are the same. |
