@@ -37,7 +37,7 @@ type ChainRequest struct {
 	Voided []common.Hash `json:"voided,omitempty"`
 	// NewAnchor lets a restored cluster add a chain before its confirmation, though the validator knows no anchor that the chain had.
 	// It is off by default: if the cluster did have the chain, with another anchor, finalized blocks may become invalid.
-	// No gain was measured. Set it only if every record of the anchor is lost. See journal/bug-anchor-after-a-restore.md.
+	// No gain was measured. Set it only if every record of the anchor is lost. See journal/bugs/anchor-after-a-restore.md.
 	NewAnchor bool `json:"newAnchor,omitempty"`
 }
 

@@ -5,7 +5,7 @@ of its own day. [Performance](../docs/performance.md) has the present ones.
 
 [The first version](baseline.md) is what later ones are measured against.
 
-Each file named `bug-…` is one bug: how it showed, its cause, its cure, its test, and what the cure cost. [The failures at baa0000](failures-at-baa0000.md) are where many began.
+Each file in [bugs/](bugs) is one bug: how it showed, its cause, its cure, its test, and what the cure cost. [The failures at baa0000](failures-at-baa0000.md) are where many began.
 [The bugs that were found before that](bugs-found.md) are in one list. So are [the tests that were replaced](tests-replaced.md), with [the reviews of them](tests-reviewed.md).
 [The test runs up to de916af3](test-runs-to-de916af3.md) are in one file too, and [the promise check after it](promise-check-after-de916af3.md) in another.
 
@@ -19,7 +19,7 @@ Each file named `bug-…` is one bug: how it showed, its cause, its cure, its te
 - [Derived chains](derived.md): turning a safe head into batches, and what unposted can mean.
 - [Trying to break derived chains](breaking-derived.md): an abandon that finalized too much, and a restore that felled a finalized block.
 - [Testing the core](testing-the-core.md): a naive model, a million histories, and breaking it on purpose.
-- [What the core's model and the mutants did not see](bug-e-the-cores-model-and-mutants.md): doubts, lapses, and three planted defects that no test noticed.
+- [What the core's model and the mutants did not see](bugs/e-the-cores-model-and-mutants.md): doubts, lapses, and three planted defects that no test noticed.
 
 ## Agreeing and answering
 

@@ -21,7 +21,7 @@ Nothing below an anchor may have consumed from above one.
 The time is strictly before the earliest of the chains' last final blocks, because blocks may share a timestamp. An added chain is cut before every finalized head, which `admin_finalizedTime` gives.
 
 I first took this for a change to `init` alone. But a batch had to extend the anchor exactly, and a cut by time falls inside batches. So the core now takes the rest of a batch that
-holds the anchor. And a chain whose batcher began late has blocks that will never be posted, so it is never anchored below its first batch, even if that is after the cut. The blocks in between [are then read](bug-a2-late-anchor.md).
+holds the anchor. And a chain whose batcher began late has blocks that will never be posted, so it is never anchored below its first batch, even if that is after the cut. The blocks in between [are then read](bugs/a2-late-anchor.md).
 
 The price is that the slowest chain sets everyone's anchor, and the new cluster reads all of them from there.
 
@@ -56,10 +56,10 @@ that is too old must, while nothing may ever take back a finalized block. The ru
 With that, 15,000 histories passed at 62a2792. In one run of 5,000, the backup was older than an earlier restore 4,038 times, and the log was lost again during the catch-up 3,399 times.
 
 The price is that those blocks are fetched and digested again, which has not been timed under load. The posted blocks of a chain that is dead by then cannot be, and wait for an operator's void.
-[Cross-safe digests are now kept](bug-a21-dead-chain-after-a-restore.md).
+[Cross-safe digests are now kept](bugs/a21-dead-chain-after-a-restore.md).
 A consumer whose log did not reappear still falls, as a late one.
 
-What a backup holds invalid stays so. A chain that returns to such a block, which a notice has named, has not obeyed. A block that a notice only rolled back, and that was skipped when it was posted later, [is reprieved](bug-a-silent-invalid.md).
+What a backup holds invalid stays so. A chain that returns to such a block, which a notice has named, has not obeyed. A block that a notice only rolled back, and that was skipped when it was posted later, [is reprieved](bugs/a-silent-invalid.md).
 
 A second pair of worlds remains. A chain has posted `A1`, and now shows a rival. Either `A1` fell with a source that has since returned, or it was finalized and the chain has left it. Settlement and the nodes show the same in both, so only
 the operator can say, and `--yes` says the first. Where another chain still shows a posted consumer of `A1`, the command could warn. That needs a digester, and is not built.
@@ -102,5 +102,5 @@ That is a short history, on loopback, with one voter. A week-old backup needs th
 ## What is left
 
 - The history below the anchors is trusted, forgeries included. So is a chain's own `finalized` tag, if it has never posted a batch.
-- `init` believes a chain's first batch, wherever it begins. It [reads all the others](bug-a3-whole-history.md).
-- A block that fell after the backup, and that its chain never left, stands if its log has reappeared and [it may have been final](bug-b13-restore.md), or the backup lacks its links.
+- `init` believes a chain's first batch, wherever it begins. It [reads all the others](bugs/a3-whole-history.md).
+- A block that fell after the backup, and that its chain never left, stands if its log has reappeared and [it may have been final](bugs/b13-restore.md), or the backup lacks its links.

@@ -157,7 +157,7 @@ A retired chain's head stands still, so it goes by the lowest finalized head of 
 - Fingerprints are still keyed with the secret that is in every backup. With it, two logs with one fingerprint take about 2⁶⁴ steps to find.
 - An object that is newer than the backup from which a cluster was restored has no digest there, and is written again.
 - A validator that misreads a block, and is never doubted or audited, archives its misreading.
-- All chains' digests share one lane, in which they [take turns](bug-d12-floods.md).
+- All chains' digests share one lane, in which they [take turns](bugs/d12-floods.md).
 - The cache is in memory only, so a restart begins with two reads for each segment. The listing and the digests take about a hundred bytes a segment, and they alone grow with the history.
 - A segment is assembled in a temporary file, outside the disk's budget: up to 350 MB at peak, and four at once.
 - No cloud's store was tried, only versitygw behind a fixed delay. A real one has a tail, and limits the rate for each prefix. Reads are not hedged.

@@ -340,7 +340,7 @@ The tests are in [`batch_misplaced_test.go`](../test/stories/batch_misplaced_tes
 | A low head was reported after 13 s. | It waited 5 s more for a settlement that only another voter heard. | `TestALowHeadIsReportedInTimeThoughOnlyAPeerHearsSettlement` |
 | A low head was never reported. | Replicas kept a block whose timestamp falls, to which the agreed head seemed about to rise. | `TestADipIsReportedThoughTheReplicasKeepABackdatedBlock` |
 | A log was valid 10 s after its sequencer dropped it. | Replicas that only caught up again counted as rising. | `TestAReplicaThatOnlyCatchesUpAgainLiftsNoDoubt` |
-| Cross-safe fell, though settlement posted the same batches again. | The reorganization was recorded only as far as a lagging node had it. | `TestAReorganizationIsNotRecordedOnlyAsFarAsANodeThatLagsHasIt`. It came back as C-reorg-in-part, and [was cured again](bug-b-seen-batches.md). No block falls: `TestNoBlockFallsWhileAReorganizationIsRecordedInPart`. |
+| Cross-safe fell, though settlement posted the same batches again. | The reorganization was recorded only as far as a lagging node had it. | `TestAReorganizationIsNotRecordedOnlyAsFarAsANodeThatLagsHasIt`. It came back as C-reorg-in-part, and [was cured again](bugs/b-seen-batches.md). No block falls: `TestNoBlockFallsWhileAReorganizationIsRecordedInPart`. |
 | A held fall made a sound block invalid (3163485). | The block came after the fall's cause had been taken back. | The script `rollbacks/fall-overtaken-by-a-consumer` |
 | A held fall undid blocks that the chain had gone back to (3231724). | The block that it had built on them had fallen again, so the head was as before. | The script `rollbacks/fall-overtaken-by-a-block-that-falls` |
 | A posted block was rolled back (3202660). | Settlement's node came back behind while its batch was on its way to the log, and seemed to have no more. | `TestRollback_NoFalseNoticeOfABlockWhoseBatchWasReadBeforeItsNodeFellBehind` |

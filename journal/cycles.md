@@ -37,7 +37,7 @@ So one chain alone cannot make the search long, and the 450,000 edges that once 
 Two chains together still can: if they hand messages to and fro over many blocks of one timestamp, none of which can rise, each digest replays them all. That took
 10 µs at 200 blocks and 40 µs at 2,000 (`-bench Tangle`), so the total is quadratic, in small steps. Blocks with very many edges also became dearer:
 18, 20, 31 and 154 µs in the better of two runs, where the old code took 14, 18, 29 and 86 on the same busy machine. The table below is from before.
-The search has since learnt to [skip most of such a tangle](bug-d-tangle.md).
+The search has since learnt to [skip most of such a tangle](bugs/d-tangle.md).
 
 ## Cost
 

@@ -17,14 +17,14 @@ block with 18,000 hashes. My guess is that most declarations are still on their 
 
 **How it works.** The core already took a digest in pieces, each of which only adds links. A declaration is such a piece, so the cascade needed no new rule.
 The validator holds the declaration until its block is agreed, and appends it along with other digests. It used to reply at once, lest the client take it
-for a slow one. That [lost declarations](bug-d-lost-declaration.md), so it now records them ahead of their blocks, and replies after that.
+for a slow one. That [lost declarations](bugs/d-lost-declaration.md), so it now records them ahead of their blocks, and replies after that.
 
 **What a lie can do.** A link only lowers cuts, so a false one harms the declared block and its consumers, which the sequencer could have rolled back anyway.
 The declared links lapse once the block is posted, or once digests have matched all of its messages, so the harm ends there.
 
 **Links name hashes.** A block number would do for most, and the sequencer would not have to wait for a source of its own timestamp. But if that source has just been replaced,
 the number means one block to the sequencer and another to Belay, and a sound block would be invalid for ever. For the same reason a link to a block that has
-already fallen is left to the digest: the log may have reappeared. If it proves false, [the source's nodes decide](bug-d-false-declaration.md).
+already fallen is left to the digest: the log may have reappeared. If it proves false, [the source's nodes decide](bugs/d-false-declaration.md).
 
 **What it broke.** Blocks now fell before anyone had begun to fetch them. Checks still ask about their logs, so all twelve validators fetched each for itself,
 and checks took a second. A large block now stays with its digester for 5 s, whatever becomes of it (032085c).

@@ -32,7 +32,7 @@ The first version advised a plain abandon if the root looked silent. A node that
 [`diagnosis_advice_test.go`](../test/stories/diagnosis_advice_test.go) has a story for each attack. In each, the operator runs only the command that is advised, and any command against another chain fails the test.
 
 It leaves some things out. A chain that holds others up for under 10 s in each minute is not named. Nor is one that runs ahead of a source whose blocks take longer to read than to build. If a chain shows a block to another's sequencer but never to its own nodes, the consumer's block is the one
-to be voided: the two cases look alike. And a validator that is catching up cannot tell that from a node that is slow, so the advice says to rule it out first. One that is overloaded, or [cannot see settlement](bug-d5-blind-advice.md), advises no such command.
+to be voided: the two cases look alike. And a validator that is catching up cannot tell that from a node that is slow, so the advice says to rule it out first. One that is overloaded, or [cannot see settlement](bugs/d5-blind-advice.md), advises no such command.
 
 ## When is a batch late?
 

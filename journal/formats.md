@@ -18,7 +18,7 @@ It follows pebble's format major versions. [Formats](../docs/formats.md) has the
 
 | Question | Chosen | Not chosen |
 |---|---|---|
-| How does a cluster move to new rules? | In place, by a number in the state | By backup and restore, as from baa0000. That halts the cluster and makes notice numbers leap, and it still needed the old rules: a flag with 16 uses, [found one by one](bug-a-move-notices.md). |
+| How does a cluster move to new rules? | In place, by a number in the state | By backup and restore, as from baa0000. That halts the cluster and makes notice numbers leap, and it still needed the old rules: a flag with 16 uses, [found one by one](bugs/a-move-notices.md). |
 | Who activates rules 2? | The record that opens the log when all voters start. It precedes every new record. | A separate `Activate` after the start. Other records could come first, and all code outside the core would have had to work under rules 1 too. |
 | Who activates later rules? | Any validator, once all voters and running readers have supported them for 10 s | An operator's command, which would be forgotten, and leave cures off. Waiting for stopped readers too: the roster keeps those until it has 256 members. |
 | An unreadable record | Stop. | Telling "too many fields" from garbage, and skipping garbage. RLP's error has no type, and a guess is what went wrong before. A reader could now stop every voter, so the leader decodes a reader's whole record first. |

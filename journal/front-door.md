@@ -77,4 +77,4 @@ because a validator that is cut off from its quorum still answers pings.
 
 - Only a halt of all chains counts as the failsafe. Turning the failsafe off lifts every such halt, whoever began it.
 - `localSafe` and `crossSafe` give settlement's head as their source. Their shapes cannot say null, so a head that cannot be vouched for is -321401.
-- An empty access list is malformed. (For the OP Stack's methods it is [now a probe](bug-d6-op-stack-codes.md).)
+- An empty access list is malformed. (For the OP Stack's methods it is [now a probe](bugs/d6-op-stack-codes.md).)

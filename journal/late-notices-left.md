@@ -1,6 +1,6 @@
 # The late notices that were looked at again
 
-A review had argued that several late notices have a cure. Two were [cured](bug-d-tangle.md#since-closed) or [narrowed](bug-c-settlement-hangs.md). This has one more cure, and why the others stay. None of those was built.
+A review had argued that several late notices have a cure. Two were [cured](bugs/d-tangle.md#since-closed) or [narrowed](bugs/c-settlement-hangs.md). This has one more cure, and why the others stay. None of those was built.
 
 ## A dead chain that never caught up (cured)
 

@@ -56,7 +56,7 @@ is checkable 25 to 50 ms later, less what its own comparisons save.
 compute it, so there is no birthday search: each false claim is one guess in 2^128. Twelve bytes would do for that, and
 save another quarter. But the secret is in the agreed log and so in its backups, and once it leaked a colliding pair
 would cost 2^48 hashes. With sixteen it costs 2^64, for one position and timestamp known in advance.
-[A salt](bug-d12-key.md) has since ended that search.
+[A salt](bugs/d12-key.md) has since ended that search.
 
 Spreading old segments over the validators was not built. It would divide the disk by their number, but put a
 peer on the path of an old check.

@@ -128,7 +128,7 @@ They are mended, and [the list of bugs](bugs-found.md#in-belay-by-the-model-of-t
 
 ### What was counted, and not failed
 
-None of this passes any more: see [how the model now reports an open bug](bug-e1-the-other-judges.md).
+None of this passes any more: see [how the model now reports an open bug](bugs/e1-the-other-judges.md).
 In each of these the replies are the same in two worlds, until it is too late. Each is a breach of the promises as written. The counts are from the 3,000 at 1e435af.
 
 | Belay | In the other world | Times |

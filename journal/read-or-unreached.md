@@ -58,7 +58,7 @@ In each row the replies are the same in both worlds. Belay says retry and waits.
 | C-announce-ignored | an announcement of blocks that the chain has since built on, or gone back to | it is new | it is a late copy of an old one |
 | C-restart | a low head, or a chain off its posted block, after every validator has restarted | it was so throughout | it rose and fell meanwhile, or settlement's nodes froze |
 
-[B9](bug-b9-just-frozen.md), where a source has rewound and built nothing, was at first left as a risk of a false notice. It now waits too.
+[B9](bugs/b9-just-frozen.md), where a source has rewound and built nothing, was at first left as a risk of a false notice. It now waits too.
 
 ## What it costs
 
@@ -127,4 +127,4 @@ It gained one, C-slow-settlement, for at most one block of settlement. It now ti
 The core's model has an announcement as two records.
 
 Any change to Belay draws other runs from the same seeds, so CI's 200 simulated seeds can hide a failure that they once showed. Two did so while the gate was rebuilt, both at 0856020.
-Seed 1 was [a bug in the status](bug-d-quick-finality.md). Seed 135 is C-restart: the only validator restarted while it waited for a posted header that no node served.
+Seed 1 was [a bug in the status](bugs/d-quick-finality.md). Seed 135 is C-restart: the only validator restarted while it waited for a posted header that no node served.

@@ -36,7 +36,7 @@ Only the configuration is not on that disk. So a voter now neither claims nor gr
 
 ## A name that was removed
 
-The 5 s below proved to lose a halt, and [a bootstrap now waits for ever](bug-a8-removed-voters.md).
+The 5 s below proved to lose a halt, and [a bootstrap now waits for ever](bugs/a8-removed-voters.md).
 
 A configuration may also be stale, and name a voter that is gone for good. The log therefore remembers who was removed. But on
 an old disk, a voter that was removed and later added again looks exactly like one that is gone.
@@ -77,7 +77,7 @@ The same reader could exit with nothing lost. The promotion that ended a bootstr
 
 ## A disk that turns up again
 
-The clock below has since given way to [histories with names](bug-a9-parted-histories.md).
+The clock below has since given way to [histories with names](bugs/a9-parted-histories.md).
 
 The voters go on from older disks, and acknowledge a halt. Then one gets back a disk from the time that was lost. The two logs have parted, and nothing on any disk says which is the later.
 The one with more bootstraps won, or else the luckier. A bootstrap's term is now at least a reading of the wall clock, so the later log wins unless that clock was wrong by more than the time between them.

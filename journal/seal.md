@@ -3,7 +3,7 @@
 ## The problem
 
 A Raft log does not show how much of its end was agreed. When most disks are lost or old, the cluster goes on from one log. A notice at its end may have been agreed and told, and must stay.
-Or a leader that was cut off appended it, and the others finalized its blocks. [The first cure](bug-a-recovered-notice.md) guessed, by a file of counts. A review then showed two wrong answers at de916af3, each in 5 runs of 5:
+Or a leader that was cut off appended it, and the others finalized its blocks. [The first cure](bugs/a-recovered-notice.md) guessed, by a file of counts. A review then showed two wrong answers at de916af3, each in 5 runs of 5:
 
 - A plain start applied a rollback that was never agreed, and a finalized block became invalid for ever (`TestNotice_APlainStartKeepsNoRollbackThatWasNeverAgreed`).
 - So did `recover`, when the log had gone back and `log.counts` had counted another notice of the same number (`TestNotice_ACountOfAnotherNoticeVouchesForNoRollback`).

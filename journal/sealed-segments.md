@@ -90,7 +90,7 @@ The nodes' folders took 29 GB. In the first 30 s of load, 39,800 checks a second
 
 - **Holders opened a way to lose a dead chain's logs.** A new disk took 256 missing blocks for the end of what its peers had. Disks now differ from segment to segment, so it asks where the hole ends (`TestANewDiskCopiesADeadChainsSegmentsBelowALongHole`).
 - **One chain can now have more on all disks together than one budget.** A dead one would have kept every validator unready. Its bound grows with the voters.
-- **A check's wait failed beside nodes that hang,** as [it had before](bug-c17-cold-start.md). The guess was that a new node's silence was noticed too late. In fact a read that the healthy nodes refused for their ration went on to wait 5 s for those that hung.
+- **A check's wait failed beside nodes that hang,** as [it had before](bugs/c17-cold-start.md). The guess was that a new node's silence was noticed too late. In fact a read that the healthy nodes refused for their ration went on to wait 5 s for those that hung.
 - **The backfill asked the kernel to write back after every block,** twice. It now does so once for each sealed segment.
 
 ## What is left

@@ -43,7 +43,7 @@ idea of a disk, and the premise under which one may be swapped.
 
 A run lasts a minute, and would never reach what Belay forgets or caps. So in every fourth seed, stand-ins make those bounds small: no gone block is kept below finality, a record has 5 headers,
 a chain 12 posted hashes and 4 announcements, a piece of a digest one edge, and the log 4 entries before a checkpoint. Those seeds have one more fault. One validator alone reads a chain, and is paused
-with a match in hand while its source is rolled back. That finds [A1](bug-a1-forgotten-match.md) within 200 seeds, where chance took 1,610.
+with a match in hand while its source is rolled back. That finds [A1](bugs/a1-forgotten-match.md) within 200 seeds, where chance took 1,610.
 
 ## What it costs the product
 

@@ -55,7 +55,7 @@ One flipped bit in a fingerprint, or in a consumer's claim, makes a right messag
 
 I first meant to ask one other validator. But the refuter does not know who made the fingerprints, and may ask the faulty one. So it reads the block itself as well, and either
 finding the log stops the refutation. For the same reason the index is repaired only when two fresh readings agree.
-At first one of the two was enough if the other was 2 s late. [That was a bug](bug-b-one-reading.md).
+At first one of the two was enough if the other was 2 s late. [That was a bug](bugs/b-one-reading.md).
 
 A check cannot wait for that: 2% of checks are forged, so every block would be digested twice. Instead a block that a check has found wanting goes first in the audit. At first each validator
 spent a hundredth of its time on audits, which read 5 to 12% of all logs again at peak. They now share that hundredth.

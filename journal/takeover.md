@@ -1,7 +1,7 @@
 # The takeover on settlement
 
 **The problem.** `restore` and `recover` give up voters that they cannot reach. If most of those still run, they are a majority, and say valid after the new cluster has acknowledged a halt.
-[That bug's entry](bug-a10-most-voters.md) proves that only a witness which both sides must reach can help, and says that Belay has none. That was wrong: every validator must read settlement.
+[That bug's entry](bugs/a10-most-voters.md) proves that only a witness which both sides must reach can help, and says that Belay has none. That was wrong: every validator must read settlement.
 
 **The design.** The operator posts a signed log there. A cluster that reads its successor's answers nothing more. One that has not read settlement for 8 s says nothing valid, and opens no gate.
 So the old voters are silent 10 s after the posting, or four block times and 2 s if their nodes froze. The new cluster waits that long, by its own clock and from when it saw the block.

@@ -56,9 +56,9 @@ One more campaign, between c557235 and c0c3a22, led to four cures, but its count
 
 #### With the strict judge
 
-[The judge](bug-e1-the-simulations-excuses.md) now allows only what the promises do. A run that shows the cause of an open bug is counted under its name, and is not clean. One run can meet several.
+[The judge](bugs/e1-the-simulations-excuses.md) now allows only what the promises do. A run that shows the cause of an open bug is counted under its name, and is not clean. One run can meet several.
 These ran on a busy machine, while the gate was being changed. They are on many commits, and only the last row is of the gate as it now is. Four more campaigns were stopped for a newer commit, and not counted. One of those, at f6bfc61, found a panic in a cure, which was mended at once.
-From 09d659e on `belay recover` is drawn, and [every seed repeats](bug-e-seeds-that-differ.md). None of the last 12,000 met the one case that is counted apart though the promises allow it: a batch that only a lost validator saw.
+From 09d659e on `belay recover` is drawn, and [every seed repeats](bugs/e-seeds-that-differ.md). None of the last 12,000 met the one case that is counted apart though the promises allow it: a batch that only a lost validator saw.
 
 | Commit | First seed | Faults | Seeds | Clean | Open bugs | Other |
 |---|---|---|---|---|---|---|
@@ -91,22 +91,22 @@ The other failures, and four from outside those campaigns:
 
 | Seeds | Whose | Cause |
 |---|---|---|
-| 6101604 | Belay's: **a wrong answer** | [B-just-posted-answer](bug-b-just-posted-answer.md) |
-| 6002327, 6002616, 6003587, 6100133, 6100643, 6101073 | Belay's | [A slow restore](bug-a-slow-restore.md). 6200584 broke the same rule, and was not read. |
-| 6800562 | Belay's | [A dead chain that the backup lacked](bug-a-skip-of-an-added-chain.md) |
+| 6101604 | Belay's: **a wrong answer** | [B-just-posted-answer](bugs/b-just-posted-answer.md) |
+| 6002327, 6002616, 6003587, 6100133, 6100643, 6101073 | Belay's | [A slow restore](bugs/a-slow-restore.md). 6200584 broke the same rule, and was not read. |
+| 6800562 | Belay's | [A dead chain that the backup lacked](bugs/a-skip-of-an-added-chain.md) |
 | 6002767 | Belay's: late | A reader whose clock had stood still said that it had seen a low node higher, too recently. |
 | 6600329 | Belay's: A21 | A dead chain had posted two blocks for one place, so its abandon was refused. |
 | 7100197 at 5f46442 | Belay's: B9 | Its 8 s form, which the judge could not yet name. |
 | 7 at 19f3e4f | Belay's: late, as C-long-return, since cured | A chain went back to 55 announced blocks that had never been agreed. They are read a record at a time, and each waits a second. With the real bound on a record that takes some 18,000 blocks. |
 | 6001519, 6002863; 6600144 | The simulated world's | Small horizons made a restored cluster's backlog too long; the operator did not try again after a right refusal. |
 | 7300219, 7300619 | The judge's | It timed a cascade before a restored cluster had read the chains. |
-| 3001412 | Belay's: **a false notice** | [B-behind-its-rival](bug-b-behind-its-rival.md) |
-| 3020615 | Belay's: **a false notice** | [B-early-abandon](bug-b-early-abandon.md) |
-| 5100466 | Belay's: **a wrong answer** | [B-abandoned-twin](bug-b-abandoned-twin.md) |
+| 3001412 | Belay's: **a false notice** | [B-behind-its-rival](bugs/b-behind-its-rival.md) |
+| 3020615 | Belay's: **a false notice** | [B-early-abandon](bugs/b-early-abandon.md) |
+| 5100466 | Belay's: **a wrong answer** | [B-abandoned-twin](bugs/b-abandoned-twin.md) |
 | 5201369 | Belay's: late, and **only partly traced** | Every voter restarted as a source rewound, announced that, and built nothing for 13 s. A consumer of blocks that were never agreed waited. It looks like C-idle-source, but the judge does not name it. |
 | 6203034 | Belay's: late, for C-slow-chain, by its trace | A chain with 6 s blocks left some just as their batch was dropped. It rewound again before its sign of life, and built nothing for 17 s. |
-| 9001799 | Belay's: stuck, and open | [C-dead-rival](bug-c-dead-rival.md). The judge does not name it. |
-| 3001259 | Belay's: **a wrong answer** | [B-unwatched-low-head](bug-b-unwatched-low-head.md) |
+| 9001799 | Belay's: stuck, and open | [C-dead-rival](bugs/c-dead-rival.md). The judge does not name it. |
+| 3001259 | Belay's: **a wrong answer** | [B-unwatched-low-head](bugs/b-unwatched-low-head.md) |
 | 3010085 at f6bfc61 | Belay's: **a wrong answer** | C16-lost-witness. The answer is now retry, and the notice is still late. |
 | 3021692; 4000007 at 56ce10c | Belay's: late, and open as C-slow-chain | A block of a dropped batch waited for its slow chain's next block, and held up a later one. In the second, that wait followed a restore's wait for slow settlement. The judge names neither. |
 
@@ -165,7 +165,7 @@ gave under 200. It also keeps gone blocks until they are 2,048 below finality. `
 
 ### The gate's model and the audit, since ec86ea0
 
-The model [counts a history that meets an open bug by that bug's name](bug-e1-the-other-judges.md), and never as clean. One history may meet several.
+The model [counts a history that meets an open bug by that bug's name](bugs/e1-the-other-judges.md), and never as clean. One history may meet several.
 
 | Gate | Histories | Clean | Met open bugs | Failed |
 |---|---|---|---|---|
@@ -186,9 +186,9 @@ From 400eac2 on, 36 of 17,500 histories failed. So did 100962 and 100224, when t
 
 | Histories | Whose | Cause |
 |---|---|---|
-| 111806 | Belay's: **a false rollback** | [B-announced-while-posted](bug-b-announced-while-posted.md) |
-| 100168; 100962, 122317 | Belay's: a needless sending back | [B-held-record](bug-b-held-record.md); [a second sending back](bug-b-behind-its-rival.md#a-second-sending-back) |
-| 101504; 120624 | Belay's: late, and cured | [A first loan](bug-c-restart.md) showed no move; a first cure of the second sending back waited too long. |
+| 111806 | Belay's: **a false rollback** | [B-announced-while-posted](bugs/b-announced-while-posted.md) |
+| 100168; 100962, 122317 | Belay's: a needless sending back | [B-held-record](bugs/b-held-record.md); [a second sending back](bugs/b-behind-its-rival.md#a-second-sending-back) |
+| 101504; 120624 | Belay's: late, and cured | [A first loan](bugs/c-restart.md) showed no move; a first cure of the second sending back waited too long. |
 | 100821, 104077, 106681, 107350, 110227, 112323 | Belay's: late, for C-slow-settlement, C-slow-chain or C13-further-batch | The model takes a node's return from an outage, or a head that lasted less than a poll, for a sign of life. So it does not name the bug. |
 | 100224, 100427, 104748, 106437, 108143, 110004, 111166, 111426, 111668, 112108, 120758, 121613, 130115, 131653 | Belay's: late, for a listed bug | Several faults came together, and the model's test of each cause was too narrow to name one. |
 | 103002, 107658, 108079, 110065, 131335, 131678 | The model's | It is stricter than the promises: it leaves out the lag of the chain's healthy nodes, or a low head's rise to a rival that too few nodes showed. It was not widened. |
@@ -204,7 +204,7 @@ From 400eac2 on, 36 of 17,500 histories failed. So did 100962 and 100224, when t
 
 ### The core's model, the mutants and the model of the log, since 400eac2
 
-These ran on three cores of a busy machine. The core's model was [widened meanwhile](bug-e-the-cores-model-and-mutants.md), which also has each failure's cause.
+These ran on three cores of a busy machine. The core's model was [widened meanwhile](bugs/e-the-cores-model-and-mutants.md), which also has each failure's cause.
 
 | The core against its model | Histories | Result |
 |---|---|---|
@@ -274,7 +274,7 @@ No run of either check gave a wrong verdict or a false notice, or lost data. A r
 
 | Belay | Played | Runs | Result |
 |---|---|---|---|
-| 107ba43 | `make promises SEED=9581300` | 79 | All gave a valid record, and each planted lie was caught. 61 held. One break was new, and [is cured](bug-c-retry-5-ms-early.md). |
+| 107ba43 | `make promises SEED=9581300` | 79 | All gave a valid record, and each planted lie was caught. 61 held. One break was new, and [is cured](bugs/c-retry-5-ms-early.md). |
 | 3b30b090 | `make promises SEED=9691300` | 81 | All gave a valid record, and each planted lie was caught. 62 held. |
 | 3b30b090 | `disks-retired-chain` and `many-notices` again, on quieter cores | 2 | Both held. |
 
@@ -330,8 +330,8 @@ voided a block, and ran the examples of the Go and TypeScript clients. Every pro
 
 | What broke | The cause | Reproduced by |
 |---|---|---|
-| With `$BELAY_CONFIG` set, a halt went to the demo's cluster. | [The demo's variables outranked it.](bug-d-two-clusters.md) | `TestVariablesThatNameTwoClustersHaltNeither` |
-| After `chains confirm`, and while a rollback waited, `status` said that honest nodes may have been broken into. | [They were compared with a log that was out of date.](bug-d9-wrong-reports.md) | `TestDiagnosis_AClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes`, `TestDiagnosis_ARollbackThatHasWaitedLongForSettlementAccusesNoNode` |
+| With `$BELAY_CONFIG` set, a halt went to the demo's cluster. | [The demo's variables outranked it.](bugs/d-two-clusters.md) | `TestVariablesThatNameTwoClustersHaltNeither` |
+| After `chains confirm`, and while a rollback waited, `status` said that honest nodes may have been broken into. | [They were compared with a log that was out of date.](bugs/d9-wrong-reports.md) | `TestDiagnosis_AClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes`, `TestDiagnosis_ARollbackThatHasWaitedLongForSettlementAccusesNoNode` |
 
 ## Testers who tried to break it
 

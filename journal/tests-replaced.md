@@ -56,16 +56,16 @@ The simulator may import Belay's Keccak, and its judge and the strict check may 
 
 ## Since baa0000
 
-Each file `journal/bug-…` names the tests that its cure replaced. These went with [the gate's timers](read-or-unreached.md).
+Each file `journal/bugs/…` names the tests that its cure replaced. These went with [the gate's timers](read-or-unreached.md).
 An independent review compared each of them with its replacement and with the promises. What it made stricter is marked *tightened*.
-[A last review](tests-reviewed.md#every-change-since-baa0000) made more of them stricter, and says why the rest cannot be. Three later changes to the core's model are [in their own file](bug-e-the-cores-model-and-mutants.md#tests-that-were-replaced).
+[A last review](tests-reviewed.md#every-change-since-baa0000) made more of them stricter, and says why the rest cannot be. Three later changes to the core's model are [in their own file](bugs/e-the-cores-model-and-mutants.md#tests-that-were-replaced).
 
 | Old | New | Why |
 |---|---|---|
-| Three tests, and the core's model, wanted no record of a declared link to a fallen or announced block. | They want it recorded [as unsure](bug-d-false-declaration.md#tests-that-were-replaced). | They pinned D-false-declaration. |
+| Three tests, and the core's model, wanted no record of a declared link to a fallen or announced block. | They want it recorded [as unsure](bugs/d-false-declaration.md#tests-that-were-replaced). | They pinned D-false-declaration. |
 | The gate's unit tests of the waits of 1 s, 5 s and a minute for settlement. | `internal/verdict/unposted_test.go`: a rollback waits for as long as settlement answers, and is reported once it is unreached. | They demanded the false notices B1 to B4. *Tightened:* a low head is timed again where only a peer hears settlement, and an abandon must wait its second. |
 | Two gave a rollback 2 s beside a node of settlement that trails. | They give a rival 4.2 s. | Settlement must be unreached for 3 s. *Tightened:* a low head, which has no more, still gets 2 s. |
-| A reorganization waited for a node that had more of it, and for a block that could not be read. | It is recorded in part, and no block falls until the rest is read. | The old tests were right: cross-safe falls for nothing. *Tightened:* it waits a second for its reads again, and the other test is back. It showed C-reorg-in-part, which [is cured](bug-b-seen-batches.md). |
+| A reorganization waited for a node that had more of it, and for a block that could not be read. | It is recorded in part, and no block falls until the rest is read. | The old tests were right: cross-safe falls for nothing. *Tightened:* it waits a second for its reads again, and the other test is back. It showed C-reorg-in-part, which [is cured](bugs/b-seen-batches.md). |
 | A story that wants no notice waited a second, and four polls. | *Tightened:* it waits twice that. | A rollback that asks its chain late, and then settlement, now takes 2 s. Those stories had stopped looking by then. |
 | A story wanted a rolled-back log invalid while the replicas still showed it. | It wants retry, and invalid once they have left it. | The chain may have gone back. The promises allow retry there. |
 | Its other tests expected a rollback at once. | Those that are not about settlement give it as read already. | A rollback now waits a second for settlement. |
@@ -74,7 +74,7 @@ An independent review compared each of them with its replacement and with the pr
 | The core's properties failed if their histories had lacked some kind of event. | They first draw up to six times as many, and check those too. | The rarest kind came 1 to 7 times in a run, and once not at all. |
 | Meridian gave an abandon 1 s to return. | It gives 2 s. | An abandon now waits a second for settlement, as a rollback does. No promise times the call. |
 
-That review also checked [the four corrections of the judges](bug-b14-seeds-put-down-to-the-judge.md), and that the core's model refuses an abandon from before a readmit. It changed none of those.
+That review also checked [the four corrections of the judges](bugs/b14-seeds-put-down-to-the-judge.md), and that the core's model refuses an abandon from before a readmit. It changed none of those.
 
 A further review read the changes below, and ran nothing. What it found to check less is marked *weaker*.
 
@@ -83,14 +83,14 @@ A further review read the changes below, and ran nothing. What it found to check
 | The strict check's operator typed nothing. | It types yes to a void, but only if a notice told the chain to leave every block that is listed. | `restore` now asks. A question about any other block still fails the run. |
 | `disks-retired-chain` killed the only node without waiting for its burst to be read. | It first waits up to 45 s more, until the burst is cross-unsafe. *Weaker* as to how fast 4,000 blocks are read. | Nobody can keep logs that nobody has read. What it demands of the disks is the same. |
 | The core's model finalized before the confirmation, forgot links for any chain's loss, and kept a block above an unread one as read. | It does none of those, and must still agree exactly with the core. | The first two are stricter. The third copies the core's rule, so it is no second opinion on that. |
-| Meridian's judge took the nodes' lag as a check was sent. | For a paused validator, [as it wakes](bug-b14-chaos-460148.md). *Weaker,* and right. Its pair of histories covers only `invalid`, though a late `valid` gets the same lag. | "An answer is judged at some moment between its sending and its receipt." |
+| Meridian's judge took the nodes' lag as a check was sent. | For a paused validator, [as it wakes](bugs/b14-chaos-460148.md). *Weaker,* and right. Its pair of histories covers only `invalid`, though a late `valid` gets the same lag. | "An answer is judged at some moment between its sending and its receipt." |
 | The simulation restored no cluster that had a dead chain. | It does. A chain that waits for a dead one's logs is counted as A21. | At first that stopped the cascade's clock for every chain. *Tightened:* the others are timed. |
 | `TestAHeaderCanBeAskedOfAllNodesAtOnce` | `TestBatch_OneNodesHeaderShowsThatABatchIsOffByOne`. It has harder nodes, but is *weaker* on time: it has only a story's usual wait. | The function is gone. |
 | `TestDigest_ASlowStoreDelaysNoForgerysNotice` and `TestDigest_ABlockBeyondAFullQueueFallsWithItsSource` ran with the other stories. | They are unchanged, in `make attacks`. *Weaker:* they run without the race detector and the core's audits. | They are timed. With under 16 cores `make test` runs no timed test, so not these, nor the six attacks and eight scenes that are marked as open bugs. |
 | `TestArchive_ReplacingDisksOneAtATimeKeepsARetiredChainsFinalLogs` had one batch of 10,000 blocks. | It has a hundred batches. | Only the story's beginning differs. |
-| `TestAnOldBackupDoesNotHoldTheKeyThatARestoredClusterUses` wanted a new key after a restore. | `TestAPairOfLogsThatWasFoundWithTheKeyDoesNotCollideInTheBlockThatEmitsOne` | [A new key could lose the only copy of some logs](bug-d12-key.md). |
-| The core's model, and two scripts, forgot a backup's links and digests for good. | They [give the links back](bug-b13-restore.md), and [the digests](bug-a21-dead-chain-after-a-restore.md). | They pinned B13-restore and A21. |
-| The core's model kept a block invalid through a restore, though it had had no notice. | It [reprieves that block](bug-a-silent-invalid.md). | It pinned A-silent-invalid. |
+| `TestAnOldBackupDoesNotHoldTheKeyThatARestoredClusterUses` wanted a new key after a restore. | `TestAPairOfLogsThatWasFoundWithTheKeyDoesNotCollideInTheBlockThatEmitsOne` | [A new key could lose the only copy of some logs](bugs/d12-key.md). |
+| The core's model, and two scripts, forgot a backup's links and digests for good. | They [give the links back](bugs/b13-restore.md), and [the digests](bugs/a21-dead-chain-after-a-restore.md). | They pinned B13-restore and A21. |
+| The core's model kept a block invalid through a restore, though it had had no notice. | It [reprieves that block](bugs/a-silent-invalid.md). | It pinned A-silent-invalid. |
 | The core's model recorded a declared link to a block that is announced as dropped. | It leaves that link out, as the core does. | A few runs of `TestAgreesWithModel` drew one, and failed. |
 
 A third review read each change to a judge since ec86ea0. *Weaker* means that it lets more pass than before. Unless the row says otherwise, the promises allow that.
@@ -108,15 +108,15 @@ A third review read each change to a judge since ec86ea0. *Weaker* means that it
 | After a restore its cascade's clock starts when a status shows every finalized head, and more headers are read at once than in the rest of that seed. | Both are *weaker.* The first rests on Belay's word, but recovery's 20 s bound it. The second leaves a long backlog in small records untimed. |
 | The gate's model names bugs in place of its gaps, and gives a low head the lag of settlement's healthy nodes. | The first is stricter. The second is *weaker,* by under 1 s. |
 | Its clock stops while only a validator without a quorum hears settlement. | *Weaker* than the promises, and no bug was counted. *Tightened:* it is gone. |
-| `TestAttackAnAnnouncementCountsOnceItsBatchIsDropped` | It demanded more than is promised. [Two tests replace it](bug-b-fourth-attack.md#tests-that-were-replaced). |
+| `TestAttackAnAnnouncementCountsOnceItsBatchIsDropped` | It demanded more than is promised. [Two tests replace it](bugs/b-fourth-attack.md#tests-that-were-replaced). |
 
 A fourth review read the last changes, up to 4d09279. It did not run these tests.
 
 | Change | Verdict |
 |---|---|
-| Four stories [reboot their validator](bug-c-restart.md#tests-that-were-replaced), where they killed it. | As strict. They assert the same, of a validator that knows as little as it did before there was a note of moves. None of them now tries an abandon, or a return, after a restart that keeps its note. |
-| The core's model [reprieves a block](bug-a-silent-invalid.md). | It must still agree exactly, but it copies the core's rule, so it is no second opinion on that. The property of restores is one: nothing final may fall, and some history must have a reprieve. |
-| It [spares a consumer while its source's final headers are unread](bug-b13-restore.md#what-an-independent-review-found). | It copies the core here too. That keeps a finalized block from falling, and is *weaker* on Containment: a consumer in a final batch stays spared, even if those headers then prove sound. That is a narrower case of B13-restore, which the marked test does not show. |
+| Four stories [reboot their validator](bugs/c-restart.md#tests-that-were-replaced), where they killed it. | As strict. They assert the same, of a validator that knows as little as it did before there was a note of moves. None of them now tries an abandon, or a return, after a restart that keeps its note. |
+| The core's model [reprieves a block](bugs/a-silent-invalid.md). | It must still agree exactly, but it copies the core's rule, so it is no second opinion on that. The property of restores is one: nothing final may fall, and some history must have a reprieve. |
+| It [spares a consumer while its source's final headers are unread](bugs/b13-restore.md#what-an-independent-review-found). | It copies the core here too. That keeps a finalized block from falling, and is *weaker* on Containment: a consumer in a final batch stays spared, even if those headers then prove sound. That is a narrower case of B13-restore, which the marked test does not show. |
 | `finalizesWhatWasCrossSafe` leaves out a batch that stops at a reprieved block, those after it, and their consumers. | *Weaker* than the promises, by the open bug A-reprieve-waits. It changes nothing for a backup with no reprieve, and those blocks must still be finalized once the nodes return. Such histories are not counted, so no test fails if they grow commoner. |
 | `TestOnlyAnOperatorCanVouchForWhatSettlementsNodesHaveDropped` wants a refusal where it wanted anchors. | Stricter. It keeps both its other refusals, and wants the same anchors once the operator vouches for more. |
 | `TestAnnouncement_ABlockThatWasAnnouncedWhilePostedFallsAtItsFirstRival` and `TestAnnouncementCountsThoughItsBatchWasDroppedUnseen` | The first is *weaker* than the story that it replaces, and right: an announcement of posted blocks does nothing. It wants a fall, where that one took retry. The second has the old demand, from the acknowledgement on. So retry passes it, and it does not show that a notice comes. |

@@ -68,7 +68,7 @@ Both were held against the contract, and not against the core.
 |---|---|
 | Drops an announcement whose first block is posted. | **Right,** and what it did at baa0000. An announcement "does nothing if they are posted". If only some are, either reading is allowed. The rest then "fall as usual": at once if the sequencer's node has left them, and otherwise at the first rival. |
 | Refuses a declaration that comes after its source's rollback, if the consumer is newer than that rollback's moment. | **Right for a true declaration.** The source may have returned before the consumer came. Then "new ones stand", and a notice would be true of no one moment. The block cannot rise meanwhile, as that takes a digest, and it falls as a late consumer if the source stays away. |
-| The same, for a false declaration. | **Short of the letter:** "if a declared source falls before Belay has the block's digest or batch, the block is invalid, even if the declaration was false". Such a block stands, as did one at baa0000 whose declared source had fallen already. It consumed nothing that fell, so no answer about a message is wrong. That became the bug [D-false-declaration](bug-d-false-declaration.md). |
+| The same, for a false declaration. | **Short of the letter:** "if a declared source falls before Belay has the block's digest or batch, the block is invalid, even if the declaration was false". Such a block stands, as did one at baa0000 whose declared source had fallen already. It consumed nothing that fell, so no answer about a message is wrong. That became the bug [D-false-declaration](bugs/d-false-declaration.md). |
 
 The refused declaration's other links go with it. A true one of those then fells the block by its digest, in a further notice.
 
@@ -80,7 +80,7 @@ The refused declaration's other links go with it. A true one of those then fells
 | `TestAnnouncementCountsThoughItsBatchWasDroppedUnseen` | Retry passed it. | It also demands the fall, within 10 s. |
 | `TestAbandon_NoChainIsAbandonedBeforeSettlementIsSeenToMove` | It deletes the note of moves, so nothing tried an abandon after a restart that keeps one. | `TestAbandon_NoChainIsAbandonedByAnOldNoteOfSettlementsMoves` does. |
 | Meridian's judge, for a paused validator | No pair of histories bounded what it allows a late `valid`. | "a validator that was paused may say valid late only if the nodes trail when it wakes" |
-| `TestDiagnosis_AClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes` | b25fcc8 gave it one node, as it failed with three. | Three again, and [the bug is cured](bug-d9-wrong-reports.md). |
+| `TestDiagnosis_AClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes` | b25fcc8 gave it one node, as it failed with three. | Three again, and [the bug is cured](bugs/d9-wrong-reports.md). |
 | `TestSimulation` | Any number of seeds could meet a listed bug. | At most 10 of the 200. |
 | `TestTheGateAgreesWithItsModel` | So could any number of histories. | At most 7 of the 48 may meet any one. |
 
@@ -120,7 +120,7 @@ The same reader read these, and ran none but their own. Tests that were only add
 
 | Change | Verdict |
 |---|---|
-| `TestAConflictHidesNoRollbackThatALowHeadShows` wants the notice of a rollback, where it wanted that of a conflict. | ***Weaker* than the promises.** Its batch is a true rival, so the node is below the settled head, where a low head shows nothing. The same blocks fall, and rightly. But the cause should be `settlement-conflict`, and A is told to rebuild below its posted block. It cannot be as strict: if the batch were off by one the replies would be the same, and [the conflict's notice would be false](bug-b6-off-by-one-batch.md). |
+| `TestAConflictHidesNoRollbackThatALowHeadShows` wants the notice of a rollback, where it wanted that of a conflict. | ***Weaker* than the promises.** Its batch is a true rival, so the node is below the settled head, where a low head shows nothing. The same blocks fall, and rightly. But the cause should be `settlement-conflict`, and A is told to rebuild below its posted block. It cannot be as strict: if the batch were off by one the replies would be the same, and [the conflict's notice would be false](bugs/b6-off-by-one-batch.md). |
 | Five stories end a node's lag by the clock, and one begins a hang by it. | As strict. The spans are the same, and no longer grow when a story wakes late. |
 | `TestRestoreShowsNoLowerFinalizedHeadWhateverSettlementsNodeSaidFirst` heals a node's tag before its head. | As strict. It loses only an instant in which the lone node moved and lied, which is outside the promises. |
 | `TestDiagnosis_ARestoredClusterDoesNotAccuseSettlementsNodes` waits for 4 s with no stall, and `TestNode_AValidatorThatRestartsKnowsWhenTheNodesLastMoved` for its note. | As strict. Each waits for what its sleep stood for. |
@@ -145,7 +145,7 @@ Someone who made none of these changes read them: all since 91bc0b2, and those s
 |---|---|
 | `TestAttackLateALowHeadBesideADistantReader` became `TestRollbackDoesNotWaitForAReaderThatIsTooFarAwayToHaveAQuorum`. | ***Weaker.*** The old one wanted a low head's notice in 10 s. The new one wants a rival's in 20 s, so it shows only that the wait ends. No test now times a low head beside a distant reader. The old one was run once more, and passed all three of its rounds. It is not back, as a stall of a second would fail it. |
 | The first reader's own: the seven of [What was made stricter](#what-was-made-stricter), and the cases that they put back. | Stricter, each. The gate's model lost their bound on all bugs together, and keeps one for each bug. That is still more than it had at 400eac2. |
-| Those of [the tests that failed now and then](bug-e-tests-that-failed-now-and-then.md#tests-that-were-replaced), and the model's line for a reorganization below a reprieved block. | As strict. The verdicts above stand, and that line has a test of its own. |
+| Those of [the tests that failed now and then](bugs/e-tests-that-failed-now-and-then.md#tests-that-were-replaced), and the model's line for a reorganization below a reprieved block. | As strict. The verdicts above stand, and that line has a test of its own. |
 | `TestNode_AnEndpointThatTurnsIntoAnotherChainIsSilent` has a poll fail first. | The same assertions, in the harder case. It no longer tries a node whose first failure is the wrong chain. |
 | `TestBatchThatADeadVoterHadReadDoesNotCountForABlockThatWasBuiltSince` also goes on if B1 is not vouched for. It and its sibling wait until both voters have the sighting. | As strict. Only the staging differs, and the same notice is due. |
 | `TestAnAnnouncementFallsThoughEachValidatorHearsItsChainOnlyInTurn` holds for 0.6 s and not 0.4, and so lasts 9 s and not 8. | Stricter. The gate has the same four chances, and it fails without its cure. |
@@ -164,12 +164,12 @@ Each tester of a set of cures also judged the tests that it had changed. All wer
 |---|---|
 | The first story of the sync status | *Weaker* than the script that found the bug. It was replaced by that script, and again demands the code for retry. |
 | The model's count of an empty block that an abandon drops | *Weaker:* it was bent to the core. The core was mended, and the model put back. |
-| The property of restores, and three scripts, with the cure of missed rivals | *Weaker.* [They were mended](bug-a-a-restore-asked-about-false-rivals.md), and the next tester found them stricter. |
+| The property of restores, and three scripts, with the cure of missed rivals | *Weaker.* [They were mended](bugs/a-a-restore-asked-about-false-rivals.md), and the next tester found them stricter. |
 | `TestCascade_AConsumerStandsIfItsLogComesAfterAnUnreadBlockWasDropped` | It did not stage the other world, and now does. |
 | A dead chain's archived segment may make room; 64 declared blocks may wait, and not 16; an added chain gets 5 s to be heard, and not 1; the audit wants its made-up declaration acknowledged only before its flood | Each is looser, as its cure meant it to be. |
 | Two cases of `TestAnUnsureLinkFellsABlockOnlyIf…`, which could not fail | Stricter now. |
 
-`TestAnnouncement_ReplicasThatAreLeftAmongAnnouncedBlocksHoldUpNoLateConsumerForLong` was marked as expected to fail when [its cure was undone](bug-b-built-on-an-announced-block.md).
+`TestAnnouncement_ReplicasThatAreLeftAmongAnnouncedBlocksHoldUpNoLateConsumerForLong` was marked as expected to fail when [its cure was undone](bugs/b-built-on-an-announced-block.md).
 
 ## A third reader, up to 107ba43
 
@@ -211,8 +211,8 @@ Each was read by a tester who had not made it.
 
 | Test | Change | Verdict |
 |---|---|---|
-| The true half of `TestWithTheSequencersNodeDeadItsReplicasNextBlock…` | It is now [expected to fail](bug-b-late-announcement-unmarked.md). | The same steps and limits. It trades a late notice for a false one, and says so. |
-| `TestExpiryFollowsEachChainsFinalTime`; the set-up of `TestArchive_ChecksWithAKeyReachANodeAtASetRate` | Logs [expire by the chain that is furthest behind](bug-a-expiry-outran-a-consumer.md). | As strict. The second still fails if the ration is removed. |
+| The true half of `TestWithTheSequencersNodeDeadItsReplicasNextBlock…` | It is now [expected to fail](bugs/b-late-announcement-unmarked.md). | The same steps and limits. It trades a late notice for a false one, and says so. |
+| `TestExpiryFollowsEachChainsFinalTime`; the set-up of `TestArchive_ChecksWithAKeyReachANodeAtASetRate` | Logs [expire by the chain that is furthest behind](bugs/a-expiry-outran-a-consumer.md). | As strict. The second still fails if the ration is removed. |
 | `TestNotice_ARebuildStaysOwedThoughAFurtherBatchLands`; `opstack.txt` | They pinned wrong answers. | As strict. |
 | `TestArchivedBlocksThatAPeerFailsToSend…`; `TestABlockThatTheDiskRefused…` | The first demanded a timer that lost data. The second is refused by a full disk. | As strict, but the second no longer showed that the budget bounds a chain. That hid a bug, since mended. |
 | The excuses for C-restart, in the simulation and the gate's model | Narrowed. | Stricter. But only a third of the model's restarts now lose their notes, where all did, and its 48 histories in CI do not notice if notes are ignored. Two direct tests do. |

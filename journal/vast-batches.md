@@ -26,5 +26,5 @@ Those are single runs of `go test ./test/stories -run AVastBatch -vast-hashes N`
 ## What is left
 
 - Every chain still waits while such a block is downloaded, since any of them may have a batch in it.
-- A reply over 4 GB, which is 64 million hashes, [was refused at first](bug-c-vast-receipts.md). What is still refused is a block in which so many chains post their million that the hashes alone pass the memory for one reply: seven, by default.
+- A reply over 4 GB, which is 64 million hashes, [was refused at first](bugs/c-vast-receipts.md). What is still refused is a block in which so many chains post their million that the hashes alone pass the memory for one reply: seven, by default.
 - If the disk has no room for the file, the block is not read until it has.

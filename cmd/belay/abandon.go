@@ -43,7 +43,7 @@ func abandoning(retire bool, done string, cmd *cobra.Command) *cobra.Command {
 	cmd.Args = cobra.ExactArgs(1)
 	// --force ends a wait for a chain that is heard but cannot be read, as when its nodes serve no receipts. No gain was measured. It
 	// is off by default, as it undoes a live chain's unposted blocks and their consumers: given on wrong advice, it undid 93 blocks on
-	// each of three other chains. Give it when `belay status` advises it. See journal/diagnosis.md and journal/bug-d5-blind-advice.md.
+	// each of three other chains. Give it when `belay status` advises it. See journal/diagnosis.md and journal/bugs/d5-blind-advice.md.
 	force := cmd.Flags().Bool("force", false, "even though the chain is heard")
 	return needsReason(decreeing(cmd, func(ctx context.Context, d decree, args []string) error {
 		chain, err := d.chain(args[0])

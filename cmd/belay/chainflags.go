@@ -42,7 +42,7 @@ func (s *chainSettings) addFlags(cmd *cobra.Command) {
 	flags.Lookup("activation").DefValue = ""
 	// --trust-through saves reading settlement from when the chains began. That should take hours for each year, but was not timed. It
 	// is off by default, as a gap or a left block before NUMBER would be finalized. Give it if you know that all up to there was
-	// sound, as when an earlier cluster finalized it. See journal/bug-a3-whole-history.md.
+	// sound, as when an earlier cluster finalized it. See journal/bugs/a3-whole-history.md.
 	flags.Uint64Var(&s.trusted, "trust-through", 0, "vouch that all which was posted up to settlement's block `NUMBER` was sound and in order (default: read it all)")
 	addYesFlag(cmd, "void any posted blocks that a chain has left, without being asked; but not after a restore")
 	s.voids.addFlag(cmd)

@@ -8,7 +8,7 @@ import (
 
 // Chains that collude can build any number of blocks of one timestamp, each consuming from the other's next. Such a
 // tangle rises all at once, and all of it is in doubt if its top is. Neither may make the other chains wait while its
-// blocks are read one by one. See stuck.go for a tangle that is still growing, and journal/bug-d-tangle.md.
+// blocks are read one by one. See stuck.go for a tangle that is still growing, and journal/bugs/d-tangle.md.
 
 // tangleBlocks is far more than an honest chain builds in one second.
 const tangleBlocks = 64
