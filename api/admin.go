@@ -35,9 +35,9 @@ type ChainRequest struct {
 	SettledBy       hexutil.Uint64 `json:"settledBy"`
 	// Voided lists blocks that the chain has posted since its anchor, and has left. They are skipped.
 	Voided []common.Hash `json:"voided,omitempty"`
-	// NewAnchor lets a restored cluster add a chain before its confirmation, though the validator knows no anchor that the chain had.
-	// It is off by default: if the cluster did have the chain, with another anchor, finalized blocks may become invalid.
-	// No gain was measured. Set it only if every record of the anchor is lost. See journal/bugs/anchor-after-a-restore.md.
+	// NewAnchor lets a restored cluster add a chain before its confirmation, though the validator knows no anchor that
+	// the chain had. It is off by default: if the cluster did have the chain, with another anchor, finalized blocks may
+	// become invalid. Set it only if every record of the anchor is lost. See journal/bugs/anchor-after-a-restore.md.
 	NewAnchor bool `json:"newAnchor,omitempty"`
 }
 
@@ -77,8 +77,8 @@ type AbandonRequest struct {
 	Retire bool `json:"retire,omitempty"`
 	// Force abandons a chain even though it is heard, until admin_readmitChain.
 	//
-	// It ends a wait for a chain that answers but cannot be read. No gain was measured. It is off by default, as it undoes a live
-	// chain's unposted blocks and their consumers. Set it when the diagnosis advises it. See journal/diagnosis.md.
+	// It ends a wait for a chain that answers but cannot be read. It is off by default, as it undoes a live chain's
+	// unposted blocks and their consumers. Set it when the diagnosis advises it. See journal/diagnosis.md.
 	Force bool `json:"force,omitempty"`
 	// DryRun changes nothing. The result is then an [Exposure]: what would be undone.
 	DryRun bool `json:"dryRun,omitempty"`

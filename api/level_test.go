@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// The hand-written reader and writer must agree with reflection, on all that either accepts.
+// The custom reader and writer must agree with reflection, on all that either accepts.
 func FuzzBlockJSON(f *testing.F) {
 	const hash = "00112233445566778899aabbccddeeff00112233445566778899AABBCCDDEEFF"
 	for _, number := range []string{"0", "00", "1f", "01", "", "+1", "1_0", "ffffffffffffffff", "1ffffffffffffffff"} {

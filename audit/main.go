@@ -37,8 +37,8 @@ func main() {
 		return err
 	})
 	flag.IntVar(&o.Times, "times", 1, "with -only, play those scenes this many times")
-	// -keep lets you read the record of a run that passed. No gain was measured. It is off by default, as a run that fails keeps its
-	// evidence anyway. Give it if you will use -record afterwards. No journal entry covers it: see audit/README.md for -record.
+	// -keep lets you read the record of a run that passed. It is off by default, as a run that fails keeps its evidence
+	// anyway. Give it if you will use -record afterwards. See journal/switches.md and audit/README.md for -record.
 	flag.BoolVar(&o.Keep, "keep", false, "keep the run's folder even if the audit passes")
 	meridian := flag.String("meridian", "bin/meridian", "the simulator's program, whose sequencers are watched through a halt")
 	again := flag.String("record", "", "check this saved record, and run nothing")

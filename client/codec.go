@@ -14,7 +14,7 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
-// Checks are written by hand, because reflection would be most of the client's
+// Checks have their own encoder, because reflection would be most of the client's
 // cost: see journal/front-door.md. All other methods use encoding/json.
 
 var bodies = sync.Pool{New: func() any { return new([]byte) }}

@@ -48,7 +48,7 @@ func FuzzDecodeAnswers(f *testing.F) {
 // BenchmarkEncode writes 100 checks of one message.
 func BenchmarkEncode(b *testing.B) {
 	check := api.Check{AccessList: message.AccessList(message.Claim{}), MinLevel: api.CrossUnsafe}
-	b.Run("by hand", func(b *testing.B) {
+	b.Run("custom", func(b *testing.B) {
 		calls := slices.Repeat([]*call{{check: check}}, 100)
 		for b.Loop() {
 			bodies.Put(encodeChecks(calls, 0, func(*call) time.Duration { return 0 }))

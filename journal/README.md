@@ -49,7 +49,7 @@ Each file in [bugs/](bugs) is one bug: how it showed, its cause, its cure, its t
 - [Overload, and the return of a silent chain](overload.md).
 - [Floods](floods.md): why the public waits its turn, and is not refused at once.
 - [Slots, not prices](slots.md): clients are charged the time that they take, and why not a process at idle priority.
-- [A second round of attacks](second-attacks.md): what a stranger to the defences got past them, and what still does.
+- [A second round of attacks](second-attacks.md): what a model that had not written the defences got past them, and what still does.
 - [Routes, exposure and heads](routes.md): a table for each check's route, counts that the core only stores, and what a route's level buys.
 - [One list of troubles](troubles.md): for the status, the log and the alerts, with or without a quorum.
 

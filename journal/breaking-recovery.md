@@ -1,6 +1,6 @@
 # Trying to break the seal, the log's copy and the takeover
 
-The [seal](seal.md), the [log's copy](log-copy.md) and the [takeover](takeover.md) were tried with real processes, by a tester who had written none of them.
+The [seal](seal.md), the [log's copy](log-copy.md) and the [takeover](takeover.md) were tried with real processes, by a model that had written none of them.
 
 ## What broke
 

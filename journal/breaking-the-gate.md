@@ -1,6 +1,6 @@
 # Trying to break the doubts, the calls and the slow validator
 
-The cures in [doubts.md](doubts.md), [providers.md](providers.md), [numbered-announcements.md](numbered-announcements.md) and [strict-calls.md](strict-calls.md) were tried by a tester who had not written them,
+The cures in [doubts.md](doubts.md), [providers.md](providers.md), [numbered-announcements.md](numbered-announcements.md) and [strict-calls.md](strict-calls.md) were tried by a model that had not written them,
 with real validators and mock nodes. Restarts and pauses of validators found nothing. Most finds came from how a node *leaves* a doubt, or from one node being a little slower than another.
 
 ## What broke

@@ -217,7 +217,7 @@ A seed fixes a run only for one build, so each has a test of its own.
 
 ## In Belay, by an hour's attack with real processes
 
-Someone who wrote none of it tried to freeze a dependent chain, or to cause a false notice, and then attacked the cures. Two more did the same. **No hour has yet found nothing:** see [the rounds](hostile-rounds.md).
+A model that wrote none of it tried to freeze a dependent chain, or to cause a false notice, and then attacked the cures. Two more did the same. **No hour has yet found nothing:** see [the rounds](hostile-rounds.md).
 The tests are in [`batch_misplaced_test.go`](../test/stories/batch_misplaced_test.go) and its neighbours.
 
 | What broke | The cause | Reproduced by |

@@ -46,7 +46,7 @@ A result is charged only after it is encoded, so the 512 calls allowed at once c
 
 ## The client
 
-**Encoding.** 100 checks take 10 to 14 µs by hand, and 137 to 144 µs by reflection. Answers are few and repeat, so
+**Encoding.** 100 checks take 10 to 14 µs with a custom encoder, and 137 to 144 µs by reflection. Answers are few and repeat, so
 they are remembered by their text. At 30,000 checks a second the client's own code, system calls included, took 0.12 of a core.
 
 **Batching.** A check leaves at once unless three batches are out; then it waits for one of them, for 3 ms at most.

@@ -1,7 +1,7 @@
 # Hostile rounds
 
-Someone who wrote none of Belay spends an hour trying to freeze a dependent chain, or to cause a false notice, with real validator processes. What they
-find is mended, and someone new tries again, until an hour finds nothing. **No round has yet found nothing.**
+A model that wrote none of Belay spends an hour trying to freeze a dependent chain, or to cause a false notice, with real validator processes. What they
+find is mended, and a fresh model tries again, until an hour finds nothing. **No round has yet found nothing.**
 
 The attacker controls what one chain publishes, posts and says with its key, a minority of any chain's nodes, and the timing of kills, pauses and restarts.
 An operator does only what the diagnosis says. Below, A is the hostile chain, B consumes from it, and C depends on neither, unless a row says otherwise.
@@ -89,7 +89,7 @@ Three first cures closed the attack as it was written, and left its cause. A fou
 
 ## Round 2
 
-5 January 2027, 03:55 to 04:55 UTC, by someone new. It began on 1d54cbf, and followed the cures as they landed, up to 1387979. It found 26 faults, 7 of them in cures made during the hour.
+5 January 2027, 03:55 to 04:55 UTC, by a fresh model. It began on 1d54cbf, and followed the cures as they landed, up to 1387979. It found 26 faults, 7 of them in cures made during the hour.
 "Now" is as of the end of the hour, unless it says otherwise. The stories are in [`diagnosis_advice_test.go`](../test/stories/diagnosis_advice_test.go) and [`settlement_catching_up_test.go`](../test/stories/settlement_catching_up_test.go), and [the list of bugs](bugs-found.md) names each one's test.
 
 Most attacks ran once or twice, on one voter, on a busy machine of 32 cores. Many need A's own nodes to serve slowly, or not at all, as in round 1.
@@ -154,7 +154,7 @@ Three cures again closed the attack as it was written, and left its cause. Two t
 
 ## Round 3
 
-5 January 2027, 06:13 to 07:13 UTC, by someone new. It began on c0c3a22, and followed the cures as they landed, up to 2daad2c. **It found 24 faults, of which 6 are open.**
+5 January 2027, 06:13 to 07:13 UTC, by a fresh model. It began on c0c3a22, and followed the cures as they landed, up to 2daad2c. **It found 24 faults, of which 6 are open.**
 It was not a whole hour of attack: the attacker wrote many of the cures within it, and was interrupted for several minutes.
 The stories of what is mended are in [`node_lying_timed_test.go`](../test/stories/node_lying_timed_test.go), which `make attacks` runs. [The list of bugs](bugs-found.md) names each one's test.
 
@@ -228,7 +228,7 @@ Two of the cures' own bounds were again what broke, and two faults came from cur
 
 ## Round 4
 
-5 January 2027, 07:18 to 08:11 UTC, by someone new. It began on 8d95d6c, and followed the cures as they landed, up to 95f7880. **It found 20 faults, of which 8 are open.**
+5 January 2027, 07:18 to 08:11 UTC, by a fresh model. It began on 8d95d6c, and followed the cures as they landed, up to 95f7880. **It found 20 faults, of which 8 are open.**
 It was not a whole hour of attack: it was ended seven minutes early, and the attacker wrote most of the cures within it. Nothing found after 08:00 was mended.
 The stories of what is mended are in [`settlement_slow_timed_test.go`](../test/stories/settlement_slow_timed_test.go) and [`abandon_returns_timed_test.go`](../test/stories/abandon_returns_timed_test.go), which `make attacks` runs.
 

@@ -152,7 +152,7 @@ Without the excuse for the second before a freeze, the Belay from before the gat
 One mistake was too kind, and no run could have shown it. The excuse for consuming from a hidden batch also covered a source that was published a moment after its consumer. It was seen in a dump of another block.
 
 ## What it does not test
-The simulator makes no oversize block, no blocks that share a timestamp, and no posted rival that consumes messages. The last two are judged only in hand-written stories.
+The simulator makes no oversize block, no blocks that share a timestamp, and no posted rival that consumes messages. The last two are judged only in scripted stories.
 A posted rival that becomes invalid between its batch and Belay's reading it is taken to displace. Derived chains, restores and false declarations are not simulated. A validator that runs out of memory makes the run invalid, but is not counted under `isolation`.
 If `agree` nodes lie, the report says so, but still counts the wrong answers. Elections in a flood are not recorded.
 

@@ -1,6 +1,6 @@
 # Reviewing the judges
 
-A judge that is changed after a run fails can hide the fault that it had found. So a reviewer who wrote none of the code read the changes to the judges, workloads and tests from 36048932 to 3cc80e51, beside the contract.
+A judge that is changed after a run fails can hide the fault that it had found. So a model that wrote none of the code read the changes to the judges, workloads and tests from 36048932 to 3cc80e51, beside the contract.
 
 ## What allowed too much
 

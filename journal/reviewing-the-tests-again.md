@@ -1,6 +1,6 @@
 # Reviewing the tests again
 
-Routes, transfers, roles, the agent's parts for stock sequencers and much work on speed came together. A reviewer that wrote none of it read what
+Routes, transfers, roles, the agent's parts for stock sequencers and much work on speed came together. A model that wrote none of it read what
 changed from `7cdb8adc` to `56293556` in the judges, the models, Meridian, the workloads and the existing tests. It did not read all of the product's new code.
 
 ## What was wrong

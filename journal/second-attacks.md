@@ -1,6 +1,6 @@
 # A second round of attacks
 
-The front door's defences were tested by their author, with the attacks that were known. Someone else then read them, and tried others.
+The front door's defences were tested by the model that wrote them, with the attacks that were known. Another model then read them, and tried others.
 
 Three voters had 2 cores each, and 5,000 unfinalized blocks on one chain. Each attack went to all three for about 10 s. Meanwhile a sequencer with a key made 50 checks
 a second and opened new connections, another chain rolled back, and an operator halted. These are single runs on a busy shared machine, with no other traffic.

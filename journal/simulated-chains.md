@@ -26,7 +26,7 @@ Bodies are deleted 30 minutes after they have expired and could be final. Memory
 | The same from bytes encoded before publication | 10 and 14 ms, 12 kB allocated |
 | A poll of the head, without the network | 2.8 µs |
 
-So the JSON-RPC server is written by hand, and `ethclient` is the test that it is standard. Building and storing
+So the JSON-RPC server uses no RPC library, and `ethclient` is the test that it is standard. Building and storing
 come before publication, and moving the head is two small appends.
 
 **One thing is not lifelike.** A head lists its transactions' hashes. At 16 logs a transaction that would be 330 kB

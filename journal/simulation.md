@@ -107,13 +107,13 @@ sent 1 s after the block was seen, and no clock outlives a restart, so no life c
 
 ## What it found in the earlier design
 
-The wider simulation was written first, to see it find what had been found by hand. `scripts/simulate-earlier.sh` runs the simulation of 45f702c on the Belay of 3451a5b,
+The wider simulation was written first, to see it find what had been found without it. `scripts/simulate-earlier.sh` runs the simulation of 45f702c on the Belay of 3451a5b,
 which has none of the cures, and replays every row below. `scripts/simulate-earlier.sh -only FAULTS -seed N` prints one trace.
 
 Each search began at seed 0, so a row's seed is also the most seeds that it took. With `-only`, a storm draws only the faults of that name, though the world and the aims are drawn as usual.
 With all faults, 219 of the first 1,000 seeds fail, many only because the rule on conflicting batches has changed. So each cause was read from the trace.
 
-| Defect, found earlier by hand | `-only` | Seed | What the trace shows |
+| Defect, found earlier without it | `-only` | Seed | What the trace shows |
 |---|---|---|---|
 | A slow chain's nodes freeze, and a sound block is invalid for ever | `^rollback$` | 6 | A chain of 6 s rolls back behind frozen nodes, and a consumer of its new block is refuted. The seed passes if slow chains must show a sign of life too. |
 | The same for settlement's nodes | | 25 | They freeze as settlement drops a batch. The chain follows settlement, and is sent back to that batch. |

@@ -103,7 +103,7 @@ once a key's slots are full, each call is parked and woken, which took about 10 
 
 ## An independent attack
 
-This round was against the first slots. Its misses have since been mended, but for capacity, and the spare slots are gone. Someone who wrote none of this attacked three voters of one core each, for 10 s at a time. Each attack had five cores of a quiet machine, and ran twice. Cells give the range, in ms.
+This round was against the first slots. Its misses have since been mended, but for capacity, and the spare slots are gone. A model that wrote none of this attacked three voters of one core each, for 10 s at a time. Each attack had five cores of a quiet machine, and ran twice. Cells give the range, in ms.
 Only the flood by two keys was kept as a test.
 
 | Attack | Checks' p99 | Slowest halt | Slowest notice | `/readyz`, new connection |
@@ -148,7 +148,7 @@ None was kept: none matches prices, and lending slots lends them to an attacker 
 ## A second independent attack
 
 After the first, a key's long work got slots apart from its checks, modest clients got a head start, the public came to yield to keys, and each address got a pace of new connections.
-Someone else who wrote none of it then attacked again. All those attacks are kept, in `test/stories/siege_*_test.go`.
+Another model that wrote none of it then attacked again. All those attacks are kept, in `test/stories/siege_*_test.go`.
 
 | What broke | Before | The cure |
 |---|---|---|

@@ -1,7 +1,7 @@
 # The test runs up to de916af3
 
 This is the record that [testing](../docs/testing.md) held at release de916af3, whole. "Now", "open" and "known issue" mean as of that release.
-Its testers and readers were language models that had not written the code. Where it says "by hand" or "someone", such a model did the work.
+The testing and the reading were done by language models that had not written the code.
 
 ## Results
 
@@ -267,7 +267,7 @@ Four earlier audits, at 4268754 and a draft of 0891bd6, broke the rule on floods
 
 ## The promises, checked from outside
 
-Independent testers ran [the strict check](../meridian/strict/README.md) with new seeds: at 107ba43 on 10 cores, and last at 3b30b090 on 22, of a busy machine. Only documents have changed since. Earlier checks are in this file's history.
+Testing models ran [the strict check](../meridian/strict/README.md) with new seeds: at 107ba43 on 10 cores, and last at 3b30b090 on 22, of a busy machine. Only documents have changed since. Earlier checks are in this file's history.
 
 **Of the 69 promises, 31 are broken, 38 held, and none went unexamined.** The last check's runs broke 12, and the [known issues](../docs/known-issues.md) break 19 more.
 No run of either check gave a wrong verdict or a false notice, or lost data. A rule can test several promises, and a break counts against them all. "Held" means that some rule examined the promise, and not that every clause was tried.
@@ -311,7 +311,7 @@ P33, P58, P63, P68 and P69 rest on one probe each. At 107ba43 an archive with 36
 ### Upheavals
 
 Their seeds at 0bf08f2 were 9460000 plus 601 to 605, 611, 613, 620 to 625, 640 to 674, and 800 to 833. The scene grew meanwhile, so most now draw another run. One run can be in two rows.
-The first cases of each row were traced by hand, and the rest were matched to them by a script. The checker was not widened.
+The first cases of each row were traced one by one, and the rest were matched to them by a script. The checker was not widened.
 
 | Flagged | Runs | What the record shows |
 |---|---|---|
@@ -324,7 +324,7 @@ The first cases of each row were traced by hand, and the rest were matched to th
 
 ## The guides, followed to the letter
 
-Someone who wrote none of it typed the commands of the README, [operations](../docs/operations.md) and [integration](../docs/integration.md) at 19f3e4f, with real validators on the demo's chains. They moved the folders, issued keys, replaced a dead voter,
+A model that wrote none of it typed the commands of the README, [operations](../docs/operations.md) and [integration](../docs/integration.md) at 19f3e4f, with real validators on the demo's chains. They moved the folders, issued keys, replaced a dead voter,
 renewed the certificates with no restart, took a backup, and restored it twice, though it was from before the replacement. They also ran `recover` onto two new voters, added and revoked a reader, turned on TLS, added, abandoned and retired a chain,
 voided a block, and ran the examples of the Go and TypeScript clients. Every procedure worked. Not tried: systemd, containers, the archive, the move from baa0000, `chains readmit`, and `examples/rebuild`.
 
@@ -333,14 +333,14 @@ voided a block, and ran the examples of the Go and TypeScript clients. Every pro
 | With `$BELAY_CONFIG` set, a halt went to the demo's cluster. | [The demo's variables outranked it.](bugs/d-two-clusters.md) | `TestVariablesThatNameTwoClustersHaltNeither` |
 | After `chains confirm`, and while a rollback waited, `status` said that honest nodes may have been broken into. | [They were compared with a log that was out of date.](bugs/d9-wrong-reports.md) | `TestDiagnosis_AClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes`, `TestDiagnosis_ARollbackThatHasWaitedLongForSettlementAccusesNoNode` |
 
-## Testers who tried to break it
+## Models that tried to break it
 
-From 0bf08f2 on, independent testers attacked the unchanged programs: one each the core, the clients and connectors, and the operator's tools. They found 19 bugs that the check above had not, among them false finality after a restore, false notices and lost logs.
-Nine more testers then each attacked a set of cures, and **every one of them found something:** 40 finds, of which about a third were caused by a cure. Most are mended. The rest are in [the known issues](../docs/known-issues.md).
+From 0bf08f2 on, testing models attacked the unchanged programs: one each the core, the clients and connectors, and the operator's tools. They found 19 bugs that the check above had not, among them false finality after a restore, false notices and lost logs.
+Nine more testing models then each attacked a set of cures, and **every one of them found something:** 40 finds, of which about a third were caused by a cure. Most are mended. The rest are in [the known issues](../docs/known-issues.md).
 Each bug's file in the journal says who found it. So more bugs are likely, above all in restores, in a full log index, and around announcements.
 
-From 107ba43 on, four more testers took the same parts and the promises, and found 14 more bugs. Among them were lost logs, finalized blocks made invalid after a restore, and valid answers after a halt.
-Seven more attacked the cures, and again **each found something:** 23 finds, of which about a third were caused by a cure. So the testers never came up empty, and more bugs should be expected.
+From 107ba43 on, four more testing models took the same parts and the promises, and found 14 more bugs. Among them were lost logs, finalized blocks made invalid after a restore, and valid answers after a halt.
+Seven more attacked the cures, and again **each found something:** 23 finds, of which about a third were caused by a cure. So the testing models never came up empty, and more bugs should be expected.
 Nobody has attacked the cures of the last of those finds: the end of an announcement's wait beside frozen replicas, and `recover`'s use of noted addresses.
 
 These leads were not followed:

@@ -4,7 +4,7 @@ The first two are from before baa0000, [the next](#every-change-since-baa0000) g
 
 ## An independent review
 
-Someone who made none of the changes read these, up to 36bcdee: the tests that were changed or deleted since aadf8e7, and the rules and allowances of the judge, the audit, the simulation,
+A model that made none of the changes read these, up to 36bcdee: the tests that were changed or deleted since aadf8e7, and the rules and allowances of the judge, the audit, the simulation,
 the gate's model and the core's properties. Not read: most of how the judge and the audit work out the truth, the core's model and scripts apart from their latest changes, and `spec/`.
 
 No property sets a history aside, and the slack that an earlier review had found is gone. Each reproduction of a wrong answer, stall or flood is a test here or has a replacement; those that are timed
@@ -27,7 +27,7 @@ given 8 s, aadf8e7 guesses its seven histories right. The guess goes wrong in `T
 
 ## A second one
 
-Someone else, who had made none of the changes either, read every change to a test or a judge from 36bcdee to 5749a27, and [the promises](../docs/promises.md) sentence by sentence. They also read, whole, the simulation's judge, how Meridian's judge and
+Another model, which had made none of the changes either, read every change to a test or a judge from 36bcdee to 5749a27, and [the promises](../docs/promises.md) sentence by sentence. They also read, whole, the simulation's judge, how Meridian's judge and
 the audit work out the truth, the core's model, and `spec/changing_voters.pml`. Not read: the judge's rules on halts, statuses and floods and its model of the network, `spec/returning_voter.pml`, and most tests that were only added.
 
 The edits to the digester's tests change no assertion, and those to the audit make it stricter or are [listed](tests-replaced.md#in-the-audit-since-aadf8e7). The restores' property leaves out only backups whose notices a chain has since gone back on,
@@ -54,7 +54,7 @@ What remains wider than the promises:
 
 ## Every change since baa0000
 
-Someone who had made none of them read every line that was changed or removed between baa0000 and 400eac2 in a test, a judge, a model, a workload or `spec/`.
+A model that had made none of them read every line that was changed or removed between baa0000 and 400eac2 in a test, a judge, a model, a workload or `spec/`.
 They also held each test that was added meanwhile against its first version, and those of the independent reviews against the reviews' own.
 Of the scripts that plant defects they read only the changed lines, and of the strict check only its marks. No workload file has changed.
 
@@ -139,7 +139,7 @@ The same reader read these, and ran none but their own. Tests that were only add
 
 ## A second reader, up to 23e13bd
 
-Someone who made none of these changes read them: all since 91bc0b2, and those since 400eac2 that had no verdict, or only their author's.
+A model that made none of these changes read them: all since 91bc0b2, and those since 400eac2 that had no verdict, or only that of the model which made them.
 
 | Change | Verdict |
 |---|---|
@@ -156,15 +156,15 @@ Someone who made none of these changes read them: all since 91bc0b2, and those s
 | The model gives links back only on a record with news. | **Safe, though it takes the core's word on news.** The block returns undigested. A check of its log is then retry at every level, and nothing above it can rise. Its digest, or a consumer's, is news, and `finish` gives links back before it promotes. So a doomed block is live for one more record, and is never valid. |
 | The strict check has more scenes and rules. | Stricter. None of its old rules changed. |
 
-## The testers of the cures, since 23e13bd
+## The testing models of the cures, since 23e13bd
 
-Each tester of a set of cures also judged the tests that it had changed. All were as strict, or stricter, but for these.
+Each testing model of a set of cures also judged the tests that it had changed. All were as strict, or stricter, but for these.
 
 | Change | Verdict |
 |---|---|
 | The first story of the sync status | *Weaker* than the script that found the bug. It was replaced by that script, and again demands the code for retry. |
 | The model's count of an empty block that an abandon drops | *Weaker:* it was bent to the core. The core was mended, and the model put back. |
-| The property of restores, and three scripts, with the cure of missed rivals | *Weaker.* [They were mended](bugs/a-a-restore-asked-about-false-rivals.md), and the next tester found them stricter. |
+| The property of restores, and three scripts, with the cure of missed rivals | *Weaker.* [They were mended](bugs/a-a-restore-asked-about-false-rivals.md), and the next testing model found them stricter. |
 | `TestCascade_AConsumerStandsIfItsLogComesAfterAnUnreadBlockWasDropped` | It did not stage the other world, and now does. |
 | A dead chain's archived segment may make room; 64 declared blocks may wait, and not 16; an added chain gets 5 s to be heard, and not 1; the audit wants its made-up declaration acknowledged only before its flood | Each is looser, as its cure meant it to be. |
 | Two cases of `TestAnUnsureLinkFellsABlockOnlyIf…`, which could not fail | Stricter now. |
@@ -173,7 +173,7 @@ Each tester of a set of cures also judged the tests that it had changed. All wer
 
 ## A third reader, up to 107ba43
 
-Someone who made none of these changes read:
+A model that made none of these changes read:
 
 - all that changed since baa0000 in Meridian's judge, the audit, the simulation (but for its build), the gate's model, `spec/`, the workloads and the `Makefile`;
 - the strict check's old rules against their first version, and its new rules;
@@ -207,7 +207,7 @@ What is still weak:
 
 ## The changes since 107ba43
 
-Each was read by a tester who had not made it.
+Each was read by a model that had not made it.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -225,7 +225,7 @@ Each was read by a tester who had not made it.
 ## The changes since de916af3
 
 A model that had written none of them read the whole difference of every test that de916af3 had, of the four judges and of the two naive models, against the contract. [The replacements](tests-replaced.md#since-de916af3) are listed apart.
-Of the 1,805 tests, 77 names are gone, and the authors' lists covered each. No existing workload, seed or bound of a promise was changed. All is as strict as the contract, but for what follows.
+Of the 1,805 tests, 77 names are gone, and the lists of replaced tests covered each. No existing workload, seed or bound of a promise was changed. All is as strict as the contract, but for what follows.
 
 ### What was made stricter
 
@@ -239,7 +239,7 @@ Of the 1,805 tests, 77 names are gone, and the authors' lists covered each. No e
 | A deleted test of lost retirements | Its case of a chain that is added before the confirmation had no replacement. | `TestOPStack_SyncStatusDoesNotGoBackThoughAChainIsAddedBeforeTheConfirmation` |
 | `docs/promises.md` | A disk held a notice only once it held the seal, and a forced abandon could need settlement. The contract says neither. | Both sentences are gone. The second is the known issue C-abandon-after-restart. |
 
-The reviewer made these changes. The judges' author read the core's cure, and nobody else has read the rest.
+The reviewing model made these changes. The model that wrote the judges read the core's cure, and nobody else has read the rest.
 After them, 300 simulated seeds had no violation, the core agreed with its model in 15,000 histories, and four scenes and the short audit passed.
 
 ### The simulation's two loose excuses

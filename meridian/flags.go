@@ -30,8 +30,8 @@ func (f *networkFlags) declare(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.Belay, "belay", "", "the validator's program (default: the belay beside meridian, or on PATH)")
 	flags.StringVar(&f.S3Server, "s3-server", "", "the program versitygw, for a workload with an archive (default: the one beside meridian, or on PATH)")
-	// --validator-cores makes a run's figures those of a validator of a known size. No gain was measured. It is off by default, which
-	// leaves validators every core. Give it when you measure. No journal entry covers it: see docs/meridian.md and
+	// --validator-cores makes a run's figures those of a validator of a known size. It is off by default, which leaves
+	// validators every core. Give it when you measure. See journal/switches.md, docs/meridian.md and
 	// docs/performance.md.
 	flags.IntVar(&f.ValidatorCores, "validator-cores", 0, "hold each validator to this many cores, its own if the machine has enough")
 	flags.StringVar(&f.tuning, "tuning", "", "the validators' tuning, in YAML, such as '{election_timeout: 500ms}'")
@@ -43,9 +43,9 @@ func (f *networkFlags) declare(cmd *cobra.Command) {
 	// --json measures what a client in another language gets. It is off by default, as the Go client's check stream
 	// takes less CPU. Give it for that comparison, and for an older validator. See journal/check-stream.md.
 	flags.BoolVar(&f.json, "json", false, "send checks as JSON-RPC calls, and not on the check stream")
-	// --isolate lets you cut and slow links in a network that is already up. No gain was measured. It is off by default, as it needs
-	// unprivileged user namespaces, and a workload that cuts or slows links gets them anyway. Give it to `meridian up` if you will
-	// inject such faults. See journal/real-faults.md and docs/meridian.md.
+	// --isolate lets you cut and slow links in a network that is already up. It is off by default, as it needs
+	// unprivileged user namespaces, and a workload that cuts or slows links gets them anyway. Give it to `meridian up`
+	// if you will inject such faults. See journal/real-faults.md and docs/meridian.md.
 	flags.BoolVar(&f.isolate, "isolate", false, "give each node a network namespace, even if the workload needs none")
 }
 

@@ -1,7 +1,7 @@
 //go:build regressions
 
-// The tag "regressions" replays every chaos seed that has failed. No gain was measured. It is off by default, as each seed is 75 s
-// of faults. Turn it on, with `make regressions`, to see that a change brings no old failure back. See journal/bugs-found.md.
+// The tag "regressions" replays every chaos seed that has failed. It is off by default, as each seed is 75 s of faults.
+// Turn it on, with `make regressions`, to see that a change brings no old failure back. See journal/bugs-found.md.
 
 package main
 

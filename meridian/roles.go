@@ -85,17 +85,17 @@ func (f *roleFlags) declareSequencer(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.settlement, "settlement", "", "settlement's URL")
 	cmd.Flags().StringSliceVar(&f.agents, "agents", nil, "the URL at which each chain's agent serves its batcher, in order")
 	cmd.Flags().StringSliceVar(&f.pushTo, "push-to", nil, "the URL at which each chain's agent takes receipts, in order")
-	// --old-belay lets a present Meridian drive an early validator, to compare the two. No gain was measured. It is off by default, as
-	// the sequencer then has no key, and takes whole notices. The runner gives it when --belay names such a build. No journal entry
-	// covers the flag, but journal/baseline.md has such a run.
+	// --old-belay lets a present Meridian drive an early validator, to compare the two. It is off by default, as the
+	// sequencer then has no key, and takes whole notices. The runner gives it when --belay names such a build. See
+	// journal/baseline.md.
 	cmd.Flags().BoolVar(&f.oldBelay, "old-belay", false, "ask only what validators from before keys understand")
 	requireFlags(cmd, "settlement")
 }
 
 func (f *roleFlags) declareNetwork(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	// --endless keeps a network busy until it is stopped. No gain was measured. It is off by default, as a run must end to be judged.
-	// `meridian up` gives it to its nodes. No journal entry covers it: see docs/meridian.md for `up`.
+	// --endless keeps a network busy until it is stopped. It is off by default, as a run must end to be judged.
+	// `meridian up` gives it to its nodes. See journal/switches.md and docs/meridian.md for `up`.
 	flags.BoolVar(&f.endless, "endless", false, "keep up the load after the workload's duration")
 	flags.StringSliceVar(&f.chains, "chains", nil, "every chain's URL, in order")
 	flags.StringSliceVar(&f.validators, "validators", nil, "every validator's URL: the voters', then the readers'")

@@ -57,13 +57,13 @@ the run. Without, give all their folders to 'meridian judge'.`,
 	flags.StringVar(&hosts, "hosts", "", "a file that places the nodes on machines")
 	flags.StringVar(&f.Host, "host", "", "this machine's name in the hosts file")
 	flags.Var(moment{&f.Start}, "start", "the workload's time 0 on every machine, in Unix seconds or RFC 3339")
-	// --supervise lets a run outlive kills that Meridian did not stage. No gain was measured. It is off by default, so that a node
-	// which ends by itself makes the run invalid. Give it if you kill nodes or machines from outside. No journal entry covers it: see
+	// --supervise lets a run outlive kills that Meridian did not stage. It is off by default, so that a node which ends
+	// by itself makes the run invalid. Give it if you kill nodes or machines from outside. See journal/switches.md and
 	// docs/meridian.md.
 	flags.BoolVar(&f.Supervise, "supervise", false, "expect nodes to be killed from outside: restart them, and keep the run valid")
-	// --gather saves copying the folders by hand, and measures the machines' links and clocks. No gain was measured. It is off by
-	// default, as it serves only a run across machines. Give it with --hosts, if all can reach port 9999 of settlement's machine. See
-	// docs/meridian.md. journal/judge.md says why one machine judges all.
+	// --gather saves copying the folders yourself, and measures the machines' links and clocks. It is off by default, as
+	// it serves only a run across machines. Give it with --hosts, if all can reach port 9999 of settlement's machine.
+	// See docs/meridian.md. journal/judge.md says why one machine judges all.
 	flags.BoolVar(&f.gather, "gather", false, "with --hosts: at the end, bring every history to settlement's machine, and judge there")
 	requireFlags(cmd, "out")
 	cmd.MarkFlagsRequiredTogether("hosts", "host", "start")

@@ -41,9 +41,9 @@ Its posted blocks stand. This shows what would be undone, and asks. It cannot be
 
 func abandoning(retire bool, done string, cmd *cobra.Command) *cobra.Command {
 	cmd.Args = cobra.ExactArgs(1)
-	// --force ends a wait for a chain that is heard but cannot be read, as when its nodes serve no receipts. No gain was measured. It
-	// is off by default, as it undoes a live chain's unposted blocks and their consumers: given on wrong advice, it undid 93 blocks on
-	// each of three other chains. Give it when `belay status` advises it. See journal/diagnosis.md and journal/bugs/d5-blind-advice.md.
+	// --force ends a wait for a chain that is heard but cannot be read, as when its nodes serve no receipts. It is off
+	// by default, as it undoes a live chain's unposted blocks and their consumers. Give it when `belay status` advises
+	// it. See journal/diagnosis.md and journal/bugs/d5-blind-advice.md.
 	force := cmd.Flags().Bool("force", false, "even though the chain is heard")
 	return needsReason(decreeing(cmd, func(ctx context.Context, d decree, args []string) error {
 		chain, err := d.chain(args[0])

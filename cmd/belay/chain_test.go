@@ -11,7 +11,7 @@ import (
 
 var genesisTime = uint64(time.Now().Unix()) - 100
 
-// chain is moved by hand, and has one endpoint.
+// chain is moved by the test, and has one endpoint.
 type chain struct {
 	*chaintest.Chain
 	genesis  *chaintest.Block

@@ -23,8 +23,8 @@ func noticesCommand() *cobra.Command {
 		Example: "  belay notices\n  belay notices --after 41 --follow --json",
 	}
 	cursor := cmd.Flags().Uint64("after", 0, "begin after this `NUMBER` (default: the last ten)")
-	// --follow prints each new notice as it comes. No gain was measured. It is off by default, so that the command ends. Give it to
-	// watch for cascades. No journal entry covers it: see `belay notices --help`.
+	// --follow prints each new notice as it comes. It is off by default, so that the command ends. Give it to watch for
+	// cascades. See journal/switches.md and `belay notices --help`.
 	follow := cmd.Flags().BoolP("follow", "f", false, "go on, until interrupted")
 	return asking(cmd, func(ctx context.Context, c *client.Client, r *remote, _ []string) error {
 		after, hasCursor := *cursor, cmd.Flags().Changed("after")

@@ -29,9 +29,9 @@ type remote struct {
 func newRemote(cmd *cobra.Command, listener string) *remote {
 	r := &remote{output: newOutput(cmd), configPath: configFlag(cmd, "take addresses from a validator's configuration")}
 	addListenerFlag(cmd, listener)
-	// --ca and $BELAY_CA let a command trust a private authority. No gain was measured. They are empty by default, as the
-	// configuration's own certificate is trusted already. Set one to reach a validator over https whose certificate is not otherwise
-	// trusted. No journal entry covers them: see docs/operations.md.
+	// --ca and $BELAY_CA let a command trust a private authority. They are empty by default, as the configuration's own
+	// certificate is trusted already. Set one to reach a validator over https whose certificate is not otherwise
+	// trusted. See journal/switches.md and docs/operations.md.
 	cmd.Flags().String("ca", os.Getenv("BELAY_CA"), "a `FILE` of certificates to trust for https ($BELAY_CA)")
 	cmd.Flags().DurationVar(&r.timeout, "timeout", 10*time.Second, "how long to wait for an answer")
 	if cmd.Args == nil {
@@ -139,8 +139,8 @@ func (r *remote) publicClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	// $BELAY_KEY gives a command reserved capacity. The gain for commands was not measured. It is unset by default, as only an
-	// operator can issue a key. Set it if commands must work while the public floods a validator. See journal/slots.md.
+	// $BELAY_KEY gives a command reserved capacity. It is unset by default, as only an operator can issue a key. Set it
+	// if commands must work while the public floods a validator. See journal/slots.md.
 	c, err := client.New(urls, client.Options{Key: os.Getenv("BELAY_KEY"), TLS: trusted})
 	if err != nil {
 		return nil, usageError{err}

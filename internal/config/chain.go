@@ -24,8 +24,8 @@ type Chain struct {
 	Nodes []string `yaml:"nodes,omitempty"`
 	// Sequencer is the URL of the sequencer's own node. It is one more node, unless Nodes has it too.
 	Sequencer string `yaml:"sequencer,omitempty"`
-	// With a sequencer marked, a cascade's 10 s start when that one node shows a rewind, and its staying low for 8 s is a rollback.
-	// The gain was not measured. None is marked by default, as only the operator knows which node it is. Mark it if Belay can reach
+	// With a sequencer marked, a cascade's 10 s start when that one node shows a rewind, and its staying low for 8 s is
+	// a rollback. None is marked by default, as only the operator knows which node it is. Mark it if Belay can reach
 	// the sequencer's own node. See journal/nodes.md and docs/promises.md.
 
 	// Agree is how many nodes must show a block before Belay believes it. The default,

@@ -14,8 +14,8 @@ import (
 	"testing"
 )
 
-// -update brings the reference into line with the comments. No gain was measured. It is off by default, so that a stale reference
-// fails the test. Give it after changing a setting. No journal entry covers it: see CONTRIBUTING.md.
+// -update brings the reference into line with the comments. It is off by default, so that a stale reference fails the
+// test. Give it after changing a setting. See journal/switches.md and CONTRIBUTING.md.
 var update = flag.Bool("update", false, "rewrite docs/configuration.md")
 
 const referencePath = "../../docs/configuration.md"

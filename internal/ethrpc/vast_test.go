@@ -17,8 +17,8 @@ import (
 	"github.com/meridian-network/belay/test/known"
 )
 
-// Only a block with too many logs may go unread, and one log can be of any length. A reply was once cut
-// at 4 kB for each log that a block may have, or at 1 GB if that was more. Hashing so much would make this test slow.
+// Only a block with too many logs may go unread, and one log can be of any length. So no reply may be cut short
+// for its length. Hashing gigabytes would make this test slow.
 func TestReceiptsAreNotCutShortForTheirLength(t *testing.T) {
 	t.Parallel()
 	const megabytes = 1025

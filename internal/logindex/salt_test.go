@@ -29,7 +29,7 @@ func TestAPairOfLogsThatWasFoundWithTheKeyDoesNotCollideInTheBlockThatEmitsOne(t
 	}
 }
 
-// baa0000 wrote that block.
+// That block's fingerprints have no salt. de916af3's folders may hold such blocks.
 func TestABlockThatAnEarlierVersionFingerprintedIsStillRead(t *testing.T) {
 	block := newSample(chainA, 5, 0, 3)
 	data, err := os.ReadFile("testdata/unsalted-block")

@@ -185,7 +185,7 @@ func silentMember(answers []Recollection, members []raftlog.Member) (name string
 }
 
 // lostChains lists the chains that a restored cluster lacks, and that some validator's note or configuration has, while the operator can still add them in time.
-// Any note outranks any configuration, as only the notes are never written by hand.
+// Any note outranks any configuration, as only the notes are never written by an operator.
 func lostChains(state *safety.State, from ...Recollection) ([]api.AnchoredChain, error) {
 	if state.Confirmation() == nil {
 		return nil, nil

@@ -1,6 +1,6 @@
 # A restore waited for an operator where there was nothing to choose
 
-**How it showed.** An independent tester attacked the cure for [rivals that a restore missed](a-rivals-that-a-restore-missed.md). No answer was wrong.
+**How it showed.** A testing model attacked the cure for [rivals that a restore missed](a-rivals-that-a-restore-missed.md). No answer was wrong.
 
 1. A stray batch had a final block's hash at a later height. The running cluster ignored it. After an ordinary restore the chain stalled, and `belay status` asked which of two blocks was not on the chain. Both were.
 2. A forged first rival was refuted with no operator only if the backup had every block below it.

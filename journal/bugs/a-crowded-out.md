@@ -1,6 +1,6 @@
 # A-crowded-out: a dead chain's archived logs pushed another chain's only copies off the disks
 
-**How it showed.** An independent tester found it in [A-damaged-object's cure](a-damaged-object.md), with real validators and a real store. A retired chain filled most of the budget, and all of that was in the archive.
+**How it showed.** A testing model found it in [A-damaged-object's cure](a-damaged-object.md), with real validators and a real store. A retired chain filled most of the budget, and all of that was in the archive.
 Each disk deleted a second chain's only segment, again and again. That chain was retired too, and the voters were restarted. A sound consumer of its finalized logs was then invalid for ever.
 
 **Cause.** Each cure had added one more kind of segment that was spared, and nothing compared those kinds. So a second copy outranked a segment that had no other.
@@ -18,7 +18,7 @@ A served chain that takes an even share of the files or more has nothing above 3
 **A sibling.** A new disk counted a block as copied once it was in memory, even if the disk then refused it. It was ready, and its peers' disks could be replaced.
 Now the copying waits for each write. If a dead chain's block is refused and is not archived, the validator logs that, is not ready and is not made a voter. It goes on once there is room.
 
-**Tests.** `TestADeadChainsArchivedSegmentMakesRoomForWhatTheArchiveLacks`, `TestWhatTheArchiveLacksMakesNoRoomForWhatItHas` and `TestABlockThatTheDiskRefusedDoesNotCountAsCopied`. The tester's own script passes too.
+**Tests.** `TestADeadChainsArchivedSegmentMakesRoomForWhatTheArchiveLacks`, `TestWhatTheArchiveLacksMakesNoRoomForWhatItHas` and `TestABlockThatTheDiskRefusedDoesNotCountAsCopied`. The testing model's own script passes too.
 
 **Tests that changed.** One test demanded this bug: that a dead chain's archived segment outlast blocks that no archive had. `TestADeadChainsArchivedSegmentOutlastsThoseOfALiveChain` replaces it, and differs in that the live chain is archived too.
 The stories of A-damaged-object and [B-no-archive](b-no-archive.md) now archive two segments and one, where each had four. Their faults and waits are the same, and both still fail on the build before their cures.
@@ -30,7 +30,7 @@ The simulation's index has no files and no writer, so its stand-in for the new w
 
 ## The budget kept new logs off a disk that had room
 
-**How it showed.** A further tester found three ways in which a live chain's new logs were only in memory. They were lost if that chain died and every validator restarted.
+**How it showed.** A further testing model found three ways in which a live chain's new logs were only in memory. They were lost if that chain died and every validator restarted.
 
 - Dead chains' logs filled the budget, and were not archived.
 - They were archived, but the validators had restarted while the store was down, so nothing said so.
@@ -58,7 +58,7 @@ A lowered budget frees space only as new blocks come.
 
 ## A chain that passed for dead filled the disks
 
-**How it showed.** An independent tester broke that cure. One chain's node answered polls of its head too slowly to count, and went on serving blocks. That chain grew to the file system's reserve.
+**How it showed.** A testing model broke that cure. One chain's node answered polls of its head too slowly to count, and went on serving blocks. That chain grew to the file system's reserve.
 No segment could be assembled for the archive, an honest chain's files made room, and a sound consumer of its logs fell once it was retired.
 
 **Cause.** Whether a chain counts as unserved is its own choice, and its blocks then had no bound.
@@ -68,7 +68,7 @@ No segment could be assembled for the archive, an honest chain's files made room
 - No chain is given more only copies than the whole budget. A fair share would be too little: a chain may have had nearly all of the budget when it died, and a new disk must copy that.
 - With an archive, what exceeds the budget leaves a second reserve free, so the excess does not starve the archiver.
 
-**Tests.** `TestAChainThatPassesForDeadTakesNoMoreThanOneBudget` and `TestWhatExceedsTheBudgetLeavesRoomForTheArchiver`. The tester's script with one voter passes too. With three, the archive is written, and then a restarted voter stays unready, as below.
+**Tests.** `TestAChainThatPassesForDeadTakesNoMoreThanOneBudget` and `TestWhatExceedsTheBudgetLeavesRoomForTheArchiver`. The testing model's script with one voter passes too. With three, the archive is written, and then a restarted voter stays unready, as below.
 
 **Tests that changed.** Three wrote more of one dead chain than the budget, which is this bug. Their assertions are the same.
 `TestDeadChainsLeaveHalfOfTheBudgetToTheOthers` and `TestFilesAboveTheBudgetShrinkOnlyAsBlocksAreWritten` now write it under a larger budget first. `TestOnlyAFullFileSystemRefusesOrRemovesABlockThatMayFall` has a larger budget, and more of the live chain to exceed it.

@@ -1,6 +1,6 @@
 # A-index-moved-away: the documented restore threw away a dead chain's logs
 
-**How it showed.** An independent tester of the operator's tools followed the documents. They said to move the voter's data folder away before a restore. Its index had the only copies of a retired chain's logs,
+**How it showed.** A model that tested the operator's tools followed the documents. They said to move the voter's data folder away before a restore. Its index had the only copies of a retired chain's logs,
 so a later consumer of those was invalid for ever. The message for histories that have parted said the same of every voter's folder.
 
 **Cause.** Only the folder `log` need go. The words were older than the rule that the index may hold what no node has.

@@ -1,6 +1,6 @@
 # A-lone-founding: a lone validator founded a new cluster whenever its folder was missing
 
-**How it showed.** An independent tester of the operator's tools found it. A validator with no `voters` started once while its data folder was not mounted.
+**How it showed.** A model that tested the operator's tools found it. A validator with no `voters` started once while its data folder was not mounted.
 It had forgotten a halt, said `valid finalized` for an invalid block's log, and `invalid` for a finalized one's.
 
 **Cause.** It took a missing folder for a first start. It even deleted the memory file, which showed otherwise.

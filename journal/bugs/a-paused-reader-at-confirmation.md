@@ -1,6 +1,6 @@
 # A-paused-reader: a confirmation passed over the one reader that knew of a lost chain
 
-**How it showed.** An independent tester of the operator's tools found it. Every voter's machine was lost, so only a reader had the note of a chain that was added after the backup.
+**How it showed.** A model that tested the operator's tools found it. Every voter's machine was lost, so only a reader had the note of a chain that was added after the backup.
 It was paused during `belay chains confirm`, which succeeded. A finalized consumer of that chain became invalid for ever.
 
 **Cause.** The confirmation waited for every voter's word, but took a silent reader for one that knew nothing.

@@ -1,6 +1,6 @@
 # A restore missed two posted rivals, and an abandon then finalized the invalid one
 
-**How it showed.** An independent tester of the operator's tools found two cases.
+**How it showed.** A model that tested the operator's tools found two cases.
 
 1. B5 was posted and fell, and B5' and its consumer were finalized. During the restore B's node stood below the backup's finalized head, or settlement's was catching up. The restore listed nothing, and B then showed no heads.
    `belay status` advised a forced abandon. That finalized the invalid B5, and made B5' and its consumer invalid for ever.
@@ -30,7 +30,7 @@ or one with a misplaced hash that the core has not read. Until then that chain a
 **What it does not cover.** If the second rival is not in a final batch, the core cannot tell that the first had fallen, and only the command's comparison keeps it out. Nothing that was finalized is undone by that.
 Nor does the core see a rival that the backup had already shed.
 
-A tester then found [three faults in this cure](a-a-restore-asked-about-false-rivals.md), which changed some of the above.
+A testing model then found [three faults in this cure](a-a-restore-asked-about-false-rivals.md), which changed some of the above.
 
 ## Tests that were replaced
 

@@ -1,7 +1,7 @@
 # A-unheard-voters: `restore` and `recover` went ahead beside voters that were alive
 
-**How it showed.** An independent tester of the operator's tools replaced one of three voters after a backup, paused two, and restored the third alone.
-The two woke, and said valid after a halt. That tester also suspected the second case: with an expired certificate on either side, or a revoked name,
+**How it showed.** A model that tested the operator's tools replaced one of three voters after a backup, paused two, and restored the third alone.
+The two woke, and said valid after a halt. That testing model also suspected the second case: with an expired certificate on either side, or a revoked name,
 both commands went ahead beside a cluster that was serving. Real processes did so for all three.
 
 **Cause.** They counted a paused majority in a list that could be out of date, and took every failure to ask for silence.
@@ -14,9 +14,9 @@ both commands went ahead beside a cluster that was serving. Real processes did s
 - Most voters that are running and have their votes count as a serving cluster, even during an election.
 
 **Tests.** `TestARestoreGivesUpNoVoterThatIsOnlyPaused`, `TestVotersThatWereAddedSinceABackupOrAnOldDiskAreLookedFor`, `TestRecoverLooksForAServingClusterAtTheVotersFormerAddresses`,
-`TestARefusalOfACertificateIsNotTakenForSilence` and `TestAnElectionDoesNotHideAServingCluster`. The tester's script is now refused.
+`TestARefusalOfACertificateIsNotTakenForSilence` and `TestAnElectionDoesNotHideAServingCluster`. The testing model's script is now refused.
 
-**What a second tester found.** Two voters had moved to new addresses, and `restore` looked only at those of the founding. The note and the backup now have each voter where it was last seen.
+**What a second testing model found.** Two voters had moved to new addresses, and `restore` looked only at those of the founding. The note and the backup now have each voter where it was last seen.
 A third found that `recover` on an old disk passed over that note. `TestARestoreLooksForAVoterWhereItHasMoved` shows both.
 A reader's note still lacks the new addresses, so a restore on its machine, from a backup that is older than the move, does not see those voters.
 

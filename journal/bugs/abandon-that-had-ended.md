@@ -1,6 +1,6 @@
 # A restore brought back an abandon that had ended
 
-**How it showed.** An independent tester of the operator's tools abandoned chain A by force, took a backup, and readmitted A. Later the backup was restored and confirmed.
+**How it showed.** A model that tested the operator's tools abandoned chain A by force, took a backup, and readmitted A. Later the backup was restored and confirmed.
 Within a second, every block that had consumed A's unposted logs was invalid for ever, though A was healthy.
 
 **Cause.** The readmit was lost with the log, and the confirmation put the backup's abandon in force with nobody asked. `recover` did the same. So did an ordinary abandon of a chain that had come back, if its nodes were down at the confirmation.

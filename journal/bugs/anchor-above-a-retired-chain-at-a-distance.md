@@ -1,6 +1,6 @@
 # An added chain was final on a block that had fallen with a retired chain
 
-**How it showed.** An independent tester of the operator's tools had B3 consume an unposted log of A, and chain D, not yet a member, consume B3. A was retired, so B3 became invalid. `chains add` then called D's consumer finalized.
+**How it showed.** A model that tested the operator's tools had B3 consume an unposted log of A, and chain D, not yet a member, consume B3. A was retired, so B3 became invalid. `chains add` then called D's consumer finalized.
 
 **Cause.** The reading of D's blocks since A's finalized head looked only at messages from retired chains.
 

@@ -1,6 +1,6 @@
 # An added chain was final on a retired chain's lost log
 
-**How it showed.** An independent tester of the operator's tools had chain D, not yet a member, consume an unposted log of A. A was retired, which rolled that log back. `chains add` then anchored D above the consumer, and so called it finalized.
+**How it showed.** A model that tested the operator's tools had chain D, not yet a member, consume an unposted log of A. A was retired, which rolled that log back. `chains add` then anchored D above the consumer, and so called it finalized.
 
 **Cause.** A retired chain does not hold an anchor back, or every later chain would be followed from the day of that retirement. But nothing checked what the new chain had consumed in between.
 

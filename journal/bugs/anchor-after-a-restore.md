@@ -1,6 +1,6 @@
 # A chain that was added again after a restore made finalized blocks invalid
 
-**How it showed.** An independent tester of the operator's tools added chain D after a backup. Below its anchor, D had consumed a log that was rolled back. The backup was restored, and D was added again, as the procedure says.
+**How it showed.** A model that tested the operator's tools added chain D after a backup. Below its anchor, D had consumed a log that was rolled back. The backup was restored, and D was added again, as the procedure says.
 D's finalized blocks became invalid for ever, and so did a finalized consumer on another chain.
 
 **Cause.** `chains add` chose a new anchor by the backup's finalized heads, so a lower one. History that the lost log had trusted was then judged. The command even wrote over the old anchor in the file.

@@ -1,6 +1,6 @@
 # B-forgotten-settlement-block: a node that came back on an old disk halted every chain
 
-**How it showed.** An independent tester of the core found it. Settlement reorganized, and the new block became final. Its node then restarted on the dropped block, for a second. Belay halted for broken finality.
+**How it showed.** A model that tested the core found it. Settlement reorganized, and the new block became final. Its node then restarted on the dropped block, for a second. Belay halted for broken finality.
 
 **Cause.** A head that is known to have been dropped needs a sign of life before it counts as a rival. The core forgets dropped blocks at or below the finalized height, and what was forgotten counted as new.
 

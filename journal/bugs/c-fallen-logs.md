@@ -1,6 +1,6 @@
 # C-fallen-logs: once the disks had been replaced, a late consumer of a rolled-back log never fell
 
-**How it showed.** An independent tester of the core found it, with real validators. A chain dropped a block, its node deleted it, and it built nothing more. The voters' disks were replaced one at a time.
+**How it showed.** A model that tested the core found it, with real validators. A chain dropped a block, its node deleted it, and it built nothing more. The voters' disks were replaced one at a time.
 Another chain then consumed that block's log. Checks said retry, but the consumer did not fall, and its chain was not told.
 
 **Cause.** Until the source builds again, only the dropped block's logs show that the consumer must fall. They are only copies, however healthy the chain's nodes are. But a new disk copied only live and final blocks.
@@ -11,12 +11,12 @@ Another chain then consumed that block's log. Checks said retry, but the consume
 - A validator that starts is not ready until it has asked for them all. None is made a voter until it has asked for all that have fallen by then.
 - A segment that has one does not make room, and one that reaches the finalized head [goes last](a-crowded-out.md), unless its chain takes an even share of the disk or more.
 
-**Tests.** `TestArchive_ALateConsumerOfAFallenBlockFallsThoughEveryDiskHasBeenReplaced`, `TestANewDiskCopiesTheFallenBlocksThatAnyPeerHas` and `TestAFallenBlockMakesRoomOnlyIfItsChainTakesMoreThanItsShare`. The tester's own script passes too.
+**Tests.** `TestArchive_ALateConsumerOfAFallenBlockFallsThoughEveryDiskHasBeenReplaced`, `TestANewDiskCopiesTheFallenBlocksThatAnyPeerHas` and `TestAFallenBlockMakesRoomOnlyIfItsChainTakesMoreThanItsShare`. The testing model's own script passes too.
 
 **Cost.** `/readyz` comes later by a request to the peers for each such block that the disk lacks. A chain chooses how many there are and how large, so that wait ends after two minutes, and the copying goes on
 (`TestAFallenBlockThatAPeerFailsToSendKeepsNoValidatorUnreadyForEver`).
 
-**What a second tester found.** An independent tester then broke that cure in two ways.
+**What a second testing model found.** A testing model then broke that cure in two ways.
 
 - A reader was paused while 1,500 blocks fell. Once woken, it was made a voter with next to none of them, since it had "asked for them all" long before.
   Now the validator that is asked to add a voter confirms its own state, and sends its index in the agreed log. The reader catches up to that, looks at the fallen blocks again, and only then answers.

@@ -1,6 +1,6 @@
 # C-slow-source: a forgery waits for a slow source to be read again (open)
 
-**How it showed.** An independent tester had a chain's nodes take 4 s over every request. A forgery of one of its logs fell after 11.3 s. In nine more runs, with three voters and a finalized source, eight took 4.1 to 6.8 s, and one 11.2 s.
+**How it showed.** A testing model had a chain's nodes take 4 s over every request. A forgery of one of its logs fell after 11.3 s. In nine more runs, with three voters and a finalized source, eight took 4.1 to 6.8 s, and one 11.2 s.
 
 **It breaks the cascade's 10 s.** A node that slow is not healthy while its chain builds, as it shows each block late, and the clock then stands still. But while the chain is idle and not yet frozen, the node has shown every block, and the clock runs.
 

@@ -7,7 +7,7 @@
 **Cure.** A reply of receipts has no bound on its length. That bound guarded nothing that has none of its own: memory is lent, spools leave half of the free disk, and a read has a timeout.
 Each slice of a reply now pays for its own few hundred bytes too.
 
-**Tests.** `TestReceiptsAreNotCutShortForTheirLength` shows that the reply is not cut. Whole blocks of 4.4 GB were read once by hand, on a busy machine: 2,200 receipts in 16 s, and 11 receipts, through a file, in 31 s.
+**Tests.** `TestReceiptsAreNotCutShortForTheirLength` shows that the reply is not cut. Whole blocks of 4.4 GB were read once, outside the tests, on a busy machine: 2,200 receipts in 16 s, and 11 receipts, through a file, in 31 s.
 
 **Cost.** A node that sends a reply without end is cut off by the timeout, and no longer after 4 GB. The other nodes are asked meanwhile, as before, and the first good reply ends it.
 Where a block needs a file, such a node can take a quarter of the free disk for that long.

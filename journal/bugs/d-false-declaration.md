@@ -15,7 +15,7 @@ To record such a link like any other would fell a sound block, if the source's c
 - The digester refutes it with the proof that a late consumer's message needs: the source's nodes, asked a second after the block was seen, and moving. A source that is invalid, or whose rival is final, needs no nodes.
 - If the source returns first, the block goes on. The core refuses a refutation that comes after that, or that names a link which the block's own sequencer did not declare.
 - If the declared block had the log of the block's highest message of that chain, the declaration is true, and the messages decide as before. Their logs may have reappeared.
-  At first the height alone was compared. An independent tester of the cure showed a block that stood, though it consumed another log from the declared block's rival.
+  At first the height alone was compared. A model that tested the cure showed a block that stood, though it consumed another log from the declared block's rival.
   Now the fallen block's logs must bear the declaration out, and if nobody can get them it binds. `TestDeclarationOfAFallenBlockBindsUnlessThatHadTheLogConsumed` has both cases.
   This exception has since been [narrowed twice more](d-lost-declaration.md#three-gaps-in-that-cure).
 - Once the block is posted, only the sources that had fallen by then still bind it, and only until they return.
@@ -39,6 +39,6 @@ A declaration could still be lost before it was recorded. That was [D-lost-decla
 Three tests wanted no record of a link to a fallen or announced block, which was the bug. They now want it recorded as unsure, and still not as a link:
 `TestNoLinkIsDeclaredToAnAnnouncedBlock`, the script `rollbacks/declared-source-is-announced`, and `TestADeclarationWaitsForNewBlocksAndLeavesFallenOnesToTheDigest`, which is now `…AndIsUnsureOfFallenOnes`.
 The core's model has the new rule, in `model_unsure_test.go`, and must still agree exactly.
-For a while the model followed the core in one corner: a block with no messages that left its branch in the record of its own digest counted in `blocksUncounted`. An independent tester objected.
+For a while the model followed the core in one corner: a block with no messages that left its branch in the record of its own digest counted in `blocksUncounted`. A testing model objected.
 The model is as strict as before, and the core now knows such a block to be empty. Without that, `TestAgreesWithModel` fails with `-rapid.seed=10046739553207507472`.
 In a script, `digest` stands for the source's nodes too, as it does for a message.

@@ -1,6 +1,6 @@
 # D-history-done: status called a chain's history checkable before it was held
 
-**How it showed.** An independent tester of the core found it. With an archive, a node was slow over one final block above the last whole segment. Every validator said that the chain was checkable since its genesis.
+**How it showed.** A model that tested the core found it. With an archive, a node was slow over one final block above the last whole segment. Every validator said that the chain was checkable since its genesis.
 The operator retired it and turned its nodes off, and a consumer of an unread block then fell.
 
 **Cause.** The archive takes only whole segments. Its progress was reported as the chain's, whether or not the disk's backfill had come down to it.
@@ -13,14 +13,14 @@ The operator retired it and turned its nodes off, and a consumer of an unread bl
 
 ## Three more ways
 
-**How it showed.** A further tester found that a backfill which the budget had ended passed for one that had reached the archive. So did an unread finalized head that was the first of its segment.
+**How it showed.** A further testing model found that a backfill which the budget had ended passed for one that had reached the archive. So did an unread finalized head that was the first of its segment.
 And when finality passed a segment, the archiver's last report was taken to cover that too.
 
 **Cause.** The cure inferred from the backfill's position what was held.
 
 **Cure.** `Progress` looks for each final block above the last whole segment, and the archiver's report says how far it reaches. With an archive, the budget does not end the backfill above that segment.
 
-**Tests.** `TestHistoryCountsOnlyIfEveryFinalBlockAboveTheArchiveIsHeld` and `TestTheBackfillReadsWhatTheArchiveCannotTakeWhateverTheBudget`. The tester's own script passes too.
+**Tests.** `TestHistoryCountsOnlyIfEveryFinalBlockAboveTheArchiveIsHeld` and `TestTheBackfillReadsWhatTheArchiveCannotTakeWhateverTheBudget`. The testing model's own script passes too.
 
 **Tests that changed.** The index's tests waited for the archiver by waiting for `Done`, some with a finalized head that nobody had. They now wait for the archiver's own report.
 `TestAnEmptyValidatorAnswersFromTheArchiveAlone` and `TestARetiredChainsObjectsExpireAsTheOtherChainsGoOn` demanded this bug, and now demand that `Done` be unset while such a head is unread and unexpired.

@@ -30,7 +30,7 @@ The audit still wants `null` for a made-up block at every validator, but asks th
 
 ## Three gaps in that cure
 
-An independent tester of the cure found them. In each, a block stood that section 4 of the contract calls invalid.
+A model that tested the cure found them. In each, a block stood that section 4 of the contract calls invalid.
 
 | Gap | Cure | Test |
 |---|---|---|
@@ -39,7 +39,7 @@ An independent tester of the cure found them. In each, a block stood that sectio
 | A source stood as it was declared, fell while the link was only unsure, and its log reappeared. The messages then decided. | A link notes whether its source had fallen as it was first recorded. If not, or if the source has been back since, it binds in any case. | `TestDeclarationOfAStandingBlockBindsThoughItsLogReappears`, `TestADeclarationIsLateOnlyIfItsSourceHasBeenFallenEverSince` |
 
 **What is still left to the messages.** A block that is declared only *after* its source's notice stands, if that source had the logs of all its highest messages of that chain, and they have reappeared.
-Its lower messages are not compared with that source's ancestors. The tester proposed to fell such a block too. But the contract also says that a consumer "that drew on the new block after the notice stands",
+Its lower messages are not compared with that source's ancestors. The testing model proposed to fell such a block too. But the contract also says that a consumer "that drew on the new block after the notice stands",
 and an honest sequencer can name the old hash: Meridian's takes it from its own feed of the source, which may trail Belay. A block that was declared before the notice falls, as section 4 of the contract demands, even if it is published only afterwards and its logs have reappeared.
 
 **Tests that changed.** The core's model has the three rules. Two orders of events in `TestAnUnsureLinkFellsABlockOnlyIf…` never brought their block back, and so could not fail. They do now, and a block that should fall must be invalid.

@@ -1,6 +1,6 @@
 # Seven small wrong answers
 
-Independent testers suspected these from reading the code.
+Testing models suspected these from reading the code.
 
 | What went wrong | Cause | Cure | Test |
 |---|---|---|---|
@@ -23,5 +23,5 @@ The second was not reproduced in a cluster. Its tests are of the two rules alone
 - `belay_block` says `live` of a block of settlement without vouching. So it does for a chain's block: only a level is vouched for, and settlement's only level is finalized, which never falls.
 - A voter exits with `ErrWentBack` if it has applied entries that its own disk had yet to keep, and the other two disks lose them. No disk that held them is left, and it must drop all that it drew from them. It costs a restart, which the protocol's simulation allows for.
 
-**What a second tester found.** A chain that had just been added was still abandoned if its node was 700 ms away, as a first reading takes several round trips. It now gets 5 s, and the unit test demands that.
+**What a second testing model found.** A chain that had just been added was still abandoned if its node was 700 ms away, as a first reading takes several round trips. It now gets 5 s, and the unit test demands that.
 And a hash of zero named settlement's block 0. It is unknown again.

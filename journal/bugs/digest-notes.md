@@ -1,6 +1,6 @@
 # Notes of digests were ignored, overwritten, or of no use
 
-Found by an independent tester of [the notes](forgotten-digests.md). In each case chain A is dead, and the bucket is whole.
+Found by a model that tested [the notes](forgotten-digests.md). In each case chain A is dead, and the bucket is whole.
 
 | How it showed | Cause | Cure |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A drill's index is believed by the real cluster (C-foreign-index)
 
-Found by an independent tester of [the notes of digests](forgotten-digests.md).
+Found by a model that tested [the notes of digests](forgotten-digests.md).
 
 **How it showed.** A drill, started from a backup, finalized a fork of chain A. The real cluster was then restored on that machine, with `index` left there. With A dead, the drill's log was
 "valid finalized", and the real one "invalid no-such-log". With A alive the disk healed, but the drill's logs had been written to the real archive under an agreed digest, and gave the same answers.

@@ -1,6 +1,6 @@
 # A restore forgot the archive's digests, and archived logs were called lost
 
-Found by an independent tester of the operator's tools.
+Found by a model that tested the operator's tools.
 
 **How it showed.** A backup was taken before the bucket was filled. Chain A's history then went to the bucket, and not to the disks. A died, and the cluster was restored from
 that backup. A new block consumed two of A's finalized logs, and became invalid for ever. The bucket had both objects, and no index had been lost.

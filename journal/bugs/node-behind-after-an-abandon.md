@@ -1,6 +1,6 @@
 # A node that was briefly behind bore out an abandon that had ended
 
-**How it showed.** An independent tester of the operator's tools took a backup in which an abandon had rolled A1 back. A1 then returned, and B1 consumed it. After the restore and the readmit, A's nodes stood at A1's parent for 3 s. B1 became invalid for ever.
+**How it showed.** A model that tested the operator's tools took a backup in which an abandon had rolled A1 back. A1 then returned, and B1 consumed it. After the restore and the readmit, A's nodes stood at A1's parent for 3 s. B1 became invalid for ever.
 
 **Cause.** Nodes that stand just where a rollback left their chain may only have restarted, so they prove that a log is gone only once they have stayed there for 8 s. That rule left out the blocks that an abandon had rolled back.
 

@@ -1,6 +1,6 @@
 # A forgery of an abandoned chain with slow nodes fell late, or never
 
-**How it showed.** An independent tester had an abandoned chain's nodes take 3 s over every request. A forgery of one of its logs took up to 20 s to fall, and once had not after 40 s. It came with the rule that a refutation needs the readings of two validators.
+**How it showed.** A testing model had an abandoned chain's nodes take 3 s over every request. A forgery of one of its logs took up to 20 s to fall, and once had not after 40 s. It came with the rule that a refutation needs the readings of two validators.
 
 **Cause.** A peer whose polls were late never asked its own nodes, but read the asker's copy, which takes two round trips. The asker stopped waiting after 5 s. As its own reading had come, it did not give the logs up, and began the same 5 s again.
 

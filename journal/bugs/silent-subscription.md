@@ -1,6 +1,6 @@
 # A subscription accepted a lost cursor, and its follower went silent
 
-**How it showed.** An independent tester of the clients and connectors put 1 ms or more between the voters. `belay_subscribe` then accepted a cursor that `belay_notices` refused with -32010, and closed the WebSocket.
+**How it showed.** A model that tested the clients and connectors put 1 ms or more between the voters. `belay_subscribe` then accepted a cursor that `belay_notices` refused with -32010, and closed the WebSocket.
 The Go and TypeScript followers connected again every 100 ms for ever, with no error and no notice.
 
 **The cause.** To refuse a cursor takes a round trip to a quorum. The subscription gave that 1 ms, and took no answer for a yes. Every test had one validator, or plain loopback.

@@ -1,6 +1,6 @@
 # A transaction in a live block was called rolled back, or unknown
 
-**How it showed.** An independent tester of the clients and connectors had a transaction undone, included again and finalized. Then geth was killed, and came back one block lower.
+**How it showed.** A model that tested the clients and connectors had a transaction undone, included again and finalized. Then geth was killed, and came back one block lower.
 Until it had caught up, `belay_transaction` said `rolled-back`, in 20 calls of 20. A user would have sent the transfer again. A transaction in a cross-safe block was `unknown`.
 
 **The cause.** Every status but `live` claims that no live block holds the transaction. Belay took that from nodes without asking whether they had the live blocks.
@@ -20,7 +20,7 @@ and `TestReport_ANodeThatHasJustFallenBehindCannotCallAFinalizedBlockUnknown`. E
 
 A node whose index of transactions does not reach an old block still says that it knows no such transaction, and Belay cannot tell. [The API](../../docs/api.md#transactions) says so.
 
-## What an independent tester found in that cure
+## What a testing model found in that cure
 
 **Frozen nodes denied a transaction.** A chain's only node, or two of its three, froze, and the transaction was included again. Belay called the chain silent, and yet said `rolled-back`.
 Frozen nodes always have the agreed head, since it stopped with them. So any status but `live` now also needs the chain to be heard, unless it is abandoned. `TestReport_ATransactionIsNotDeniedByFrozenNodes` fails without that.

@@ -1,4 +1,4 @@
-// Package chaintest gives tests a chain that they move by hand, block by block, and
+// Package chaintest gives tests a chain that they move themselves, block by block, and
 // endpoints that serve it well or badly. All encoding and hashing is go-ethereum's.
 package chaintest
 

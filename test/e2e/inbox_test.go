@@ -113,7 +113,7 @@ func TestDoctorFailsAWrongInboxAndANodeWithoutReceipts(t *testing.T) {
 	if err := initWith(wrong); err == nil || !strings.Contains(err.Error(), "there is no contract at") {
 		t.Fatalf("init with a wrong inbox gave %v", err)
 	}
-	// So it gets into the file only by hand.
+	// So it gets into the file only by an edit.
 	err := initWith(batchInbox)
 	if err == nil {
 		err = config.References{}.EditNetwork(n.config(0), func(network *config.Network) error { network.Settlement.Inbox = wrong; return nil })

@@ -19,8 +19,8 @@ import (
 
 // showVariable, when it is set, lets marked tests run and fail like any other. That is how to work on a bug.
 //
-// It shows a bug's own failure, and no gain was measured. It is unset by default, so that open bugs do not fail the build. No
-// journal entry covers it: see docs/known-issues.md.
+// It shows a bug's own failure. It is unset by default, so that open bugs do not fail the build. See
+// journal/switches.md and docs/known-issues.md.
 const showVariable = "BELAY_SHOW_BUGS"
 
 // Bug says that t shows the open bug of that name, by failing with output that matches the regular expression failure.

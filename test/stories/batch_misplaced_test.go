@@ -27,7 +27,7 @@ func TestBatch_AStreamOfMisplacedBatchesHidesNoRollback(t *testing.T) {
 	v.shows("invalid", b1)
 }
 
-// Its header is withheld, so the advice used to be to void that hash, which undid the real block.
+// Its header is withheld. Belay must not advise a void of that hash, which would undo the real block.
 func TestBatch_AHashThatIsPostedAgainHigherUpIsMisplaced(t *testing.T) {
 	n, v := alone(t)
 	a1, a2 := n.A.Add(hello), n.A.Add(hello)
@@ -123,7 +123,7 @@ func TestBatchThatIsOffByOneIsSkipped(t *testing.T) {
 	v.told()
 }
 
-// Each of these blocks was once fetched again and again, for ever.
+// None of these blocks may be fetched again and again.
 func TestBatchOfOldHashesAtNewHeightsEnds(t *testing.T) {
 	n, v := alone(t)
 	old := grow(n.A, 128)
@@ -137,7 +137,7 @@ func TestBatchOfOldHashesAtNewHeightsEnds(t *testing.T) {
 	v.told()
 }
 
-// The digester once took the second for the first, whose place it had already refused.
+// The digester must not take the second for the first, whose place it has already refused.
 func TestBatch_AHashThatIsMisplacedTwiceStopsNothing(t *testing.T) {
 	n, v := alone(t)
 	a := grow(n.A, 2)

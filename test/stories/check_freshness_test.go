@@ -257,7 +257,8 @@ func TestCheck_NoUnpostedLogIsValidOnceSettlementIsLongUnheard(t *testing.T) {
 	}
 }
 
-// Belay never saw the block that B consumed from, and cannot read B again to refute it. C's block was once valid all that time.
+// Belay never saw the block that B consumed from, and cannot read B again to refute it.
+// C's block must not be valid meanwhile.
 func TestCheck_NothingIsVouchedForOnABlockThatWaitsForASourceBlockWhichHasCome(t *testing.T) {
 	n, v := alone(t)
 	v.hears(n.B)

@@ -1,8 +1,8 @@
 //go:build twoworlds
 
-// The tag "twoworlds", here and on other files, adds stories in which the same replies could need opposite answers. No
-// gain was measured. It is off in a plain `go test`, and no reason for that is recorded. Turn it on for any full run of the
-// stories, as `make test` does. See journal/gate.md and journal/bugs/b9-just-frozen.md.
+// The tag "twoworlds", here and on other files, adds stories in which the same replies could need opposite answers. It
+// is off in a plain `go test`. Turn it on for any full run of the stories, as `make test` does. See journal/gate.md and
+// journal/bugs/b9-just-frozen.md.
 
 package stories
 

@@ -60,7 +60,7 @@ func TestForgeryFallsInTimeThoughItsSourceIsSlowToBeReadAgain(t *testing.T) {
 	}
 }
 
-// Each forgery once had the source block read again, all at once, which swamped the source's node.
+// If each forgery had the source block read again, they would swamp the source's node.
 func TestForgery_ManyForgeriesOfOneChainHaveTheirSourceReadOnlyAFewTimes(t *testing.T) {
 	n, v := alone(t)
 	a1 := n.A.Head().Child(hello)

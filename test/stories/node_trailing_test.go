@@ -18,7 +18,7 @@ func TestNode_ASequencersNodeThatStaysBehindCausesNoRetry(t *testing.T) {
 	defer n.keepProducing(n.A, time.Second)()
 	b1 := n.B.Add(consume(a[1].Message(0)))
 	time.Sleep(10 * time.Second)
-	inARow := 0 // It used to be valid only for a moment after each new block.
+	inARow := 0 // A moment of valid answers after each new block is not enough.
 	waitFor(t, "a second of valid answers", func() bool {
 		if inARow++; v.ask(checkOf(b1.Message(0), api.LocalUnsafe)) != "valid cross-unsafe" {
 			inARow = 0
@@ -28,7 +28,7 @@ func TestNode_ASequencersNodeThatStaysBehindCausesNoRetry(t *testing.T) {
 	v.told()
 }
 
-// The chain is on A1 again, and both replicas show it. 8cfe4c7 added this story, and c557235 deleted it.
+// The chain is on A1 again, and both replicas show it.
 func TestNode_ASequencersNodeThatRestartsBehindShowsNoLogAbsent(t *testing.T) {
 	n, v, nodes, a1, _ := wentBack(t)
 	nodes[0].Lag(a1.Parent)

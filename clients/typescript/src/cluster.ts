@@ -9,8 +9,8 @@ export type Options = {
    * A sequencer's or a gateway's key, from `belay keys issue`.
    *
    * It gives reserved capacity. With a key, a Go sequencer's checks had a p99 of 48 ms at most in the 28 flood tests of
-   * journal/slots.md. The gain over a client with no key was not measured there. There is none by default, as only an operator can
-   * issue one. Give one to every sequencer and gateway, since anyone can use up the public's capacity.
+   * journal/slots.md. There is none by default, as only an operator can issue one. Give one to every sequencer and
+   * gateway, since anyone can use up the public's capacity.
    */
   key?: string
   /** The index of the validator to ask first, modulo their number. Give each process its own. */

@@ -17,9 +17,9 @@ export type Check = ({ messages: Message[] } | { accessList: Hash[] }) & {
   /**
    * How long to wait for valid or invalid, before saying retry.
    *
-   * It saves polling, as a fifth of checks name a message under a second old. The gain was not measured. It is off by default, and
-   * its price is that a held check takes memory and is decided again. Set it if you would otherwise ask again after a retry, as a gateway does.
-   * See journal/waiting.md.
+   * It saves polling, as a fifth of checks name a message under a second old. It is off by default, and its price is
+   * that a held check takes memory and is decided again. Set it if you would otherwise ask again after a retry, as a
+   * gateway does. See journal/waiting.md.
    */
   waitMs?: number
 }

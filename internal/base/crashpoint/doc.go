@@ -4,17 +4,16 @@
 // process when it reaches the point NAME, and BELAY_CRASH_AT=NAME:3 when it does so the third time.
 // BELAY_CRASH_AT=NAME:pause stops the process there instead, until it is sent SIGCONT.
 //
-// The tag lets a test crash a validator at an exact step. That gain was not measured. It is off by default, as with it a variable
-// could kill or corrupt a released validator. Turn it on only for tests, as `make test` does. No journal entry covers it: see
+// The tag lets a test crash a validator at an exact step. It is off by default, as with it a variable could kill or
+// corrupt a released validator. Turn it on only for tests, as `make test` does. See journal/switches.md and
 // docs/cases.md.
 package crashpoint
 
-// Variable is the environment variable that arms a crash point.
-// It is unset by default, as it kills or stops the process. A test sets it to see what a crash at that point leaves. No gain was
-// measured, and no journal entry covers it: see the package's comment.
+// Variable is the environment variable that arms a crash point. It is unset by default, as it kills or stops the
+// process. A test sets it to see what a crash at that point leaves. See journal/switches.md and the package's comment.
 const Variable = "BELAY_CRASH_AT"
 
-// FlipVariable arms a place where a bit is flipped: NAME for every time, and NAME:3 for the first three.
-// It is unset by default, as it spoils data. A test sets it to show that one validator's misreading makes no sound block invalid.
-// No gain was measured. See "One flipped bit" in journal/bugs-found.md.
+// FlipVariable arms a place where a bit is flipped: NAME for every time, and NAME:3 for the first three. It is unset by
+// default, as it spoils data. A test sets it to show that one validator's misreading makes no sound block invalid. See
+// "One flipped bit" in journal/bugs-found.md.
 const FlipVariable = "BELAY_FLIP_AT"

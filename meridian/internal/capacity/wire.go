@@ -9,7 +9,7 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
-// Calls and replies are handled by hand, because the generator must cost less than the
+// Calls and replies have their own codec, because the generator must cost less than the
 // validator. A reply in any other spelling than Belay's counts as wrong.
 
 func appendOpening(b []byte, id int) []byte {

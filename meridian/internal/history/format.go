@@ -33,7 +33,7 @@ func (c *coder) read() (Record, error) {
 	return r, c.err
 }
 
-// body codes the bulky records by hand, and the rare ones as JSON.
+// body codes the bulky records field by field, and the rare ones as JSON.
 func (c *coder) body(r Record) {
 	switch r := r.(type) {
 	case *Check:

@@ -16,7 +16,7 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
-// A story writes a history by hand. It has chains A, B and C, three voters and one
+// A story writes a history step by step. It has chains A, B and C, three voters and one
 // entry point. Every line takes a millisecond, unless the clock is set with at.
 type story struct {
 	t       *testing.T
