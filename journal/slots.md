@@ -208,3 +208,15 @@ There is one mechanism where there were four, but no less code: `internal/rpc` w
 
 Waking a goroutine, accepting a socket, collecting garbage and closing a connection are outside any slot. Reads from nodes are timed as a whole, waits included, in slots of their own. A wait that
 nobody marked with `admit.Pause` is charged as work: that slows its client, and not the validator. A rest lasts 250 ms at most, so longer turns are bounded by the slots alone.
+
+## Figures that the threat model gave
+
+At 1c34208, with three voters of one core each and one run of each attack, a sequencer's checks had a p99 of 48 ms at most, a halt took 58 ms at most, a notice 175 ms, and there was no election.
+The attacks included 3,000 TLS handshakes at a time, 32 keys together, and five floods at once. In `flood.yaml`, on two cores each, the p99 was 35 ms at most in three runs. All of it was on loopback, from at most 200 addresses.
+
+| Attack | Effect |
+|---|---|
+| 3,000 handshakes; 1,900 connections at once | On one core, a key's first connection took up to 253 ms; up to 871 ms. |
+| 1,400 handshakes at a time on the peer port | A halt took 0.9 s, and a sequencer's checks 0.5 s. Strangers have 1,024 connections there, of which the oldest from the busiest address is closed for a new one. |
+| 32 keys and 200 addresses that send 970 MB a second, in bodies that never end | The validator took 1,500 MB. A sequencer's p99 was 12 to 65 ms in seven runs, two of them over 50. |
+| Tiny WebSocket frames, on one core | The p99 was 18 ms with short time slices, and 37 ms without. |
