@@ -92,3 +92,7 @@ The host took 1 or 2 core-seconds a run. All six runs were valid, with no violat
 | A validator's memory, MB | 331, 385, 333 | 419, 470, 415 |
 
 By the medians, the record costs a validator 86 MB, and the nodes 0.24 cores. The validators' CPU is lost in the noise. The check p99 may be 0.8 ms higher, but the ranges overlap.
+
+## Writes
+
+Each of three validators writes 2.5 MB/s at peak, and by calculation about 10 MB/s at the target, with 4 MB/s more after a notice. At the target the default budget holds 4 minutes of deliveries.
