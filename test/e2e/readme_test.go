@@ -19,7 +19,8 @@ var (
 	consoleStep = regexp.MustCompile(`(?s)^([^\n]*(?:\n  [^\n]*)*)(.*)`)
 )
 
-// TestREADME types each of the README's console lines into a shell beside the demo, and expects what the README shows.
+// TestREADME types each console line of the README, and then of the page on setting up a cluster, into a shell beside
+// the demo. It expects what those pages show.
 func TestREADME(t *testing.T) {
 	dir := t.TempDir()
 	must(t, os.Symlink(meridiantest.Build(t), filepath.Join(dir, "bin")))
@@ -32,9 +33,11 @@ func TestREADME(t *testing.T) {
 	// By its first notice, the demo has blocks that can be rolled back.
 	start(t, shell("exec bin/meridian up")).says(t, "notice 1, rollback")
 
-	readme := strings.ReplaceAll(string(sure(os.ReadFile(moduleRoot+"/README.md"))), "127.0.0.", loopback.Subnet(t))
+	pages := string(sure(os.ReadFile(moduleRoot + "/README.md")))
+	pages += string(sure(os.ReadFile(moduleRoot + "/docs/deployment.md")))
+	pages = strings.ReplaceAll(pages, "127.0.0.", loopback.Subnet(t))
 	curls := 0
-	for _, block := range consoleBlock.FindAllStringSubmatch(readme, -1) {
+	for _, block := range consoleBlock.FindAllStringSubmatch(pages, -1) {
 		for _, step := range strings.Split(block[1], "\n$ ")[1:] {
 			parts := consoleStep.FindStringSubmatch(step)
 			line, want := parts[1], parts[2]
@@ -56,7 +59,7 @@ func TestREADME(t *testing.T) {
 			}
 		}
 	}
-	if all := strings.Count(readme, "curl "); curls == 0 || curls != all {
-		t.Errorf("%d of the README's %d curl lines were tested", curls, all)
+	if all := strings.Count(pages, "curl "); curls == 0 || curls != all {
+		t.Errorf("%d of the %d curl lines were tested", curls, all)
 	}
 }
