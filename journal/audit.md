@@ -47,7 +47,7 @@ Besides the doctored records, the audit itself was sabotaged, once each:
 | A check asks for half of the wait that is recorded | retry only when its time is up |
 | `tuning.block_allowance` of 5 s, with a liar beside a dead node | Nothing. Belay doubts such blocks at once, without that allowance, so only a doctored record has failed the rule of 1 s. |
 
-[The findings](../audit/README.md#findings) list what it then found in Belay. The worst, which ended every validator, came from an old scene that only the full audit played.
+[The findings](#findings) list what it then found in Belay. The worst, which ended every validator, came from an old scene that only the full audit played.
 A brief scene of that kind is now in the short one.
 
 ## Four seeds that failed
@@ -172,3 +172,19 @@ Dating it by its batch would let one sign serve them all. That is not built.
 
 A review had also seen three late cascades in 2,800 seeds, with a patch that holds records back, and had not kept them. Seeds 1 to 2,800 with that patch had two, which may or may not be among them.
 In one, two forged rivals named each other's height. In the other, a forged message named a chain that had posted 15 forged batches, and was still in dispute at the end.
+
+## Findings
+
+| | What the audit saw | Cause | Shown by |
+|---|---|---|---|
+| 1 | A settled, canonical log was answered `invalid`, and sound blocks that consumed it were refuted for ever. | An unposted block was confirmed only by its chain's node, which goes on serving it after settlement has taken a rival. | `-only "which are then consumed"` |
+| 2 | Logs that settlement had displaced, and their dependents, were still valid at cross-unsafe after 10 s. | The same. | The same. |
+| 3 | A chain was told to rebuild on a forged block. A second notice took that back. | A batch had a sound block under a forged one. The first displaced the published blocks, and the notice named the batch's last. | `-only "under a forged"` |
+| 4 | Every validator panicked, on the same record. | Nobody heard a chain while it rolled back, and its new blocks were posted and finalized. One record then both replaced blocks and finalized their rivals, and the log index was told of the replaced ones. | `-only "nobody can hear a source"` |
+| 5 | A finalized log was answered `invalid`, for a few milliseconds, to checks that had been waiting. | The same, where the replaced branch was long enough not to panic. | The same. |
+| 6 | A settled log was answered `invalid` by a validator that had just restarted, until the notice of the conflict. | Not known. While every validator was down, settlement had reorganized and taken other blocks. | Once in eight full audits, with `-seed 7` |
+| 7 | One check got retry after 258 ms, just after the link to one node of three was cut. | Inferred from that time: a check waited only 250 ms for a healthy node that was late. It now waits for a second. | Once in eight full audits, with `-seed 6 -voters 5` |
+
+[The journal](bugs-found.md#in-the-gate-by-the-audit) lists the later findings. The first five here are fixed, though the promises now allow the third. For the first two, such answers now need settlement's head too. The price is that while no validator can reach settlement, a
+forged message waits instead of being refuted, and after 8 s checks below cross-safe get retry. Neither needed a cut link to show:
+the first appeared in the milliseconds before a settlement block was read, and the second just after a quorum came back.

@@ -66,3 +66,14 @@ Small blocks are now checked up to 16 ahead, and one answer of the gate serves f
 The same rewind then took 2.2 to 5.6 s. On `peak`, the busiest chain catches up on 4 or 5 blocks in 1.3 to 2.3 s.
 
 The whole simulator, entry points included, took 3.3 and 3.9 cores in two runs of `peak`.
+
+## Details of the imitation
+
+- The anchors are dated at the launch, or across machines at the start, so timestamps have a gap after them. Until the start no chain makes a block, and its nodes may count as frozen until its first.
+  Settlement makes one at the start. Each chain posts its anchor in a batch of its own, for the sake of a cluster that `belay init` anchors one block lower.
+- A node hashes a block's receipts as it builds the block, and writes their JSON as it sends them, in about 0.3 µs a log. A stock geth takes about 7.
+- `eth_getTransactionReceipt` searches the newest million transactions, and like go-ethereum's it does not find one that was rolled back. A node that is behind does not serve newer blocks by hash either.
+- An ordinary message comes from an earlier timestamp. One of the same timestamp may come from a block that is already published.
+- On the warning of `belay_gate`, a sequencer holds its block for up to 1.5 s, and leaves out the messages in doubt, unless its chain is derived. It does not announce a rewind that it was told to make.
+- After a run, go-ethereum makes a random block again for the busiest chain, up to seven others, and settlement. The simulator borrows Belay's Keccak, so only that shows its hashes to be right.
+- With `--validator-cores` and 200,000 messages a second or more, the entry points get a third of the remaining cores to themselves.

@@ -30,6 +30,24 @@ func TestEveryBugThatWasFoundStillHasItsTest(t *testing.T) {
 	}
 }
 
+func TestEveryHardCaseStillHasItsTest(t *testing.T) {
+	root := os.DirFS("../..")
+	page, err := fs.ReadFile(root, "docs/cases.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	named := regexp.MustCompile("`(Test\\w+)`").FindAllStringSubmatch(string(page), -1)
+	if len(named) == 0 {
+		t.Fatal("docs/cases.md names no test")
+	}
+	tests := testsIn(t, root)
+	for _, name := range named {
+		if !slices.Contains(tests, name[1]) {
+			t.Errorf("docs/cases.md names %s, and there is no such test", name[1])
+		}
+	}
+}
+
 func testsIn(t *testing.T, root fs.FS) (names []string) {
 	declared := regexp.MustCompile(`(?m)^func (Test\w+)`)
 	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
