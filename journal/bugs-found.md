@@ -176,9 +176,9 @@ The tests are in `internal/raftlog` and its folders.
 | Settlement was never followed past a block whose receipts took a node over 5 s to begin sending. | Every try had the same timeout. A very busy machine showed it, not chaos. | `TestSettlementBlockThatIsSlowToServeIsReadInTheEnd` |
 | Every validator panicked, or else took a displaced block for final. The independent audit found it, not chaos. | The log index was told of final blocks from the state before the record, which had replaced them and finalized their rivals in one step. | `TestConflict_RivalsThatAreFinalizedAsTheyDisplaceBlocksAreTheOnesRemembered` |
 | A chain was told to rebuild on a forged block. The audit found this too. | A batch's sound first block displaced the published ones, and the notice named the batch's last. | `make audit AUDIT='-only "under a forged"'` |
-| A chain that showed a new fork of 500 blocks every 150 ms grew every validator by 6 MB a second. An independent review found it, not chaos. | Nothing bounded the blocks that were unposted or rolled back. | `TestAChainCannotFillMemoryWithBlocksThatItNeverPosts` |
+| A chain that showed a new fork of 500 blocks every 150 ms grew every validator by 6 MB a second. A separate model's review found it, not chaos. | Nothing bounded the blocks that were unposted or rolled back. | `TestAChainCannotFillMemoryWithBlocksThatItNeverPosts` |
 | Sound blocks were reported rolled back. The simulation found it, not chaos. | A batch had posted them, settlement dropped that batch, and nodes that had just frozen still showed the branch before. | `make simulate SEED=275 SEEDS=1` at 34f0d25; `TestANodeThatHasJustFrozenOnALeftBranchDoesNotUndoTheNewOne` |
-| One lying node of three, with a healthy one that trailed a quick rollback, had the new block rolled back. An independent review found it, not chaos. | A rival had to last only 50 ms, even on a node that had yet to see the block that it displaced. | `TestALiarAndATrailingNodeCannotBringBackADroppedBlock`, `TestANodeThatTrailsTwoRollbacksCannotUndoTheSecond` |
+| One lying node of three, with a healthy one that trailed a quick rollback, had the new block rolled back. A separate model's review found it, not chaos. | A rival had to last only 50 ms, even on a node that had yet to see the block that it displaced. | `TestALiarAndATrailingNodeCannotBringBackADroppedBlock`, `TestANodeThatTrailsTwoRollbacksCannotUndoTheSecond` |
 | A node below the settled head had unposted blocks rolled back, or made the validator panic. The same review. | Its 8 s were counted before a batch, and acted on after it. | `TestALowHeadShowsNoRollbackOnceSettlementHasPassedIt` |
 | A second unannounced rewind was not reported until the replicas froze or a rival came. The same review. | The replicas still held what the first had dropped, and that was taken for news. | `TestASecondRewindIsReportedWhileReplicasKeepWhatTheFirstDropped` |
 | A log was called invalid between its block's return and the record of that. The same review. | The word of the sequencer's node outweighed replicas that showed a new block on top. | `TestTheSequencersNodeAloneCannotDenyBlocksThatHaveReturned` |

@@ -5,7 +5,7 @@ The waits that are described here had bounds, and those are gone. [A later entry
 ## The problem
 
 At aadf8e7 Belay had fourteen ways to decide something for ever. Each gathered its own evidence, with its own timers, and the core could not tell
-which had run. Independent reviews found fifteen kinds of wrong answer, and about half were one of these paths lacking a guard that another had:
+which had run. Reviews by other models found fifteen kinds of wrong answer, and about half were one of these paths lacking a guard that another had:
 
 - A chain's new head was judged as a rollback of unposted blocks, which needs no word from settlement. An old batch was agreed first, and the core
   applied the same record as a conflict. The chain was told to leave 50 sound blocks for a batch that settlement had dropped.

@@ -140,7 +140,7 @@ In each of these the replies are the same in two worlds, until it is too late. E
 | is late to refute, as an unposted source has missed its block time | The nodes have frozen, and hide the log. | 2 |
 | acts on a batch that settlement has dropped, where its blocks take over 4 s (now 7 s) and its nodes are frozen | They are healthy, and the notice is due before their next block. | 3 |
 
-An independent review found that the third and fifth were at first drawn too widely, and hid seeds 1037 and 1443.
+A separate model's review found that the third and fifth were at first drawn too widely, and hid seeds 1037 and 1443.
 
 ### Mutants
 

@@ -1,7 +1,7 @@
 # Read, or unreached: no timer decides for ever
 
 [The gate](gate.md) gave each wait a bound, and acted when it ran out. So a slow node turned doubt into a notice, and a sound block became invalid for ever.
-Mending that seed by seed only halved the failures. Independent reviews found fifteen ways to a false notice and nine to a late one, and most had that one cause.
+Mending that seed by seed only halved the failures. Reviews by other models found fifteen ways to a false notice and nine to a late one, and most had that one cause.
 
 ## The rules
 
@@ -98,7 +98,7 @@ In the cases of [the table above](#where-belay-is-now-late) the retry lasts beyo
 **Formats and protocol.** The agreed log has a new record, `Announce`, and two new optional fields, `Fall.Abandon` and `Rewind.Basis`. Peers serve `/word` and `/loan/`.
 A cluster at baa0000 [moves by backup and restore](../docs/upgrading.md). A node of settlement that hangs is probed four times a second by each validator, each time on a new connection.
 
-## What an independent review found
+## What a separate model's review found
 
 It attacked these rules with real processes. The tests are in `test/stories/rollback_settlement_test.go` and `settlement_outages_timed_test.go`.
 

@@ -1,7 +1,7 @@
 # Tests that were replaced
 
 Since d5541dd the promises have changed, and the agreed log has left etcd. These tests asserted what is no longer true, or tested code that is gone.
-An independent review compared each with its replacement and with the promises. It made six stricter, which are marked *tightened*.
+A separate model's review compared each with its replacement and with the promises. It made six stricter, which are marked *tightened*.
 
 ## Since de916af3
 
@@ -57,7 +57,7 @@ The simulator may import Belay's Keccak, and its judge and the strict check may 
 ## Since baa0000
 
 Each file `journal/bugs/…` names the tests that its cure replaced. These went with [the gate's timers](read-or-unreached.md).
-An independent review compared each of them with its replacement and with the promises. What it made stricter is marked *tightened*.
+A separate model's review compared each of them with its replacement and with the promises. What it made stricter is marked *tightened*.
 [A last review](tests-reviewed.md#every-change-since-baa0000) made more of them stricter, and says why the rest cannot be. Three later changes to the core's model are [in their own file](bugs/e-the-cores-model-and-mutants.md#tests-that-were-replaced).
 
 | Old | New | Why |
@@ -116,7 +116,7 @@ A fourth review read the last changes, up to 4d09279. It did not run these tests
 |---|---|
 | Four stories [reboot their validator](bugs/c-restart.md#tests-that-were-replaced), where they killed it. | As strict. They assert the same, of a validator that knows as little as it did before there was a note of moves. None of them now tries an abandon, or a return, after a restart that keeps its note. |
 | The core's model [reprieves a block](bugs/a-silent-invalid.md). | It must still agree exactly, but it copies the core's rule, so it is no second opinion on that. The property of restores is one: nothing final may fall, and some history must have a reprieve. |
-| It [spares a consumer while its source's final headers are unread](bugs/b13-restore.md#what-an-independent-review-found). | It copies the core here too. That keeps a finalized block from falling, and is *weaker* on Containment: a consumer in a final batch stays spared, even if those headers then prove sound. That is a narrower case of B13-restore, which the marked test does not show. |
+| It [spares a consumer while its source's final headers are unread](bugs/b13-restore.md#what-a-separate-models-review-found). | It copies the core here too. That keeps a finalized block from falling, and is *weaker* on Containment: a consumer in a final batch stays spared, even if those headers then prove sound. That is a narrower case of B13-restore, which the marked test does not show. |
 | `finalizesWhatWasCrossSafe` leaves out a batch that stops at a reprieved block, those after it, and their consumers. | *Weaker* than the promises, by the open bug A-reprieve-waits. It changes nothing for a backup with no reprieve, and those blocks must still be finalized once the nodes return. Such histories are not counted, so no test fails if they grow commoner. |
 | `TestOnlyAnOperatorCanVouchForWhatSettlementsNodesHaveDropped` wants a refusal where it wanted anchors. | Stricter. It keeps both its other refusals, and wants the same anchors once the operator vouches for more. |
 | `TestAnnouncement_ABlockThatWasAnnouncedWhilePostedFallsAtItsFirstRival` and `TestAnnouncementCountsThoughItsBatchWasDroppedUnseen` | The first is *weaker* than the story that it replaces, and right: an announcement of posted blocks does nothing. It wants a fall, where that one took retry. The second has the old demand, from the acknowledgement on. So retry passes it, and it does not show that a notice comes. |

@@ -2,7 +2,7 @@
 
 The first two are from before baa0000, [the next](#every-change-since-baa0000) go up to de916af3, and [the last](#the-changes-since-de916af3) covers what has changed since. [The list of replaced tests](tests-replaced.md) has the verdicts in between.
 
-## An independent review
+## A separate model's review
 
 A model that made none of the changes read these, up to 36bcdee: the tests that were changed or deleted since aadf8e7, and the rules and allowances of the judge, the audit, the simulation,
 the gate's model and the core's properties. Not read: most of how the judge and the audit work out the truth, the core's model and scripts apart from their latest changes, and `spec/`.
@@ -55,7 +55,7 @@ What remains wider than the promises:
 ## Every change since baa0000
 
 A model that had made none of them read every line that was changed or removed between baa0000 and 400eac2 in a test, a judge, a model, a workload or `spec/`.
-They also held each test that was added meanwhile against its first version, and those of the independent reviews against the reviews' own.
+They also held each test that was added meanwhile against its first version, and those of the other models' reviews against the reviews' own.
 Of the scripts that plant defects they read only the changed lines, and of the strict check only its marks. No workload file has changed.
 
 **Every change is as strict, but for those in the last two tables.** The verdicts of [the list](tests-replaced.md#since-baa0000) stand.
@@ -178,7 +178,7 @@ A model that made none of these changes read:
 - all that changed since baa0000 in Meridian's judge, the audit, the simulation (but for its build), the gate's model, `spec/`, the workloads and the `Makefile`;
 - the strict check's old rules against their first version, and its new rules;
 - each change to an existing test since 23e13bd, and what was taken out of newer ones, commit by commit;
-- every test that is marked as an open bug, and the tests of the independent reviews against the reviews' own.
+- every test that is marked as an open bug, and the tests of the other models' reviews against the reviews' own.
 
 Not read: the core's model and the unit tests before 23e13bd, the helpers of the reviews' tests, the staging of most of the strict check's scenes and of Meridian's faults, and most tests that were only added.
 They ran only the tests that they changed, and nobody else has checked those changes.

@@ -11,7 +11,7 @@ A second entry still follows, agreed by the voters that are left. It shows on th
 
 **Cost.** The roster has an optional field. A leader that cannot hand over is not removed.
 
-## What an independent review found
+## What a separate model's review found
 
 An acknowledged write could be lost with one disk. Of three voters one lagged, so a halt was on the disks of the other two. One of those was removed, and the other lost its disk.
 The bootstrap no longer looked at the former voter, and went on from the log that lagged.

@@ -10,7 +10,7 @@ If that batch had been dropped already, it did the same to the next. That one ma
 
 **The test** is the script `restores/ignored-batch-stays-ignored`.
 
-## What an independent review found
+## What a separate model's review found
 
 The cure dropped too much. Once a chain has 8,192 hashes that settle nothing, one note stands for a run of its ignored batches. That note was dropped if the run began with such a batch, though a later one in it might have the block to be reprieved.
 A restored cluster would not have read that batch again, and could have shown a lower finalized head than another restore. Such a note is never cut down, so it is now kept.

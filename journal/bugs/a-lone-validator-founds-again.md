@@ -12,7 +12,7 @@ and says to put the folder back, to run `belay found` or to restore a backup. If
 
 **Cost.** A lone validator needs `belay found` after its folder is deleted on purpose, and before its first start if its configuration's folder is read-only.
 
-## What an independent review found
+## What a separate model's review found
 
 A lone validator may have been given more voters, while its file still lists none. It was told to restore or to run `belay found`, which would have made a second cluster that knew of no halt.
 It is now told first to list the other voters, and then rejoins them. `TestMember_ALoneValidatorThatWasGivenMoreVotersIsToldToRejoin` follows that advice.

@@ -23,7 +23,7 @@ We recorded 11,295 stretches of baa0000's model and of its property of restores,
 
 `TestAMoveFromBaa0000KeepsTheNoticesOfAClusterThatWasJustRestored` holds five such logs, and fails without any one of the first five rules. The sixth made no difference in those 1,750, and is there because the old code says so.
 
-## What an independent review found
+## What a separate model's review found
 
 The comparison was made again after other changes to the core, with stretches of baa0000's model and simulation, each from a checkpoint. Three rules gave other notices under old numbers.
 

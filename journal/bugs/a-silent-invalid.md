@@ -23,7 +23,7 @@ The other cure was a notice for each posted block that is skipped. It would only
 
 **Not covered.** A backup from before this cure may have dropped the batch. So may a chain's backlog, if the block is not the first of its batch and the chain has since posted 8,192 hashes that settle nothing.
 
-## What an independent review found
+## What a separate model's review found
 
 A reprieved block in a final batch stood, though its source's chain had posted nothing. No restore can have finalized it, and the backup had reported it invalid. Its reprieve now ends: see the script `restores/reprieved-block-with-a-source-that-was-never-final`.
 

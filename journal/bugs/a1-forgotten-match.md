@@ -14,6 +14,6 @@ In every fourth seed the simulation now has [small horizons](../simulation.md#sm
 
 **Cost.** One more reading of a block whose source became final while the index had no mark for it. No format changes.
 
-## What an independent review found
+## What a separate model's review found
 
 Nothing. With three voters, it had the sleeper wake behind a checkpoint, 2,600 final blocks later. The consumer of a source that was final was finalized, and that of one that was voided fell.

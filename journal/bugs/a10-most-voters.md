@@ -22,7 +22,7 @@ No lease would help, as the two would have to renew it with the third, and could
 **A proxy** that holds connections open for lost voters looks like a paused process, and `recover` and `restore` then refuse for as long as it does. They say to stop it, or to have it refuse them.
 `TestRestore_RecoverSaysWhatToDoAboutAProxyThatHoldsConnectionsOpen` shows that, and that it works.
 
-## What an independent review found
+## What a separate model's review found
 
 The moved voters were counted among those of the log's last entry. If that was a removal which was never agreed, two of three were taken for one of two, and the bootstrap did not wait.
 They are now counted in the agreed list too. `TestARemovalThatWasNeverAgreedHidesNoMajorityThatHasMoved` shows it.

@@ -13,7 +13,7 @@ Any majority has one of them, whose mark makes the asker catch up, and so drop t
 
 **Cost.** A reply uses a field that was empty. When a member joins, questions wait until their validator has applied that entry, as they do for any record.
 
-## What an independent review found
+## What a separate model's review found
 
 Two of three voters were paused, and started at new addresses on copies of their folders. With the third they began a new history, and acknowledged a halt. The first processes woke, and said valid.
 They heard the third voter, and ignored it, as a cluster with a leader gave way to nothing. Their streams could also take the place of their namesakes', and the third voter then left the later history to join them.

@@ -18,7 +18,7 @@ the script `restores/rivals-of-a-skipped-chain`, and the property of restores.
 **Cost.** Most restores that list a block now need a person, and take one block of that chain longer. A person can still answer wrongly. A checkpoint's chain has one more optional field.
 [Every restored chain is now uncompared at first](a-rivals-that-a-restore-missed.md), skipped or not.
 
-## What an independent review found
+## What a separate model's review found
 
 - **A second restore finalized the wrong rival.** A cluster that waited to be told which of two rivals fell had read both batches as final. Restoring its backup, or recovering it, ended that wait
   and finalized the first, before the chain was compared. Now nothing is finalized before the confirmation, and the model says so too. Tests: the script `restores/rivals-outlast-a-second-restore` and `TestRestore_ASecondRestoreFinalizesNeitherRivalBeforeItHasComparedThem`, which was seen to fail with the cure undone.

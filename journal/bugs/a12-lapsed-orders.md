@@ -22,7 +22,7 @@ Their scripted validators gave a notice of a rebuild while their gates owed none
 - In Meridian's sequencer, `tell` also makes the rebuild owed. `TestNoticeRewindsEvenPostedBlocksOnce` gives its second order after the first was obeyed, since the gate has one at a time,
   and waits for notice 2 where it counted two.
 
-An independent review found those tests weaker in one way. As the gate is also asked every second, they passed even if a notice prompted nothing.
+A separate model's review found those tests weaker in one way. As the gate is also asked every second, they passed even if a notice prompted nothing.
 `TestANoticeHasTheGateAskedAtOnce`, in the Go client and in Meridian, and its like in TypeScript, now fail then.
 
 `TestSettleOtherBlocks` panicked once on a busy machine, for a reason of its own: the tests' `read` could see a head, and not yet its block, which is in another file. It now reads the blocks again.

@@ -11,6 +11,6 @@ To keep a gone block's edges would have mended the first case and not the restor
 
 **Cost.** A hash of each such piece. Optional fields: `Piece` and `Follows` in a digest, and `Pieces` in a checkpoint's block.
 
-## What an independent review found
+## What a separate model's review found
 
 Nothing. It read how the pieces of several validators' digests can interleave. And it had a block of 70,000 edges on a circle leave and return for 15 s, with three voters. Neither block of the circle reached cross-unsafe.

@@ -11,5 +11,5 @@ where one sync often saves other files too, and it needs no root.
 
 **Cost.** A few dozen syncs in `init`. `make test` needs `strace`.
 
-**An independent review** found the same mistake in the memory file that `restore` and `recover` write beside the configuration, which keeps revoked names. Its folder is now synced too, and the same test shows it.
+**A separate model's review** found the same mistake in the memory file that `restore` and `recover` write beside the configuration, which keeps revoked names. Its folder is now synced too, and the same test shows it.
 Without `strace`, or where `ptrace` is forbidden, that test fails at once and says why.

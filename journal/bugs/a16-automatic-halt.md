@@ -11,7 +11,7 @@ They begin no halt by themselves, or new limits would halt the cluster for an in
 
 **Cost.** A checkpoint has an optional list of stamps, of about 8 bytes a notice. Rollbacks in a checkpoint of an earlier version, or from before a restore, are not counted.
 
-## What an independent review found
+## What a separate model's review found
 
 Nothing. Three voters kept their count through a checkpoint, the loss of each disk in turn, and a restart of all. They halted at the third rollback though all were killed just after it, and did not halt again after the resume.
 

@@ -15,7 +15,7 @@ The same mistake had a sibling. `auto_halt` compared a halt's number with a coun
 
 **Cost.** Halts have about ten digits. There is a new kind of record, and an optional field in the checkpoint. The peers' protocol has version 3, so all validators must change version together.
 
-## What an independent review found
+## What a separate model's review found
 
 `belay found` deleted both files. So a cluster that had lost every data folder, and was founded again, used its halts' and notices' numbers again. It now leaves the counts.
 `TestNotice_AClusterThatIsFoundedAgainUsesNoNumberAgain` shows it. `TestNotice_RestartsThatLoseNothingLeaveNoGap` shows that numbers leap no oftener than they must.

@@ -10,6 +10,6 @@
 
 **Cost.** None. A validator whose file does not name the chain still takes the operator's word.
 
-## What an independent review found
+## What a separate model's review found
 
 `supervisor_localUnsafe`, `_localSafe`, `_crossSafe` and `_finalized` still said "unknown chain". They now say retry, and the first test above has them too.

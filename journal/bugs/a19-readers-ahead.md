@@ -11,7 +11,7 @@
 
 **Cost.** A validator that merely fell behind a checkpoint, while every voter restarted, cannot tell that nothing was lost. It starts afresh too, which costs what a restart does.
 
-## What an independent review found
+## What a separate model's review found
 
 A reader's record that was still pending was sent into the new history, just before the reader found that its state was lost. The revisions that it was judged on may mean something else there.
 A record now waits until its validator has followed the log into the new generation. After a bootstrap that costs one tick.

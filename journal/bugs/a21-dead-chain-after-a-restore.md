@@ -46,7 +46,7 @@ Fingerprints of A1 on a surviving disk do not end the wait: they do not say what
 The two worlds do not cover one case. Blocks of one timestamp consume from each other, one of them needs the dead chain, and the backup had compared that but held none of them cross-unsafe.
 Each then waits for the other to be final. To take them back together would need their edges too, and a search for cycles. That is not built, and nothing wrong is said meanwhile.
 
-## What an independent review found
+## What a separate model's review found
 
 While one skipped chain waited for an operator, a void or a reorganization of settlement forgot every chain's links, though the others had caught up. So a voided block's consumers did not fall with it, and stood if the log reappeared.
 Links are now forgotten only if a chain that has yet to catch up loses a cross-safe block, and the model says so too. Test: the script `restores/skipped-chain-stops-no-other-cascade`.

@@ -16,7 +16,7 @@ The stories `TestAFolderOfAnEarlierVersionIsRefusedBeforeItIsTouched` and `TestA
 
 For the notices of a cluster that moves, see [A-move-notices](a-move-notices.md).
 
-## What an independent review found
+## What a separate model's review found
 
 It recorded what baa0000 agreed in seeds of its own simulation, and applied those records with this version. Of the first 60 logs, 6 came out differently.
 At baa0000 an abandoned chain's blocks fell as they lost their batch, and now that takes a record of its own. So they stayed, and most later records were refused as stale. The move lost falls, heads and an operator's readmit.

@@ -21,7 +21,7 @@ Validators have a new request between them, `GET /history/copying`.
 
 **What it does not cover.** Logs that had left every disk while the chain was alive, with no archive, and the loss of every disk at once: the archive still lacks the last 255 blocks or fewer.
 
-## What an independent review found
+## What a separate model's review found
 
 The logs could still be lost in four ways. The first three were seen with real processes.
 

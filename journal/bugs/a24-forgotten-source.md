@@ -11,6 +11,6 @@ so forgetting now happens once in 257 finalized blocks, and not at each step of 
 
 **Cost.** That search, whose time was not measured. Gone blocks are kept for up to 257 blocks longer, and those that a retired chain's gone blocks link to are kept for good. No format changes.
 
-## What an independent review found
+## What a separate model's review found
 
 Nothing. The consumer still fell when its own chain had rolled it back, and every disk had been replaced from a checkpoint before it returned in a batch.

@@ -17,7 +17,7 @@ The other tests of `provision/anchors_test.go` have the edge of what is read, an
 
 **Cost.** `init` and `chains add` always read the receipts of 2,000 settlement blocks or more, and each chain's headers for that time. So does a `restore` that adds a chain.
 
-## What an independent review found
+## What a separate model's review found
 
 **Mended.** Where the nodes had dropped their oldest blocks, the first batch that could be compared with them was believed, though the batches before it showed a gap. Now those must lead to it, or the command stops.
 `TestAGapIsFoundAmongBatchesThatAreOlderThanTheNodesHistory` shows it.

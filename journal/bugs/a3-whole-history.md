@@ -21,7 +21,7 @@ To judge A2 again would not help: a void needs no cause, and the nodes need not 
 **Cost.** Without `--trust-through`, both commands read the receipts of every settlement block since the chains began, and every header of each chain that has posted. A year of Ethereum is 2.6 million blocks, so expect hours; it has not been timed.
 A chain that has had cascades among its posted blocks needs a yes. No format changes.
 
-**What an independent review found.** With `--trust-through`, a chain's first batch after that block was believed. So a gap, a rival of a vouched block, or a false `finalized` tag was anchored, though the operator's word was true.
+**What a separate model's review found.** With `--trust-through`, a chain's first batch after that block was believed. So a gap, a rival of a vouched block, or a false `finalized` tag was anchored, though the operator's word was true.
 Each ledger now begins with its chain's last trusted batch (`provision/trusted.go`). If settlement's nodes have dropped that, the command stops until the operator vouches for the next one too.
 `TestWhatFollowsTheTrustedBatchesMustExtendThem` shows it. `TestOnlyAnOperatorCanVouchForWhatSettlementsNodesHaveDropped` now wants that refusal, where it wanted anchors.
 For a chain that has never posted, the search goes back to its genesis, or as far as the nodes serve.

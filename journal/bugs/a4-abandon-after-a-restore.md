@@ -15,7 +15,7 @@
 
 **Cost.** While a dead chain has posted blocks that nobody can read, only a void ends a wait for it. `belay void` warns that the block may have been final.
 
-## What an independent review found
+## What a separate model's review found
 
 A finalized block could still become invalid, with no abandon. After the restore, its source's node restarted on the backup's branch, which had fallen since. The block was linked to the same log there, and fell when settlement's batch displaced that branch.
 The gate now records nothing that a restored chain's nodes show until settlement, and that chain's batches, have been read. So digesting begins up to one block of settlement later. Test: `TestRestore_ANodeThatIsBackOnTheBackupsBranchFellsNoFinalizedBlock`.

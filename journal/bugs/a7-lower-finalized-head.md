@@ -19,6 +19,6 @@ The same mistake had siblings:
 
 **Cost.** Catching up takes up to one block of settlement longer. If settlement has nothing final, and its nodes say so in words that Belay does not know, it waits until something is.
 
-## What an independent review found
+## What a separate model's review found
 
 The audit had been made to accept a null finalized head after a restore. It does not hold such a record against that rule at all, so the exception was taken out again. The core's model says exactly when the head is null.

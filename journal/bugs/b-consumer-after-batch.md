@@ -1,7 +1,7 @@
 # B-consumer-after-batch: a rollback felled a consumer that came after its cause had ended
 
 **How it showed.** A chain left a block, its batch landed, and a consumer then drew on it. That consumer fell with the block, though it was sound.
-An independent review found the same if the chain had gone back to the block (B-consumer-after-return), and if the consumer was still unread when the rollback was agreed (B-undigested-consumer).
+A separate model's review found the same if the chain had gone back to the block (B-consumer-after-return), and if the consumer was still unread when the rollback was agreed (B-undigested-consumer).
 
 **Cause.** A rollback is true of a past moment, as nodes may trail by a second. Its record named every consumer up to when the nodes were asked. An announcement, and an abandoned chain's lost batch, had no bound at all.
 And a consumer whose digest came after the record fell at once, whenever it had come.

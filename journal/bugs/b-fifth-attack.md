@@ -1,6 +1,6 @@
 # What a fifth attack on the gate found
 
-An independent review put delays and cuts between real validators. [`harness_links_test.go`](../../test/stories/harness_links_test.go) lets any story do that.
+A separate model's review put delays and cuts between real validators. [`harness_links_test.go`](../../test/stories/harness_links_test.go) lets any story do that.
 The tests are in `test/stories/batch_seen_test.go` and `lowhead_rising_timed_test.go`. Delays are each way.
 
 Most findings have one cause: any validator may fell a block, so the one that knows least decides.

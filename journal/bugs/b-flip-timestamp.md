@@ -1,6 +1,6 @@
 # B-flip-timestamp: one validator's reading of a timestamp made a sound block invalid
 
-**How it showed.** An independent review saw that a block's timestamp in the agreed log comes from one reading. A story then flipped a bit of it on one voter, after the header's hash was checked.
+**How it showed.** A separate model's review saw that a block's timestamp in the agreed log comes from one reading. A story then flipped a bit of it on one voter, after the header's hash was checked.
 A sound consumer of that block became invalid for ever, whichever of three voters compared it. A node cannot cause this: a false timestamp does not give the block's hash.
 
 **Cause.** A message is refuted without its source's logs if an agreed timestamp rules it out: that of the block it names, of the chain's head, or of its finalized head. Only the consumer was then read again.

@@ -1,6 +1,6 @@
 # What a fourth attack on the gate found
 
-An independent review attacked the cures of [the second attack](b-second-attack.md), [a rollback's moment](b-consumer-after-batch.md) and [the note of moves](c-restart.md).
+A separate model's review attacked the cures of [the second attack](b-second-attack.md), [a rollback's moment](b-consumer-after-batch.md) and [the note of moves](c-restart.md).
 The tests are in `internal/verdict/fourth_attack_test.go`, `internal/ingest/digest/announced_test.go` and `test/stories/announcement_deadlines_timed_test.go`. All but the first two bugs were seen with real validators. 
 
 **One is open:** C-distant-low-head. The others were cured as the last column says, and their tests pass.

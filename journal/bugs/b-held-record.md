@@ -13,7 +13,7 @@ A lapse restarts no wait: a proof that still holds is given again at the next lo
 
 **Cost.** A new kind of record, at most one a second for a chain, and a new optional field in two records and in checkpoints.
 
-**A peer that fell silent unseen.** An independent review noted that validators which restart, or are paused, never see that happen, and so gave no lapse. A start or a pause of over 2 s now counts as such a loss.
+**A peer that fell silent unseen.** A separate model's review noted that validators which restart, or are paused, never see that happen, and so gave no lapse. A start or a pause of over 2 s now counts as such a loss.
 It costs one record for each chain that then builds nothing for 3 s. `TestARecordThatWasHeldUpIsRefusedOnceTheOtherValidatorsHaveRestarted` shows it.
 
 A record that lands in the second or two before the lapse is still true of a recent moment. It may name newer blocks, which is [B13-held-notice](b13-held-notice.md).

@@ -1,6 +1,6 @@
 # One validator's reading made a sound block invalid
 
-**How it showed.** An independent review of flaky tests found it. `TestDigest_AValidatorThatFlipsBitsFellsNoSoundBlock` [failed once](e-tests-that-failed-now-and-then.md), when every process stopped for 2.3 s.
+**How it showed.** A separate model's review of flaky tests found it. `TestDigest_AValidatorThatFlipsBitsFellsNoSoundBlock` [failed once](e-tests-that-failed-now-and-then.md), when every process stopped for 2.3 s.
 In that story one validator misreads every block in the same way. A sound block became invalid for ever.
 
 **Cause.** A refutation had its grounds read again, by the refuter and by a peer. But either reading was enough if the other did not come, so the faulty validator was the only witness when:

@@ -1,6 +1,6 @@
 # What a second attack on the gate found
 
-An independent review attacked the latest cures of [the gate's rules](../read-or-unreached.md), with real validators. Each bug below is mended, and has a test that failed before.
+A separate model's review attacked the latest cures of [the gate's rules](../read-or-unreached.md), with real validators. Each bug below is mended, and has a test that failed before.
 They are in `test/stories/announcement_binding_test.go`, `settlement_outages_timed_test.go` and `internal/verdict/returned_test.go`.
 
 | Bug | What showed | The cause | The cure |

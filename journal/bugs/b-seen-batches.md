@@ -1,6 +1,6 @@
 # What a check of the gate's tests and latest cures found
 
-An independent review read every test that [the gate's rules](../read-or-unreached.md) replaced, and attacked their six latest cures. It showed each finding in a unit test, and C-two-hops with real processes.
+A separate model's review read every test that [the gate's rules](../read-or-unreached.md) replaced, and attacked their six latest cures. It showed each finding in a unit test, and C-two-hops with real processes.
 
 ## Mended
 

@@ -17,5 +17,5 @@ may be misplaced. The model lacked that rule, and now has it. The script `settle
 
 ## A test that could not fail
 
-An independent review undid each of the digester's rules in turn, and those breakages are now in `scripts/guards.sh`. Every test noticed its own but `TestAnAnnouncementHoldsUpNoConsumerOfALowerBlock`.
+A separate model's review undid each of the digester's rules in turn, and those breakages are now in `scripts/guards.sh`. Every test noticed its own but `TestAnAnnouncementHoldsUpNoConsumerOfALowerBlock`.
 Its message had expired, so its block was decided by being refuted. The message is now sound, and the test demands that the block is matched.

@@ -35,7 +35,7 @@ A child that drew on no higher source block than a spared ancestor did is spared
 
 `rolled-back-consumer-may-have-been-final` is the second world for a block that returns. A checkpoint's blocks have one more optional field.
 
-## What an independent review found
+## What a separate model's review found
 
 A finalized block could fall. Its source's chain had posted a block whose header did not fit its place, and then the real ones. Until that header was read the real batch was ignored, so the source seemed never to have been final.
 A link now counts again only if the headers in its source's final batches have been read, or the consumer is in no final batch. Test: the script `restores/misplaced-batch-hides-a-final-source`.

@@ -18,7 +18,7 @@ and `TestBatch_OneNodesHeaderShowsThatABatchIsOffByOne`. `TestAConflictIsReporte
 **Cost.** A conflict whose header is withheld, even by one node while the others lack it, takes 7 s and not 2. A stream of misplaced batches takes 7 s and not 4. A validator that does not hear a chain reports no conflict of it
 unless it has the header.
 
-## What an independent review found
+## What a separate model's review found
 
 A chain has no block time, and its only node comes back empty and stays so. An off-by-one batch displaced a sound block after 7.2 s, as that time ran while the node was heard.
 But a node that is behind is not healthy, and the conflict's clock then stands still. So does the 7 s now (`TestBatch_NoFalseNoticeIfABatchIsOffByOneWhileItsChainsNodeStaysEmpty`).

@@ -19,7 +19,7 @@ With no sign of a return, a block still falls after 3 to 5 s. The promises deman
 **Cost.** A heartbeat's work has one more list, which is optional. Nodes that come back frozen on the new block that is awaited put the fall off by four block times, until they count as frozen.
 That is C-frozen-return, below.
 
-## What an independent review found
+## What a separate model's review found
 
 A validator that held a block, but had yet to mark it final, said that it lacked it. That takes a voter that was down while the block became final, and lasts until it has caught up.
 Five voters did not hit that moment in seven runs, but `TestLogsAreNotLostWhileAPeerHasYetToLearnThatTheyAreFinal` shows it. Such a reply now has a header, `Belay-Unsure`, and is no denial. The asker's own disk counts too.
@@ -34,7 +34,7 @@ The same holds for an archive that is down. `TestNoBlockWaitsForLostLogsWhileAVo
 An abandoned chain's nodes answer again, with a new block that another chain consumes. In one world the chain has returned, and the consumer is sound. In the other they are frozen, and it must fall within 10 s.
 Only their next block tells, so Belay is late if blocks take over 2 s. `TestAbandon_NoBlockWaitsForWhatAnAbandonedChainsFrozenNodeShows` is expected to fail.
 
-An independent review checked that. It holds where nobody saw the head come, and it may be over four block times old. No request tells its age, as no promise rests on a wall clock.
+A separate model's review checked that. It holds where nobody saw the head come, and it may be over four block times old. No request tells its age, as no promise rests on a wall clock.
 
 ### Tests that were replaced
 

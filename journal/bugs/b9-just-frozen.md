@@ -6,7 +6,7 @@
 
 **Cure.** Rule 6 of [the gate's rules](../read-or-unreached.md). A conflict waits for a block of settlement that comes a second after it was seen, unless the chain's own nodes show the posted block.
 
-A source that has rewound and built nothing was left open at first, as the wait for its next block might never end. An independent review showed that it does end: a head that stays low for 8 s is a rollback, "whatever the truth".
+A source that has rewound and built nothing was left open at first, as the wait for its next block might never end. A separate model's review showed that it does end: a head that stays low for 8 s is a rollback, "whatever the truth".
 So its late consumer falls once its nodes have moved, or have stayed low for that long. See `Finding.shown` in [`proof.go`](../../internal/verdict/proof.go).
 
 **Tests.** The tests named `TestTwoWorlds…`, and `TestNodesThatHaveJustRewoundRefuteNothingUntilTheyHaveStayedLow`.

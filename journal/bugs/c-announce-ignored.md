@@ -1,6 +1,6 @@
 # C-announce-ignored: an announcement is acknowledged, and does nothing (cured in part)
 
-The blocks then fall only once the nodes show the rollback. The argument was that a new announcement looks like a late copy of an old one. An independent review checked each case, and found the last two.
+The blocks then fall only once the nodes show the rollback. The argument was that a new announcement looks like a late copy of an old one. A separate model's review checked each case, and found the last two.
 
 | The announcement | Does the argument hold? |
 |---|---|

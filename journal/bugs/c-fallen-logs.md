@@ -28,7 +28,7 @@ Another chain then consumed that block's log. Checks said retry, but the consume
 And a new disk does not wait for the live blocks of a chain that is served. If every disk is replaced, and one of those is dropped and deleted, all before any validator has fetched it again, its logs are gone.
 In each case the consumer gets retry, and falls once the source builds or is abandoned.
 
-**A fallen block that has made room is not copied again (open, under C-unread-source).** An independent review saw that the walk does not look again at a block that it has once found on the disk.
+**A fallen block that has made room is not copied again (open, under C-unread-source).** A separate model's review saw that the walk does not look again at a block that it has once found on the disk.
 So a validator that has let it go still says that it lacks nothing, and can be made a voter. `TestAnIndexLacksAFallenBlockThatHasMadeRoom` shows that. It needs a full disk, and a chain that takes its share with what is not final.
 That was left as it is. To copy the block again would push out another, or itself, without end. To go on saying that it is lacking would let one chain's dropped blocks keep every new voter out.
 And validators with equal budgets let the same blocks go, so the loss comes from the share, and not from the walk.

@@ -4,7 +4,7 @@
 
 **The two worlds.** The node has died, the block counts as unposted, and a notice is due at 10 s. Or it is healthy, takes a second to reply, and has the batch.
 
-**Checked.** An independent review found that this accounts only for a hang that begins in the last moments before that request, and for about 0.2 s of the delay.
+**Checked.** A separate model's review found that this accounts only for a hang that begins in the last moments before that request, and for about 0.2 s of the delay.
 The rest is the half second for which settlement must stay unreached, which no promise demands, and the pace at which validators ask each other.
 
 It does not account for a rival that follows a low head in two steps. `rivalCameLate` looks only at the last step, so settlement gets the full 3 s, and the notice took 12.1 s.

@@ -1,6 +1,6 @@
 # Notices that the new waits hold up
 
-An independent review attacked the cures of the [fifth](b-fifth-attack.md) and [sixth](b-sixth-attack.md) attacks, with real validators. It looked for notices that those cures make late, or prevent.
+A separate model's review attacked the cures of the [fifth](b-fifth-attack.md) and [sixth](b-sixth-attack.md) attacks, with real validators. It looked for notices that those cures make late, or prevent.
 The tests are in `test/stories/batch_seen_test.go` and `announcement_deadlines_timed_test.go`.
 
 | Bug | The cause | The cure |

@@ -8,7 +8,7 @@
 | a rival of a block that only a dropped batch had | the chain is on the rival | they froze, and the chain followed the batch |
 | a branch that the chain had left | it has gone back | they came back from an old disk |
 
-**Checked.** An independent review agrees with each. To ask a node by hash for the block that it has left proves nothing, as nodes keep or drop such blocks as they like. Who had shown the block is recorded already, and is the same in both worlds.
+**Checked.** A separate model's review agrees with each. To ask a node by hash for the block that it has left proves nothing, as nodes keep or drop such blocks as they like. Who had shown the block is recorded already, and is the same in both worlds.
 
 The last row does not cover an old branch that is *lower* than the head which the node had shown. After 8 s that is a rollback whatever the truth. That case is [C-low-on-a-rival](b-second-attack.md).
 

@@ -4,7 +4,7 @@
 
 **The two worlds.** The batch stands, and a notice is due. Or settlement dropped it, and its nodes froze just before. A notice must be true of one moment after every block that it names, so it is false if any came after that.
 
-**Checked,** by an independent review.
+**Checked,** by a separate model's review.
 
 - It holds for a notice that names a block, or a consumer, which is newer than the batch's arrival less a second. A frozen node answers every request as a healthy one does, until the next block is due.
 - It holds after a restart, as nobody saw the batch arrive.

@@ -12,7 +12,7 @@ Each slice of a reply now pays for its own few hundred bytes too.
 **Cost.** A node that sends a reply without end is cut off by the timeout, and no longer after 4 GB. The other nodes are asked meanwhile, as before, and the first good reply ends it.
 Where a block needs a file, such a node can take a quarter of the free disk for that long.
 
-## What an independent review found
+## What a separate model's review found
 
 The bound did guard two things. Any node can have its reply put in a file, by making it too long for memory.
 

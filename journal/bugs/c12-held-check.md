@@ -10,6 +10,6 @@
 
 **Cost.** 24 bytes for each question.
 
-## What an independent review found
+## What a separate model's review found
 
 Nothing. One check was held among 199 that were in doubt, and whose waits ran out one after another. It was answered half a second after its source's block.

@@ -10,7 +10,7 @@
 
 **Cost.** While the store is slow, the nodes serve whole blocks' receipts, as they do while it is down.
 
-## What an independent review found
+## What a separate model's review found
 
 Only pages that had a place in the store's queue of 8,192 were asked for elsewhere. With 16,368 old messages the notice took 16 s. Those that are turned away are now asked for too, and it takes 6 s
 (`TestDigest_ASlowStoreDelaysNoForgeryBeyondItsQueue`, in `make attacks`).

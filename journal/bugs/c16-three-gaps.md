@@ -7,7 +7,7 @@
 **Why it stays.** Nothing is left that tells this from a node which never got the block, and "a node that is behind shows no rollback". Who has shown a block is recorded at once, so the gap is one append.
 A sequencer avoids it by announcing its rewinds.
 
-**Checked.** An independent review agrees. A reply that is lost with its only reader is the same as one that was never sent, so no record and no peer can help.
+**Checked.** A separate model's review agrees. A reply that is lost with its only reader is the same as one that was never sent, so no record and no peer can help.
 A note on that validator's disk would pass the test, which restarts it, and would do nothing while it stays dead.
 
 **Test.** `TestALowHeadIsReportedThoughOnlyAValidatorThatHasDiedSawItHigher`, expected to fail. The simulation's excuse `forgetshown` is this bug.

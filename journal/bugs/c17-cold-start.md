@@ -23,4 +23,4 @@ Nothing wrong is said meanwhile: `not-indexed` tells the client to ask another v
 
 **Tests.** `TestCheck_AValidatorThatIsReadyAnswersForOldMessages`, expected to fail. `TestCheck_SpareNodesThatHangKeepNoOldMessageFromBeingRead` passes.
 
-**Not traced.** An independent review also saw ten retries under that rule, nine of them within 32 ms of the moment at which a chain's nodes count as frozen.
+**Not traced.** A separate model's review also saw ten retries under that rule, nine of them within 32 ms of the moment at which a chain's nodes count as frozen.

@@ -13,6 +13,6 @@ From there the gate treats it like any other rival. The order names a block of t
 **Cost.** A validator must see the fork grow, which may take one block time after it starts. The chain is told again when it can no longer be seen to be on the block that it was told to leave:
 about once in 256 blocks. An optional field in a head, `Forked`. A fork at a height whose final block no validator, archive or node has any more is still taken for a node that is behind.
 
-## What an independent review found
+## What a separate model's review found
 
 Nothing. With three voters, the chain was told within 3 s when the final marks were only in the archive, when only a voter with a new disk heard the fork, and when the fork had one block.

@@ -15,6 +15,6 @@ The review had read of two more limits.
 
 **Cost.** Such a record is twice as long, with an optional field, `Further`. The core remembers up to 131,072 of a chain's blocks in this way, which is half the room that the chain has. Beyond that the old limit returns.
 
-## What an independent review found
+## What a separate model's review found
 
 Nothing. A chain was 7,000 blocks astray while all three voters restarted. A consumer of one of its last blocks then fell in 6 s, and the chain was followed once it obeyed.

@@ -14,6 +14,6 @@ a source that comes later is matched, and a forgery of another chain is proven. 
 
 `digest/borrow.go` is gone. It lent a block to the validator that heard settlement. The validator that has the block now has a peer ask settlement's nodes for it.
 
-## What an independent review found
+## What a separate model's review found
 
 Only a block's first forgery of each source was ever tried. If the nodes had pruned the block that it named, a second forgery was never proven. They now take turns (`TestForgeryFallsThoughAnEarlierOneOfTheSameSourceCannotBeProven`).

@@ -29,7 +29,7 @@ To keep every waiting message on disk would move the bound much further, and is 
 
 **Cost.** Such a block is fetched twice, and takes disk meanwhile. A reply of over 4 GB was [still not read](c-vast-receipts.md). Settlement's files have the same bound on the disk, which they lacked.
 
-## What an independent review found
+## What a separate model's review found
 
 A forgery was never proven if its block, or its source, took the node over 5 s to begin to serve, as a huge one may. A first reading waits longer after each failure, and a second did not.
 It now does (`TestForgeryFallsThoughItsSourceIsSlowToBeReadAgain`). With such a node the notice still takes over 10 s. The full queue was only read.

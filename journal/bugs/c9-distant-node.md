@@ -10,6 +10,6 @@
 
 **Cost.** The first poll of such a node fails, with a line in the log.
 
-## What an independent review found
+## What a separate model's review found
 
 Nothing. With every node 500, 650 or 900 ms away, a restarted validator finalized a new pair of blocks within 9 s.

@@ -1,6 +1,6 @@
 # D-false-declaration: a false declaration did not always bind its chain
 
-An independent review found it by [holding the core's model against the contract](../tests-reviewed.md#two-late-edits-to-the-cores-model).
+A separate model's review found it by [holding the core's model against the contract](../tests-reviewed.md#two-late-edits-to-the-cores-model).
 
 **How it showed.** "If a declared source falls before Belay has the block's digest or batch, the block is invalid, even if the declaration was false."
 A block that named a source which had fallen, or was about to, stood if it consumed nothing from it.

@@ -1,6 +1,6 @@
 # D-lost-declaration: an acknowledged declaration could be lost
 
-It was left open by the cure of [D-false-declaration](d-false-declaration.md), which an independent review found.
+It was left open by the cure of [D-false-declaration](d-false-declaration.md), which a separate model's review found.
 
 **How it showed.** A sequencer declared a link that its block did not have, and the call returned. The validator restarted, the source fell, and the block stood.
 

@@ -19,7 +19,7 @@ With 520,000 blocks in the tangle, a digest took 16 µs on average.
 **Cost.** In single runs on a busy machine, a block of `BenchmarkCore` took 37 µs against 32, and one with 100 edges to each source 340 against 236. The trie takes a few hundred bytes for each block that has edges and is not cross-unsafe.
 Where a block closes several cycles at once, the notice may name another of them as its ring. The same blocks fall. No format changes.
 
-## What an independent review found
+## What a separate model's review found
 
 Both searches are right. `TestTanglesThatFallReturnAndAreRestoredHaveWhatAPlainSearchFinds` adds rollbacks, returns, pieces, finality, checkpoints, restores and new chains. Once, 2,500 of its histories, with 12,000 cycles, were also held against the old searches.
 

@@ -8,6 +8,6 @@
 
 **Cost.** With `insecure_peers`, a validator that its peers know by another name needs that name in `listen.hosts`. Strangers' handshakes still take CPU time, as the threat model says.
 
-## What an independent review found
+## What a separate model's review found
 
 Nothing. With 2,500 silent strangers on each of two voters' peer ports, the third rejoined and a halt was agreed at once. The other two cures were only read.

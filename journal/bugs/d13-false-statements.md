@@ -1,6 +1,6 @@
 # D13: statements that were false
 
-An independent review listed twenty.
+A separate model's review listed twenty.
 
 | Statement | Made true by |
 |---|---|

@@ -11,7 +11,7 @@ An error after a change says how far it got, and is no longer a refusal.
 
 **Cost.** A dead voter's successor votes 3 s later. A former voter that goes on as a reader must be running, or removed, when a voter is added.
 
-## What an independent review found
+## What a separate model's review found
 
 Since the same command finishes a replacement, `members replace` took any former voter's name, even one replaced long ago. It then added a fourth voter, and reported success.
 Now it finishes one only while the number of voters is even, and otherwise refuses. `TestMember_AVoterThatWasReplacedCannotBeReplacedAgain` shows it.

@@ -14,6 +14,6 @@ The agreed log's engine and the read barrier do change in place, and run on thei
 
 **Cost.** One more metric and alert. A panic in one check fails all the checks of its request.
 
-## What an independent review found
+## What a separate model's review found
 
 Nothing. A validator got 85,000 random reads during four random histories, with zero and repeated hashes in batches, voids and abandons. No method panicked.

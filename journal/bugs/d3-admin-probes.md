@@ -11,6 +11,6 @@ And net/http answers `OPTIONS *` itself, reads the body, and then sleeps for 500
 
 **Cost.** None.
 
-## What an independent review found
+## What a separate model's review found
 
 Nothing. It held 60 connections open with each of ten kinds of unfinished, pipelined or malformed request. A probe and a halt each took 10 ms at most.

@@ -21,6 +21,6 @@ since its own disk may be old. So take a former voter out of the files.
 
 **Cost.** A reader's join may wait up to ten election timeouts behind a voter's. No format changes.
 
-## What an independent review found
+## What a separate model's review found
 
 A revocation that may have been agreed was called "refused", as other changes were in D14. Both now give the same error (`TestAChangeOfMembersThatMayHaveBeenMadeIsNotCalledRefused`).

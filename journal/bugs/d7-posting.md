@@ -13,6 +13,6 @@ and `TestBatch_VastBatchesOfSeveralChainsInOneBlockStopNoOtherChain`. The last i
 **Cost.** An honest chain of 2 s blocks meets the first bound after six days without finality. Its newer blocks are then retry until finality returns. A chain that meets the second stays there, unless finality
 passes its fallen blocks. To forget them instead would let an invalid block return. When several chains' batches are left on settlement, a block is read once for each. `init`, `restore` and `chains add` still read all chains' hashes at once.
 
-## What an independent review found
+## What a separate model's review found
 
 Nothing. A chain posted 120,000 hashes of junk while a voter was replaced, and its real batch was finalized a second later. The two large bounds were only read.

@@ -13,7 +13,7 @@
 **Cost.** Asking by hash for a posted block that no node serves reads that chain's final marks, in the caller's own share of the time. An unknown hash of a chain with no nodes is retry for ever. A ring's notice may have `via`,
 which validators of the last version do not give.
 
-## What an independent review found
+## What a separate model's review found
 
 A node that had lost its disk made a finalized block `unknown`, and its transactions too. A node's word that it lacks one now counts only if `agree` nodes have the finalized head,
 and otherwise the answer is retry (`TestReport_AFinalizedBlockIsNotCalledUnknownByANodeThatIsBehindIt`).

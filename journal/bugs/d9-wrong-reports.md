@@ -9,14 +9,14 @@
 
 **Cost.** `doctor` may take 13 s longer, and `init` 5 s.
 
-An independent review found a new false accusation. If a backup held a halt that was later resumed, the restored cluster said that every chain had ignored it, and advised stopping their sequencers.
+A separate model's review found a new false accusation. If a backup held a halt that was later resumed, the restored cluster said that every chain had ignored it, and advised stopping their sequencers.
 Such a halt now counts only from the restore, for the alert too. `TestDiagnosis_ARestoredClusterAccusesNoChainOfIgnoringAHaltThatMayHaveBeenOver` shows it.
 
 Following the guide to a restore found one more. The excuse ended at `belay chains confirm`, though the log then still has the backup's branches, until settlement has been read.
 If a chain had rolled back since the backup, `status` said that all its nodes "may have been broken into", and advised replacing them. A catching up of over 30 s would also page.
 The excuse now lasts until the nodes have borne out that chain's branch. Meanwhile `status` says that it cannot vouch for the heads. The cost: nodes that really are split are not called so until then,
 though `belay nodes` shows their heads. `TestDiagnosis_AClusterThatCatchesUpAfterARestoreDoesNotAccuseAChainsNodes` shows it.
-Of several nodes, the first to be polled was still accused for a moment, as it had differed for a second before the others had. That test was then given one node, which an independent review found.
+Of several nodes, the first to be polled was still accused for a moment, as it had differed for a second before the others had. That test was then given one node, which a separate model's review found.
 It has three again. Nodes are now excused once `agree` of them differ, however briefly (`TestAChainHasMovedOnBeforeItsSecondNodeIsCalledDissenting`, `TestTheFirstNodeToDifferIsExcusedOnlyIfItsChainHasMovedOn`).
 
 A rollback whose notice waited for settlement did the same, for as long as it waited. Its nodes are now excused meanwhile (`TestDiagnosis_ARollbackThatHasWaitedLongForSettlementAccusesNoNode`

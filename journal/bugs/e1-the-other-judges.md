@@ -1,6 +1,6 @@
 # E1, E3, E4: what the gate's model, Meridian's judge and the audit let pass
 
-An independent review found that each of them excused things that the promises do not. [The simulation has its own entry](e1-the-simulations-excuses.md).
+A separate model's review found that each of them excused things that the promises do not. [The simulation has its own entry](e1-the-simulations-excuses.md).
 
 The rule now is the same for all. A broken promise is put down to an open bug only if the history shows that bug's very cause, and no more lateness than it explains.
 It is then reported under the bug's name in the README, and is never counted as clean. Anything else fails.

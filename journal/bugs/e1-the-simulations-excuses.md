@@ -1,6 +1,6 @@
 # E1 and E2: the simulation's judge let pass what the promises do not
 
-**How it showed.** An independent review found some twenty allowances that the promises do not give, most added after a failing seed. And settlement's first node never trailed, so the commonest false notice hardly arose.
+**How it showed.** A separate model's review found some twenty allowances that the promises do not give, most added after a failing seed. And settlement's first node never trailed, so the commonest false notice hardly arose.
 Thirteen of them went with the gate's timers. Nine were left, and a run that used one counted as clean. Other open bugs simply failed about one seed in 500, so any change to Belay could fail CI's fixed seeds.
 
 **Cure.** The judge has no such allowance, and no flag that gives one. When it finds a promise broken, [`listed.go`](../../test/simulation/listed.go) asks whether the run shows the very cause of a known issue.

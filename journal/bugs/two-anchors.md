@@ -1,6 +1,6 @@
 # Two anchors for one chain, and the first won
 
-**How it showed.** An independent review. A chain can be given up in a restore, and added anew with another anchor. A validator that was down meanwhile, or whose machine goes back to an old image, still has the first one in its note.
+**How it showed.** A separate model's review. A chain can be given up in a restore, and added anew with another anchor. A validator that was down meanwhile, or whose machine goes back to an old image, still has the first one in its note.
 After a further restore, `chains add` took the anchor of whichever validator it asked first, and refused the right one. `belay restore` took that of its own files, and the peers then wrote it over their notes.
 From a lower anchor, history that was trusted is judged, and [finalized blocks can become invalid](anchor-after-a-restore.md).
 
