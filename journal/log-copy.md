@@ -22,7 +22,7 @@ Each validator wrote a whole backup under its own name whenever a notice, a halt
 **Every voter writes.** The leader alone would need a third of the requests. But followers would have to learn when its write was done, a failover would leave a hole, and a leader that cannot reach the store would copy nothing.
 Objects are named by their indexes, so one voter's tail continues another's, and stands in for one that is damaged.
 
-**Tails do not wait for a whole log.** The first design gave each writer a series that began with one. A large state would then have held the copy up for as long as its upload took.
+**Tails do not wait for a whole log,** except [briefly at a start](#the-first-whole-log-goes-before-the-first-tail). The first design gave each writer a series that began with one. A large state would then have held the copy up for as long as its upload took.
 
 **The count of notices is an object's name.** A validator that starts has not read its log, so it has no key. One listing gives the count. It is the one thing that is neither secret nor authenticated:
 a false count makes the numbers leap at a restart, which gives cursors an error and never a gap. Only sealed notices are counted, or an ordinary crash could make them leap. So the write cannot overlap the seal's round.
@@ -63,5 +63,19 @@ A writer's first tail has no entries, and its whole log follows. A restore passe
 writer had died before it agreed anything. But a halt just after a start is in the whole log alone. With that object missing, the restore
 took the copy from before the start, and lost the halt with no word. `TestRestoreOffersTheCopyBeforeOneThatCannotBeRead` met this once, when its halt came before the first tail.
 
-The guess is deleted. Any series without a sound whole log now makes the restore ask for a name. A voter that dies between its first tail and
-its whole log costs the operator that one question.
+The guess is deleted. Any series without a sound whole log now makes the restore ask for a name.
+
+## The first whole log goes before the first tail
+
+That left a moment at every start in which the store had a tail and no whole log. A restore or a takeover that read the store just then was refused, and
+told that the copy was damaged. If the voters died just then, every later restore was refused until it was given `--copy`. The refusal lost nothing itself, but it pointed to `--copy none`, which can.
+`TestRestore_AClusterThatWasTakenOverIsNoRivalThoughItWroteLast` met this once, and `TestARestoreFindsASoundCopyAtEachStepOfAStart` meets it every time.
+
+| Option | Result |
+|---|---|
+| The restore waits, and looks again. | Not built: it does nothing for voters that have died. |
+| A history's tails always wait for its whole log. | Not built: a store that refuses large objects would then get nothing, and a restore would take the earlier copy with no word. |
+| They wait for up to 5 s, which is what one write may take. | Kept. |
+
+The reply to a halt just after a start now waits its 80 ms for the whole log, which holds the halt. It used to wait for the empty tail, which does not.
+If every disk is lost while that first whole log is being written, and within those 5 s, a restore takes the copy from before the start. A slow write of any tail costs the same.

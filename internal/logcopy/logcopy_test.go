@@ -86,6 +86,9 @@ func (v *voter) writesWhole() *voter {
 	return v
 }
 
+// begins writes a history's first objects, as a running writer does.
+func (v *voter) begins() *voter { return v.writesTail().writesWhole().writesTail() }
+
 // finds demands that a restore is offered just the logs of some voters.
 func (v *voter) finds(want ...*voter) {
 	v.t.Helper()
@@ -110,7 +113,7 @@ func fileOf(t *testing.T, server *s3test.Server, suffix string) string {
 
 func TestATailHoldsOnlyNewEntriesAndNoObjectShowsASecret(t *testing.T) {
 	server := s3test.Start(t)
-	v := newVoter(t, server, 0, 1).agrees(2).writesTail().writesWhole().agrees(3).writesTail().writesTail()
+	v := newVoter(t, server, 0, 1).agrees(2).begins().agrees(3).writesTail().writesTail()
 	v.finds(v)
 	if tail := must(os.ReadFile(fileOf(t, server, "/3-6"))); len(tail) > 200 || len(server.LogCopy()) != 3 {
 		t.Errorf("the tail has %d bytes, and the files are %v", len(tail), server.LogCopy())
@@ -127,8 +130,8 @@ func TestATailHoldsOnlyNewEntriesAndNoObjectShowsASecret(t *testing.T) {
 
 func TestOneVotersObjectsStandInForAnothersThatAreDamaged(t *testing.T) {
 	server := s3test.Start(t)
-	v := newVoter(t, server, 0, 1).writesTail().writesWhole().agrees(2).writesTail().agrees(2).writesTail().agrees(2).writesTail()
-	newVoter(t, server, 0, 1).agrees(1).writesTail().writesWhole().agrees(4).writesTail()
+	v := newVoter(t, server, 0, 1).begins().agrees(2).writesTail().agrees(2).writesTail().agrees(2).writesTail()
+	newVoter(t, server, 0, 1).agrees(1).begins().agrees(4).writesTail()
 	swapped := must(os.ReadFile(fileOf(t, server, "/1-3")))
 	for _, name := range []string{"/0-2", "/3-5"} {
 		v.check(os.WriteFile(fileOf(t, server, name), swapped, 0o600))
@@ -145,11 +148,33 @@ func TestOneVotersObjectsStandInForAnothersThatAreDamaged(t *testing.T) {
 	}
 }
 
+// A restore may read the store between any two writes, and a voter may die there.
+func TestARestoreFindsASoundCopyAtEachStepOfAStart(t *testing.T) {
+	server := s3test.Start(t)
+	earlier := newVoter(t, server, 0, 1).agrees(1)
+	earlier.writesTail().finds()
+	earlier.writesWhole().finds(earlier)
+
+	v := newVoter(t, server, 0, 2, 1).agrees(2)
+	v.writesTail().finds(earlier)
+	v.agrees(1).writesTail().finds(earlier)
+	v.writesWhole().finds(v)
+	v.agrees(1).writesTail().finds(v)
+}
+
+func TestAWriterThatStopsAsItStartsLeavesAWholeLogAndATail(t *testing.T) {
+	server := s3test.Start(t)
+	v := newVoter(t, server, 0, 1).agrees(1)
+	v.check(v.copyLast(t.Context()))
+	v.finds(v)
+	fileOf(t, server, "/2-2")
+}
+
 // A halt that comes just after a start is in the whole log alone, as the first tail has no entries.
 func TestAMissingWholeLogIsNoticedThoughItsOnlyTailIsEmpty(t *testing.T) {
 	server := s3test.Start(t)
-	newVoter(t, server, 0, 1).agrees(1).writesTail().writesWhole()
-	v := newVoter(t, server, 0, 2, 1).agrees(3).writesTail().writesWhole()
+	newVoter(t, server, 0, 1).agrees(1).begins()
+	v := newVoter(t, server, 0, 2, 1).agrees(3).begins()
 	v.check(os.Remove(fileOf(t, server, "/0-4")))
 	found, err := v.store.Latest(t.Context(), key)
 	if unreadable, is := errors.AsType[*UnreadableError](err); !is || len(unreadable.Others) != 1 {
@@ -159,7 +184,7 @@ func TestAMissingWholeLogIsNoticedThoughItsOnlyTailIsEmpty(t *testing.T) {
 
 func TestOldCopiesAreDeletedButNoneOfAClusterThatMayStillNeedIt(t *testing.T) {
 	server := s3test.Start(t)
-	newVoter(t, server, 0, 1).agrees(1).writesTail().writesWhole()
+	newVoter(t, server, 0, 1).agrees(1).begins()
 	v, drill := newVoter(t, server, 0, 2, 1), newVoter(t, server, 7, 3, 2, 1)
 	for _, writer := range []*voter{v, drill} {
 		for range 5 {
@@ -172,7 +197,7 @@ func TestOldCopiesAreDeletedButNoneOfAClusterThatMayStillNeedIt(t *testing.T) {
 	v.finds(drill) // So far it looks like a real restore.
 	v.agrees(1).writesTail().finds(v, drill)
 
-	restored := newVoter(t, server, 8, 4, 2, 1).agrees(1).writesTail().writesWhole()
+	restored := newVoter(t, server, 8, 4, 2, 1).agrees(1).begins()
 	v.finds(restored)
 	v.agrees(1).writesTail().finds(v, restored)
 	v.check(restored.runs().TakeOver(t.Context()))
@@ -182,7 +207,7 @@ func TestOldCopiesAreDeletedButNoneOfAClusterThatMayStillNeedIt(t *testing.T) {
 func TestTheCopyGoesOnAfterAnOutage(t *testing.T) {
 	for _, missed := range []int{3, maxTailEntries + 1} {
 		server := s3test.Start(t)
-		v := newVoter(t, server, 0, 1).writesTail().writesWhole()
+		v := newVoter(t, server, 0, 1).begins()
 		server.Kill()
 		if err := v.agrees(missed).copyNews(t.Context()); err == nil {
 			t.Fatal("a write to a dead store has succeeded")
@@ -224,8 +249,10 @@ func TestANoticeWaitsOnlyAMomentForAStoreThatHangs(t *testing.T) {
 	hanging := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
 	t.Cleanup(hanging.Close)
 	server := s3test.Start(t)
+	v, shortest := newVoter(t, server, 0, 1).begins(), time.Hour
 	server.Archive.Endpoint = hanging.URL
-	v, shortest := newVoter(t, server, 0, 1).runs(), time.Hour
+	v.store = must(Open(&server.Archive, "test"))
+	v.agrees(1).runs()
 	for range 10 { // A busy machine may wake the test late.
 		began := time.Now()
 		v.Hurry(raftlog.Count{Latest: 1})
@@ -238,6 +265,7 @@ func TestANoticeWaitsOnlyAMomentForAStoreThatHangs(t *testing.T) {
 }
 
 func TestAWriterWhoseTailsHaveNoWholeLogIsFailing(t *testing.T) {
+	t.Parallel()
 	server := s3test.Start(t)
 	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(server.Archive.Endpoint)))
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -249,7 +277,13 @@ func TestAWriterWhoseTailsHaveNoWholeLogIsFailing(t *testing.T) {
 	}))
 	t.Cleanup(front.Close)
 	server.Archive.Endpoint = front.URL
-	eventually.Holds(t, "the writer is failing", newVoter(t, server, 0, 1).agrees(1).runs().Failing)
+	v := newVoter(t, server, 0, 1).agrees(1).runs()
+	eventually.Holds(t, "the writer is failing", v.Failing)
+	eventually.Holds(t, "a restore is told of the loss", func() bool {
+		_, err := v.store.Latest(t.Context(), key)
+		_, unreadable := errors.AsType[*UnreadableError](err)
+		return unreadable
+	})
 }
 
 func TestAListingGoesOnForAsLongAsItsPagesCome(t *testing.T) {

@@ -19,6 +19,8 @@ const (
 	maxWait = 80 * time.Millisecond
 	// A tail that cannot be written is given up at this many entries. A whole log then takes its place.
 	maxTailEntries = 20_000
+	// stopTimeout bounds the last copy, which a validator makes as it stops.
+	stopTimeout = time.Second
 )
 
 // Owner says whose log is copied.
@@ -57,6 +59,8 @@ type Writer struct {
 	// These belong to [Writer.copyTail]. The count and the bytes are of the tails since the last call for a whole log.
 	tail  extent
 	tails int
+	// firstTailDue is when this writer met the log's history. It is zero once a tail of that history is written.
+	firstTailDue time.Time
 }
 
 // news is the last notice or halt.
@@ -135,14 +139,21 @@ func (w *Writer) Run(ctx context.Context) {
 		sleep.Unless(ctx, tailPace-time.Since(began), hurried)
 	}
 	if workers.Wait(); !w.tailFails() {
-		last, cancel := context.WithTimeout(context.WithoutCancel(ctx), tailPace)
+		last, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
 		defer cancel()
-		err := w.copyNews(last)
-		if err == nil && !w.whole.Load().covers(w.wanted.Load()) {
-			_, err = w.copyWhole(last, listing{})
-		}
-		w.report(progress{err: err})
+		w.report(progress{err: w.copyLast(last)})
 	}
+}
+
+// copyLast does what the workers have left undone.
+func (w *Writer) copyLast(ctx context.Context) error {
+	if err := w.copyNews(ctx); err != nil || w.whole.Load().covers(w.wanted.Load()) {
+		return err
+	}
+	if _, err := w.copyWhole(ctx, listing{}); err != nil {
+		return err
+	}
+	return w.copyNews(ctx) // A first tail may have waited for that whole log.
 }
 
 func (w *Writer) report(p progress) {
@@ -179,8 +190,16 @@ func (w *Writer) copyTail(ctx context.Context, owner *Owner) error {
 		return nil
 	}
 	name := part{owner.Restore, tail.History.Name, tail.After(), tail.Index}
-	continues := name.history == w.tail.history && name.after == w.tail.index
-	if continues && len(tail.Records) == 0 {
+	if name.history != w.tail.history {
+		w.tail, w.tails, w.firstTailDue = extent{history: name.history, index: name.after}, 0, time.Now()
+		w.wanted.Store(extent{history: name.history, index: name.last})
+	}
+	isFirst, continues := !w.firstTailDue.IsZero(), name.after == w.tail.index
+	if isFirst && !w.firstTailMayGo(ctx) {
+		return nil
+	}
+	// The first tail is written even if it is empty, so that a restore notices if the whole log is lost.
+	if !isFirst && continues && len(tail.Records) == 0 {
 		return nil
 	}
 	if err := w.store.folderOf(owner.Key).writePart(ctx, name, tail); err != nil {
@@ -191,12 +210,27 @@ func (w *Writer) copyTail(ctx context.Context, owner *Owner) error {
 	}
 	w.tail = extent{name.history, name.last, w.tail.bytes + tail.Bytes()}
 	w.tails++
+	w.firstTailDue = time.Time{}
 	outgrown := w.tails >= tailsPerWhole || w.tail.bytes >= max(minBytesPerWhole, w.whole.Load().bytes)
 	if !continues || outgrown {
 		w.wanted.Store(w.tail)
 		w.tails, w.tail.bytes = 0, 0
 	}
 	return nil
+}
+
+// firstTailMayGo reports whether the history's whole log is in the store, or overdue. It waits a moment for that.
+//
+// A restore refuses tails that have no whole log, so the whole log goes first. If that takes longer than a write may,
+// the tails go anyway: they then tell a restore that the earlier copy lacks more than the last moments.
+func (w *Writer) firstTailMayGo(ctx context.Context) bool {
+	if time.Since(w.firstTailDue) > requestTimeout {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	_, err := w.whole.Await(ctx, func(whole extent) bool { return whole.history == w.tail.history })
+	return err == nil
 }
 
 func (f *folder) writePart(ctx context.Context, name part, c *raftlog.Copy) error {
