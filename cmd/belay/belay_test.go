@@ -17,13 +17,8 @@ import (
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/eventually"
+	"github.com/meridian-network/belay/test/loopback"
 )
-
-// ownHost is a loopback address that no other run of the tests is using, since init's ports are fixed.
-func ownHost(test int) string {
-	pid := os.Getpid()
-	return fmt.Sprintf("127.%d.%d.%d", 64+pid>>16&63+64*test, pid>>8&255, pid&255)
-}
 
 type network struct{ settlement, a, b *chain }
 
@@ -40,7 +35,7 @@ func (n network) shortFile(t *testing.T) string {
 	entry := func(c *chain) string {
 		return fmt.Sprintf("id: %s, rpc: %q, anchor: {hash: %v, timestamp: %d}", c.ID, c.endpoint.URL, c.genesis.Hash, c.genesis.Time)
 	}
-	host := ownHost(0)
+	host := loopback.Host(t)
 	text := fmt.Sprintf("listen: {rpc: %q, admin: %q, peer: %q}\nnetwork:\n  settlement: {%s, inbox: %v}\n  chains: [{%s}, {%s}]\n",
 		freeAddress(t, host), freeAddress(t, host), freeAddress(t, host), entry(n.settlement), chaintest.BatchInbox, entry(n.a), entry(n.b))
 	path := filepath.Join(t.TempDir(), "belay.yaml")
@@ -185,7 +180,7 @@ func TestInitAnchorsEveryChainBeforeTheEarliestLastFinalBlock(t *testing.T) {
 
 func TestInitGivesAClusterThatWorksOverTLS(t *testing.T) {
 	t.Parallel()
-	n, host := newNetwork(t), ownHost(1)
+	n, host := newNetwork(t), loopback.Host(t)
 	dir := filepath.Join(t.TempDir(), "cluster")
 	outcome{0, "is ready"}.of(t, n.initArgs(dir, "--voter", strings.Join([]string{host, host, host}, ","))...)
 	outcome{0, "belay serve"}.of(t, "init", "member", dir, "late-reader", host)

@@ -14,10 +14,10 @@ import (
 	"github.com/meridian-network/belay/internal/provision"
 	"github.com/meridian-network/belay/internal/validator"
 	"github.com/meridian-network/belay/test/eventually"
+	"github.com/meridian-network/belay/test/loopback"
 )
 
 // cluster is validators over TLS, as init lays them out, which a test starts and kills.
-// Their ports are fixed, so tests that have one do not run in parallel.
 type cluster struct {
 	t         *testing.T
 	dir, host string
@@ -26,7 +26,7 @@ type cluster struct {
 }
 
 func newCluster(t *testing.T, network config.Network, voters int) *cluster {
-	c := &cluster{t: t, dir: filepath.Join(t.TempDir(), "cluster"), host: ownHost(2), running: map[string]*process{}}
+	c := &cluster{t: t, dir: filepath.Join(t.TempDir(), "cluster"), host: loopback.Host(t), running: map[string]*process{}}
 	var members []provision.Member
 	for i := range voters {
 		c.voters = append(c.voters, fmt.Sprint("v", i))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/provision"
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/loopback"
 )
 
 // on returns a function that makes a command line for a configuration.
@@ -82,7 +83,7 @@ func (n network) leave(c *chain) (left, instead *chaintest.Block) {
 
 func TestEachCommandThatReadsHistoryAsksToVoidWhatAChainHasLeft(t *testing.T) {
 	n, late := newNetwork(t), newChain(t, 903)
-	c := &cluster{t: t, dir: filepath.Join(t.TempDir(), "cluster"), host: ownHost(2), running: map[string]*process{}}
+	c := &cluster{t: t, dir: filepath.Join(t.TempDir(), "cluster"), host: loopback.Host(t), running: map[string]*process{}}
 	const name = "validator-0"
 	with, file := on(provision.ConfigPath(c.dir, name)), filepath.Join(t.TempDir(), "backup")
 	// voids has a chain leave a block. A command must list that, and do nothing until the answer is yes.
@@ -130,7 +131,7 @@ func TestEachCommandThatReadsHistoryAsksToVoidWhatAChainHasLeft(t *testing.T) {
 // Both chains are final well above the block that A left, so its rival would be trusted history.
 func TestInitAndChainsAddAskAboutABlockThatWasLeftBelowTheAnchor(t *testing.T) {
 	n, late := newNetwork(t), newChain(t, 903)
-	c := &cluster{t: t, dir: filepath.Join(t.TempDir(), "cluster"), host: ownHost(2), running: map[string]*process{}}
+	c := &cluster{t: t, dir: filepath.Join(t.TempDir(), "cluster"), host: loopback.Host(t), running: map[string]*process{}}
 	const name = "validator-0"
 	with, listed := on(provision.ConfigPath(c.dir, name)), map[*chain]string{}
 	for _, by := range []*chain{n.a, late} {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/eventually"
 	"github.com/meridian-network/belay/test/proctest"
 )
 
@@ -67,12 +68,18 @@ func TestAfterACrashBesideADeadVoterStatusNamesTheWayOut(t *testing.T) {
 }
 
 // answering runs belay with a line on its standard input.
+// It runs it again only if belay refuses for want of settlement, as it rightly does just after the machine has stalled.
 func (o outcome) answering(t *testing.T, line string, args ...string) {
 	t.Helper()
-	p := prepare(nil, args...)
-	p.Stdin = strings.NewReader(line + "\n")
-	proctest.Start(t, p.Cmd, &p.said)
-	must(t, o.mismatchOf(p))
+	var mismatch error
+	eventually.Succeeds(t, func() error {
+		p := prepare(nil, args...)
+		p.Stdin = strings.NewReader(line + "\n")
+		proctest.Start(t, p.Cmd, &p.said)
+		mismatch = o.mismatchOf(p)
+		return expect(!strings.Contains(p.said.String(), "settlement is not heard"), "%v", mismatch)
+	})
+	must(t, mismatch)
 }
 
 func TestAnOperatorFindsADeadChainAndAbandonsIt(t *testing.T) {
@@ -88,7 +95,7 @@ func TestAnOperatorFindsADeadChainAndAbandonsIt(t *testing.T) {
 	n.b.consume(m)
 	n.b.Add()
 	outcome{0, "is cross-unsafe"}.eventuallyOf(t, with("why 902 2")...)
-	outcome{exitFailed, "is not silent"}.of(t, with("chains abandon 901 --reason dead")...)
+	outcome{exitFailed, "is not silent"}.eventuallyOf(t, with("chains abandon 901 --reason dead")...)
 	outcome{exitFailed, "hear"}.of(t, with("chains abandon 901 --reason dead --yes")...)
 
 	n.a.endpoint.Hold(chaintest.Everything)
