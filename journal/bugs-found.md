@@ -287,7 +287,7 @@ The tests are in [`batch_misplaced_test.go`](../test/stories/batch_misplaced_tes
 | A held rollback undid consumers that came after its chain had gone back (2451499, in the fourth campaign). | Every validator waited for its own record, so none recorded the return for which the core would have refused it. | `TestNewsIsReportedWhileARollbackIsHeldUp` |
 | A settled log was called invalid. | A liar and an honest node had different news, which counted as none. | `TestNewsThatDifferDoNotShowThatThereWereNoMoreBlocks` |
 | A canonical log was called invalid. | A voter whose clock had stood still vouched for a frozen node. | `TestNoWitnessRevivesANodeThatWasWatchedStandingStill` |
-| A log was valid 13 s after its rollback. | A paused validator timed a low head from its waking. | `TestADipThatBeganDuringAPauseMayHaveLastedForAllOfIt` |
+| A log was valid 13 s after its rollback. | A paused validator timed a low head from its waking. | `TestALowHeadThatBeganDuringAPauseMayHaveLastedForAllOfIt` |
 | A posted block was rolled back. | A voter that could not hear settlement overtook one that could. | `TestARollbackWaitsForSettlementWhileAnotherValidatorReachesIt` |
 | A conflict took blocks that were built after its batch was dropped. | They were agreed while its record was held up. | `TestNoBlockJoinsABranchThatABatchIsAboutToDisplace` |
 | A block stayed undigested for a minute after a partition. | Its fetch had been lost, and no other validator stepped in. | `TestDigest_AFetchThatWasLostInAPartitionIsRepeatedOnceItHeals` |
@@ -308,7 +308,7 @@ The tests are in [`batch_misplaced_test.go`](../test/stories/batch_misplaced_tes
 | A late consumer was not told (history 1487). | A replica kept a block that the sequencer had dropped before it was agreed, and that counted as new for good. | `TestAReplicaThatKeepsABlockWhichTheSequencerDroppedHoldsUpNoRefutation` |
 | A slow chain was sent back late (history 764, at d05f1d2). | It went back to a fallen rival and built on it at once, yet a further block was awaited as a sign of life. | `TestAChainThatBuildsOnAFallenRivalOfAPostedBlockIsSentBackInTime` |
 | One liar and one frozen node undid a block (history 5969, at 1c34208). | The frozen one had trailed, and got the older rival only after the others had left it. | `TestALiarAndANodeThatFrozeJustAfterItGotAnOlderRivalUndoNothing` |
-| A block was rolled back after a dip of 3 s (history 8684, at 815bfb1). | A validator that had been cut off went on with its count from the dip before, against another block of that height. | `TestTheTimeOfADipDoesNotCountAgainstABlockThatCameSince` |
+| A block was rolled back after a dip of 3 s (history 8684, at 815bfb1). | A validator that had been cut off went on with its count from the dip before, against another block of that height. | `TestTheTimeOfALowHeadDoesNotCountAgainstABlockThatCameSince` |
 | A forged batch was reported after 12 s (3762380 and 3810120 at 7a9c128). | Its conflict waited for settlement's next block, and its refutation for the one after. | `TestAPostedRivalCountsAsSeenFromWhenItsBatchWas` |
 | A posted block was rolled back (3491363 at 64d089e). | Every validator had read its batch, but that record was refused, and settlement was then cut off. The block fell as if nobody had seen it. | `TestABlockWhoseBatchHasBeenReadIsNotRolledBack` |
 | A chain was abandoned while settlement's node was frozen (seed 2470627, in the fourth campaign of [the journal](simulation.md#campaigns-and-the-cause-of-each-failure)). | A restarted validator took settlement for heard before it had seen it move. | `TestAbandon_NoChainIsAbandonedBeforeSettlementIsSeenToMove` |
@@ -323,7 +323,7 @@ The tests are in [`batch_misplaced_test.go`](../test/stories/batch_misplaced_tes
 | A low head was not reported after every validator had restarted. | Only the sequencer's node was remembered to have shown a block. | `TestALowHeadIsReportedOnlyIfEnoughNodesWereSeenToComeDown` |
 | After a restore, a lower finalized head was shown. | A cure above let a chain catch up before a batch that it rested on was taken whole. The core's model had been given the same wrong rule. | The simulation, once in 600 seeds; now the model too. |
 | A displaced block was valid for 15 s (3493829 at 64d089e). | There was no quorum, and settlement's node restarted behind. Its old head counted as a sign that it had no more. | `TestANodeThatComesBackBehindDoesNotShowThatThereWereNoMoreBlocks` |
-| A dropped block was valid again for 300 ms (5020999, in an aimed run). | Its sequencer ended a long dip with a rival, which the replicas had yet to get. | `TestADipGoesOnForAnswersUntilTheReplicasCanHaveTheRival` |
+| A dropped block was valid again for 300 ms (5020999, in an aimed run). | Its sequencer ended a long dip with a rival, which the replicas had yet to get. | `TestALowHeadGoesOnForAnswersUntilTheReplicasCanHaveTheRival` |
 | Fallen blocks never returned under a tip that changed every 40 ms (3481362 at 64d089e). | Their wait began again whenever two nodes showed different tips. | `TestBlocksReturnThoughTheNodesGetEachNewTipInTurn` |
 
 ## In Belay, by the model of the gate
@@ -338,7 +338,7 @@ The tests are in [`batch_misplaced_test.go`](../test/stories/batch_misplaced_tes
 | A block was rolled back that its chain had gone back to. | The nodes had frozen on a rival while the block was still posted, and counted once its batch was dropped. | `TestARivalFromBeforeABatchWasDroppedCountsOnlyIfItsNodeMoves` |
 | No rollback was reported while quick settlement was followed through a node that trailed. | The cure for a long outage took each of its blocks for a backlog. | `TestARollbackIsNotHeldUpByRecordsOfASettlementThatTrails` |
 | A low head was reported after 13 s. | It waited 5 s more for a settlement that only another voter heard. | `TestALowHeadIsReportedInTimeThoughOnlyAPeerHearsSettlement` |
-| A low head was never reported. | Replicas kept a block whose timestamp falls, to which the agreed head seemed about to rise. | `TestADipIsReportedThoughTheReplicasKeepABackdatedBlock` |
+| A low head was never reported. | Replicas kept a block whose timestamp falls, to which the agreed head seemed about to rise. | `TestALowHeadIsReportedThoughTheReplicasKeepABackdatedBlock` |
 | A log was valid 10 s after its sequencer dropped it. | Replicas that only caught up again counted as rising. | `TestAReplicaThatOnlyCatchesUpAgainLiftsNoDoubt` |
 | Cross-safe fell, though settlement posted the same batches again. | The reorganization was recorded only as far as a lagging node had it. | `TestAReorganizationIsNotRecordedOnlyAsFarAsANodeThatLagsHasIt`. It came back as C-reorg-in-part, and [was cured again](bugs/b-seen-batches.md). No block falls: `TestNoBlockFallsWhileAReorganizationIsRecordedInPart`. |
 | A held fall made a sound block invalid (3163485). | The block came after the fall's cause had been taken back. | The script `rollbacks/fall-overtaken-by-a-consumer` |

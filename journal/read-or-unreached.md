@@ -7,7 +7,7 @@ Mending that seed by seed only halved the failures. Reviews by other models foun
 
 1. **Blocks fall as unposted on one of two facts.** Either settlement was *read*: `agree` of its nodes were asked a second after the drop was seen, and the agreed log has all that they showed.
    Or it is *unreached*: every live validator says so, and none has read a batch of the block. Settlement that answers but is slow is neither. See [`unposted.go`](../internal/verdict/unposted.go).
-2. **A validator that does not hear a source has a peer ask for it.** The gate and the refutations use those replies. Checks never do. See [`loan.go`](../internal/verdict/loan.go).
+2. **A validator that does not hear a source has a peer ask for it.** The gate and the refutations use those replies. Checks never do. See [`relay.go`](../internal/verdict/relay.go).
 3. **What is proven stays proven,** until the block stands again. A low head counts for as long as some validator watched it without a break. See [`drops.go`](../internal/verdict/drops.go).
 4. **The core undoes nothing on part of the news.** An announcement, and an abandoned chain's lost batch, are doubts in the agreed state. They fall by rule 1, with a basis.
 5. **A rollback needs one header:** a rival that names the agreed parent. See [`walk.go`](../internal/ingest/watch/walk.go).

@@ -78,7 +78,7 @@ guard 'Timestamps: any refutes' safety/timestamps.go 'r.AgainstTime != 0' 'false
 guard 'Timestamps: an anchor is believed' safety/state.go 'AnchorUnread = t.rules >= Rules2' 'AnchorUnread = false' test/stories WrongInAnAnchor/too_low
 guard 'Timestamps: a digest goes by the copy' ingest/digest/block.go 'header.Time, err = d.provenTime' '_, err = d.provenTime' test/stories KnownOnlyFromItsBatchFells
 guard 'Timestamps: the index is believed' ingest/digest/timestamps.go '!g.byOldest' 'true' test/stories OldestIndexedBlockFells
-guard 'Timestamps: a peer lends no headers' ingest/watch/peers.go 'w.source.RawHeaders().Add(header)' '_ = header' internal/ingest/watch BorrowedHeaders
+guard 'Timestamps: a peer relays no headers' ingest/watch/peers.go 'w.source.RawHeaders().Add(header)' '_ = header' internal/ingest/watch RelayedHeaders
 
 # The archive, and old blocks.
 guard 'Archive: any table is believed' logindex/object.go 'sha256.Sum256(data) != digest' 'false' internal/logindex ClustersKey
@@ -148,7 +148,7 @@ guard 'Room: a refused block is waited for though it is listed' logindex/onlycop
 
 # Deciding a check.
 guard 'Support is reused for another state' check/support.go 's.state == state && ' '' internal/check .
-guard 'Invalid ignores settlement' verdict/proof.go 'f.Outcome == Found || settlement.IsRecorded(w)' 'true' internal/verdict .
+guard 'Invalid ignores settlement' verdict/proof.go 'found || settlement.IsRecorded(w)' 'true' internal/verdict .
 guard 'Table: a row serves another state' verdict/table.go ' || !kept.chain.Same(state.Chain(i))' '' internal/check TheTable
 guard 'Table: a block stands whatever the nodes say next' verdict/table.go 's.nodes != nodes || ' '' internal/check TheTable
 guard 'Table: a block stands for any time' verdict/table.go ' || arrived.After(s.until)' '' internal/check TheTable
@@ -165,30 +165,29 @@ guard "A check ignores its route's level" check/evidence.go 'max(q.MinLevel, e.d
 # The gate: asking again.
 guard 'Gate: replies from before the suspicion count' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 'now.Add(-MaxLag)' internal/verdict .
 guard 'Gate: replies of any age count' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 's.Due(late)' internal/verdict .
-guard 'Gate: new blocks are not asked for again' verdict/rule.go 'l.nodes.Agree == 1' 'l.nodes.Agree > 0' internal/verdict .
-guard 'Gate: new blocks are suspected afresh whenever a slow node is unheard' verdict/rule.go '!l.nodes.Stands(l.news.About, lastReplies)' 'true' internal/verdict .
-guard 'Gate: new blocks stay suspected after the nodes have left them' verdict/rule.go '!l.nodes.Stands(l.news.About, lastReplies)' 'false' internal/verdict .
-guard 'Gate: a block that is agreed already stays suspected' verdict/rule.go ' && (suspected.Number > base.Number || suspected == shown.Head())' '' internal/verdict .
-guard 'Gate: finality is suspected afresh whenever a slow node is unheard' verdict/rule.go 'through(time.Time{})' 'through(l.now.Add(-MaxLag))' internal/verdict .
-guard 'Gate: a low head is suspected afresh whenever a slow node is unheard' verdict/rule.go 'l.stayedBelow(lastReplies) != first' 'l.stayedBelow(Lately(l.now)) != first' internal/verdict .
-guard 'Gate: a chain is suspected of straying afresh whenever a slow node is unheard' verdict/astray.go $'Concurred(agreed, lastReplies)\n\tif !any {' \
-	$'Concurred(agreed, Lately(l.now))\n\tif !any {\n\t\tl.strays = nil' internal/verdict .
-guard 'Gate: finality is not asked for again' verdict/rule.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))' internal/verdict .
-guard 'Gate: an old word on finality counts' verdict/rule.go ' && !r.FinalityAsked.Before(since)' '' internal/verdict .
-guard 'Gate: a low head is not asked for again' verdict/rule.go 'l.ask(&l.Ask, &l.dipped, 0)' 'Lately(l.now)' internal/verdict .
-guard 'Gate: a rival is not asked for again' verdict/rule.go 'rivalFrom(l.ask(&l.Ask, &l.absent, l.rivalMustLast()), left)' 'rivalFrom(Lately(l.now), left)' internal/verdict .
-guard 'Gate: a rival need not last' verdict/rule.go '&l.absent, l.rivalMustLast())' '&l.absent, 0)' internal/verdict .
+guard 'Gate: new blocks are not asked for again' verdict/new_blocks.go 'l.nodes.Agree == 1' 'l.nodes.Agree > 0' internal/verdict .
+guard 'Gate: new blocks are suspected afresh whenever a slow node is unheard' verdict/new_blocks.go '!l.nodes.Stands(l.news.About, lastReplies)' 'true' internal/verdict .
+guard 'Gate: new blocks stay suspected after the nodes have left them' verdict/new_blocks.go '!l.nodes.Stands(l.news.About, lastReplies)' 'false' internal/verdict .
+guard 'Gate: a block that is agreed already stays suspected' verdict/new_blocks.go ' && (suspected.Number > base.Number || suspected == shown.Head())' '' internal/verdict .
+guard 'Gate: finality is suspected afresh whenever a slow node is unheard' verdict/rule_settlement.go 'through(time.Time{})' 'through(l.now.Add(-MaxLag))' internal/verdict .
+guard 'Gate: a low head is suspected afresh whenever a slow node is unheard' verdict/low_head.go 'l.stayedBelow(lastReplies) != first' 'l.stayedBelow(Lately(l.now)) != first' internal/verdict .
+guard 'Gate: a chain is suspected of straying afresh whenever a slow node is unheard' verdict/astray.go $'Concurred(agreed, lastReplies)\n\tif !concur {' $'Concurred(agreed, Lately(l.now))\n\tif !concur {\n\t\tl.strays = nil' internal/verdict .
+guard 'Gate: finality is not asked for again' verdict/rule_settlement.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))' internal/verdict .
+guard 'Gate: an old word on finality counts' verdict/rule_settlement.go ' && !r.FinalityAsked.Before(since)' '' internal/verdict .
+guard 'Gate: a low head is not asked for again' verdict/low_head.go 'l.ask(&l.Ask, &l.stayedLow, 0)' 'Lately(l.now)' internal/verdict .
+guard 'Gate: a rival is not asked for again' verdict/rival.go 'l.ask(&l.Ask, &l.replaced, l.rivalMustLast())' 'Lately(l.now)' internal/verdict .
+guard 'Gate: a rival need not last' verdict/rival.go '&l.replaced, l.rivalMustLast())' '&l.replaced, 0)' internal/verdict .
 
 # The gate: concurring twice.
 guard 'Gate: nodes need concur only once' verdict/gate.go 'n.Agree > 1' 'false' internal/verdict .
 guard 'Gate: the same replies concur twice' verdict/gate.go 'later(s.Since.Add(late), s.borneOut)' 's.Since.Add(late)' internal/verdict .
-guard 'Gate: once is enough for a rollback' verdict/drops.go ' && l.proven(&l.absent, l.nodes)' '' internal/verdict .
+guard 'Gate: once is enough for a rollback' verdict/drops.go ' && l.proven(&l.replaced, l.nodes)' '' internal/verdict .
 guard 'Gate: a restart resumes a wait however old' verdict/resume.go ' && !l.settlement.stoodStill(Age(w.Noted, l.now))' '' internal/verdict Restart
 guard 'Gate: a restart sends a chain back on frozen nodes' verdict/astray.go 'known.ForAnswer = true' 'known.ForAnswer = false' internal/verdict Restart
 guard 'Gate: a restart dates a move by no head' verdict/reading.go 'reply.Tip.Number > r.HeadBefore.Number' 'true' internal/verdict Restart
-guard 'Gate: once is enough for a displacement' verdict/astray.go ' || !l.proven(&l.displaced, l.nodes, l.settlement.Nodes)' '' internal/verdict .
+guard 'Gate: once is enough for a displacement' verdict/astray.go ' && l.proven(&l.displaced, l.nodes, l.settlement.Nodes)' '' internal/verdict .
 guard 'Gate: once is enough to send a chain back' verdict/astray.go ' && l.proven(&s.Suspicion, l.nodes, l.settlement.Nodes)' '' internal/verdict .
-guard 'Gate: once is enough for a reorganization' verdict/rule.go ' && l.proven(&l.absent, nodes)' '' internal/verdict .
+guard 'Gate: once is enough for a reorganization' verdict/rule_settlement.go ' && l.proven(&l.replaced, nodes)' '' internal/verdict .
 guard "Gate: once is enough for a chain's nodes" verdict/astray.go 'l.proven(&s.Suspicion, l.nodes, ' 'l.proven(&s.Suspicion, ' internal/verdict .
 guard "Gate: once is enough for settlement's nodes" verdict/astray.go '&s.Suspicion, l.nodes, l.settlement.Nodes)' '&s.Suspicion, l.nodes)' internal/verdict .
 guard "Gate: once is enough for a refutation, from its source's nodes" verdict/proof.go 's.Proven(now, nodes, settlement.Nodes)' 's.Proven(now, settlement.Nodes)' internal/verdict .
@@ -196,13 +195,13 @@ guard "Gate: once is enough for a refutation, from settlement's nodes" verdict/p
 guard 'Gate: once is enough for settlement to count as read' verdict/unposted.go 'settlement.Agree == 1 || ' 'true || ' internal/verdict .
 
 # The gate: asking late.
-guard 'Gate: a node that trails can undo a rollback' verdict/rule.go 'if held && !older {' 'if true {' internal/verdict .
+guard 'Gate: a node that trails can undo a rollback' verdict/rival.go 'if held && !older {' 'if true {' internal/verdict .
 guard 'Doubt: a sibling of the block to rebuild on is proof' verdict/doubt.go 'if head != rival ||' 'if true || head != rival ||' internal/verdict .
 guard 'Doubt: a chain is sent back from such a sibling' verdict/astray.go ' && !l.agreed.mayBeObeying(shown.Head(), rival)' '' internal/verdict .
 guard 'Doubt: an old branch is proof' verdict/doubt.go 'agreed.dropped(r.Tip) || ' '' internal/verdict .
 guard 'Doubt: an announced branch is proof' verdict/doubt.go 'return r.Has(a.First) &&' 'return false &&' internal/verdict .
-guard 'Doubt: either is proof as a low head' verdict/reading.go ' && !r.onlyCastsDoubt(agreed)' '' internal/verdict .
-guard 'Doubt: a low head after a break is proof' verdict/reading.go 'if d.rewound && ' 'if ' internal/verdict .
+guard 'Doubt: either is proof as a low head' verdict/low_head.go ' && !r.onlyCastsDoubt(agreed)' '' internal/verdict .
+guard 'Doubt: a low head after a break is proof' verdict/low_head.go 'if low.rewound && ' 'if ' internal/verdict .
 guard 'Agent: a sent block falls at once' verdict/agent.go ' || !word.Unsent(b.Number, c.TimeOf(b))' '' internal/verdict .
 guard 'Agent: its word may be older than the drop' verdict/agent.go 'later(since, now.Add(-MaxLag))' 'now.Add(-MaxLag)' internal/verdict .
 guard "Agent: the sequencer's node need not have left" verdict/agent.go 'left && !p.nodes' '(left || true) && !p.nodes' internal/verdict .
@@ -210,67 +209,67 @@ guard 'Agent: a batch that was read counts for nothing' verdict/agent.go ' || p.
 guard "Agent: the sequencer's node need not have the block compared" verdict/agent.go ' && own.Has(b)' '' internal/verdict .
 guard 'A consumer dates only from when it was agreed' ingest/digest/block.go 't.backdate()' '' test/stories OneNodeShowedBeforeTheNotice
 guard 'A doomed block that returns is reported live' query/block.go 'if q.State.ReturnsUnjudged(' 'if false && q.State.ReturnsUnjudged(' test/stories ThatReturnsIsNeverReportedLive
-guard 'Doubt: only the clocks show a break' verdict/reading.go ' || reply.Breaks != r.Breaks' '' internal/verdict .
+guard 'Doubt: only the clocks show a break' verdict/reading.go ' || r.Breaks != last.Breaks' '' internal/verdict .
 guard "Doubt: settlement's old branch is proof" verdict/doubt.go 'agreed.lacks(r.Tip) && ' 'false && ' internal/verdict .
-guard 'Doubt: a low head under an unread batch is proof' verdict/drops.go 'd.dip && l.agreed.chain.MayBeSettledAt' 'false && l.agreed.chain.MayBeSettledAt' internal/verdict .
-guard "Doubt: replicas vouch while the sequencer's node is unheard" verdict/nodes.go 'awaited || n.mayHaveRewoundUnheard(agreed, now)' 'awaited' internal/verdict .
+guard 'Doubt: a low head under an unread batch is proof' verdict/drops.go 'd.byLowHead && l.agreed.chain.MayBeSettledAt' 'false && l.agreed.chain.MayBeSettledAt' internal/verdict .
+guard "Doubt: replicas vouch while the sequencer's node is unheard" verdict/sequencer.go 'awaited || n.mayHaveRewoundUnheard(agreed, now)' 'awaited' internal/verdict .
 guard 'Doubt: replicas that trail a rebuild refute' verdict/proof.go 'if f.Block.Number > agreed.Live &&' 'if false &&' internal/verdict .
 guard 'Doubt: replicas that trail a rebuild make a log invalid' check/evidence.go 'return c.Owed() != nil &&' 'return false &&' test/stories ARebuiltBlocksLog
 guard 'Doubt: time ends the wait of a late consumer' verdict/proof.go 'if f.AfterNotice {' 'if false {' internal/verdict .
 guard 'Doubt: a node that says slow down is unreached' ingest/watch/exchange.go 'e.settlement().CountsAsReached(' 'e.settlement().Reaches(' test/stories WhileSettlementSaysSlowDown
 guard 'Doubt: a chain that says slow down is silent' ingest/watch/poller.go ' || p.throttled()' '' test/stories SaysSlowDownIsNotAbandoned
-guard 'Gate: fallen blocks are not asked for late' verdict/rule.go $'\t\tlate = MaxLag\n' $'\t\tlate = 0\n' internal/verdict .
+guard 'Gate: fallen blocks are not asked for late' verdict/new_blocks.go $'\t\tlate = MaxLag\n' $'\t\tlate = 0\n' internal/verdict .
 guard 'Gate: a batch displaces before settlement is asked late' verdict/astray.go 'l.ask(&l.AskSettlement, s, MaxLag)' 'l.ask(&l.AskSettlement, s, 0)' internal/verdict .
 guard 'Gate: a chain is sent back before it is asked late' verdict/astray.go 'l.ask(&l.Ask, &s.Suspicion, MaxLag)' 'l.ask(&l.Ask, &s.Suspicion, 0)' internal/verdict .
 guard 'Gate: a refutation does not ask late' verdict/proof.go 's.evidence(MaxLag, now)' 's.evidence(0, now)' internal/verdict .
 
 # The gate: a sign of life.
-guard 'Gate: no sign of life is ever needed' verdict/nodes.go 'w.MovedSince = since' '_ = since' internal/verdict .
-guard 'Gate: a node that has just frozen can undo a rollback' verdict/rule.go 'late = l.nodes.moving(late, l.absent.Since.Add(MaxLag))' '' internal/verdict .
+guard 'Gate: no sign of life is ever needed' verdict/frozen.go 'w.MovedSince = since' '_ = since' internal/verdict .
+guard 'Gate: a node that has just frozen can undo a rollback' verdict/rival.go 'late = l.nodes.moving(late, l.replaced.Since.Add(MaxLag))' '' internal/verdict .
 guard 'Gate: frozen nodes of settlement bear out a batch' verdict/astray.go 'l.settlementLive(&l.displaced)' 'l.ask(&l.AskSettlement, &l.displaced, MaxLag)' internal/verdict .
 guard 'Gate: any move of settlement is a sign of life' verdict/astray.go 's, MaxLag), s.Since.Add(MaxLag))' 's, MaxLag), s.Since.Add(-3600*MaxLag))' internal/verdict .
 guard 'Gate: frozen nodes of settlement send a chain back' verdict/astray.go 'l.settlementLive(&s.Suspicion)' 'l.ask(&l.AskSettlement, &s.Suspicion, MaxLag)' internal/verdict .
 guard 'Gate: a chain behind frozen nodes is sent back twice' verdict/astray.go 'agreed.dropped(latest.Head())' 'false' internal/verdict .
-guard 'Gate: nodes that stand on the block that was named send it back again' verdict/astray.go ' || agreed.Owed != nil && agreed.Owed.FirstReplaced == latest.Head()' '' internal/verdict .
-guard 'Gate: a chain behind frozen nodes is sent back though it has posted more' verdict/astray.go 's.About != s.settled.About {' 'false {' internal/verdict .
+guard 'Gate: nodes that stand on the block that was named send it back again' verdict/astray.go 'agreed.Owed != nil && agreed.Owed.FirstReplaced == latest.Head()' 'false' internal/verdict .
+guard 'Gate: a chain behind frozen nodes is sent back though it has posted more' verdict/astray.go 's.About != s.settled.About' 'false' internal/verdict .
 guard 'Gate: a move from before a further batch is a sign of life' verdict/astray.go 's.settled.Since.Add(MaxLag)' 's.Since.Add(MaxLag)' internal/verdict .
-guard 'Gate: a chain is sent back from a branch that is newer than the evidence' verdict/rule.go 'l.head(chain, astray.Branch)' 'l.head(chain, l.nodes.Readings[0].Branch)' internal/verdict .
+guard 'Gate: a chain is sent back from a branch that is newer than the evidence' verdict/astray.go 'l.head(astray.Branch)' 'l.head(l.nodes.Readings[0].Branch)' internal/verdict .
 guard 'Gate: a chain that keeps changing its rival is never sent back' verdict/astray.go 'l.strays[:min(1, len(l.strays))]' 'l.strays[:0]' internal/verdict .
-guard 'Gate: a chain is sent back from a rival that it has left' verdict/astray.go '(proven == nil || s.Has(latest.rival(agreed)))' 'proven == nil' internal/verdict .
-guard 'Gate: a fall begins the sending back again' verdict/astray.go 'if !any {' 'if false && any {' internal/verdict .
-guard 'Gate: blocks return under one that the sequencer dropped with them' verdict/rule.go 'w = l.nodes.moving(w, l.news.Since)' '' internal/verdict .
-guard 'Gate: blocks wait to return though no sequencer is marked' verdict/rule.go 'returning && l.nodes.Sequencer && ' 'returning && ' internal/verdict .
-guard 'Gate: blocks wait to return though the sequencer is on them' verdict/rule.go ' && l.agreed.Has(own.Tip)' ' && own != nil' internal/verdict .
+guard 'Gate: a chain is sent back from a rival that it has left' verdict/astray.go 'proven == nil || isPresent(s)' 'proven == nil' internal/verdict .
+guard 'Gate: a fall begins the sending back again' verdict/astray.go 'if !concur {' 'if false && concur {' internal/verdict .
+guard 'Gate: blocks return under one that the sequencer dropped with them' verdict/new_blocks.go 'w = l.nodes.moving(w, l.news.Since)' '' internal/verdict .
+guard 'Gate: blocks wait to return though no sequencer is marked' verdict/new_blocks.go 'returning && l.nodes.Sequencer && ' 'returning && ' internal/verdict .
+guard 'Gate: blocks wait to return though the sequencer is on them' verdict/new_blocks.go ' && l.agreed.Has(own.Tip)' ' && own != nil' internal/verdict .
 guard 'Gate: frozen nodes show a log absent' verdict/proof.go 'return nodes.Stands(f.Block.Block, moving)' 'return nodes.Stands(f.Block.Block, w)' internal/verdict .
 guard 'Gate: frozen nodes show a log absent from a posted block' verdict/proof.go 'nodes.Stands(b, moving(nodes))' 'nodes.Stands(b, w)' internal/verdict .
 guard 'Gate: frozen nodes of settlement keep a chain astray' verdict/proof.go 'agreed.astray() && !settled' 'agreed.astray() && false' internal/verdict .
-guard 'Gate: a node that had its rival first need not move' verdict/rule.go 'isTip).Before(first)' 'isTip).IsZero()' internal/verdict .
-guard 'Gate: frozen nodes undo a block that came only from a batch' verdict/rule.go ' || !l.agreed.shown(b.Number)' '' internal/verdict .
-guard 'Gate: a node on a head that has fallen need not move' verdict/rule.go ' || l.agreed.dropped(r.Tip)' '' internal/verdict .
+guard 'Gate: a node that had its rival first need not move' verdict/rival.go 'isTip).Before(first)' 'isTip).IsZero()' internal/verdict .
+guard 'Gate: frozen nodes undo a block that came only from a batch' verdict/rival.go '!l.agreed.shown(b.Number)' 'false' internal/verdict .
+guard 'Gate: a node on a head that has fallen need not move' verdict/rival.go ' || headHasFallen {' ' {' internal/verdict .
 guard 'Gate: frozen nodes show that a height is unbuilt' verdict/proof.go 'f.unbuilt(agreed, nodes, moving)' 'f.unbuilt(agreed, nodes, w)' internal/verdict .
 
 # The gate: the wait for settlement.
 guard 'Gate: a rival does not wait for settlement' verdict/drops.go 'l.mayFall(d) &&' '(l.unposted(&d.Suspicion) || !d.overdue) &&' internal/verdict .
 guard 'Gate: a low head does not wait for settlement' verdict/drops.go 'l.mayFall(d) &&' '(l.unposted(&d.Suspicion) || d.overdue) &&' internal/verdict .
-guard 'Gate: an announcement falls before a restored chain is read' verdict/drops.go ' || c.Stale()' '' internal/verdict .
-guard 'Gate: unreached settlement shows that announced blocks are posted' verdict/drops.go 'r.InPart = c.SeemsPosted(r)' 'r.InPart = false && c.SeemsPosted(r)' test/stories UnpostedPartOfAnAnnouncement
+guard 'Gate: an announcement falls before a restored chain is read' verdict/announced.go ' || c.Stale()' '' internal/verdict .
+guard 'Gate: unreached settlement shows that announced blocks are posted' verdict/announced.go 'r.InPart = c.SeemsPosted(r)' 'r.InPart = false && c.SeemsPosted(r)' test/stories UnpostedPartOfAnAnnouncement
 guard 'Index: logs expire by their own chain' logindex/expiry.go 'min(e.lowestInService(),' 'min(e.finalTimes[chain],' internal/logindex Expiry
-guard 'Gate: an announcement does not wait for settlement' verdict/drops.go '!l.unposted(&a.wait) || ' '' internal/verdict .
-guard "Gate: an abandoned chain's lost batch does not wait for settlement" verdict/drops.go ' || !l.unposted(&l.unsettled)' '' internal/verdict .
+guard 'Gate: an announcement does not wait for settlement' verdict/announced.go 'l.unposted(&a.wait) && ' '' internal/verdict .
+guard "Gate: an abandoned chain's lost batch does not wait for settlement" verdict/drops.go ' && l.unposted(&l.unsettled)' '' internal/verdict .
 guard 'Gate: settlement is asked at once' verdict/unposted.go 's.Due(MaxLag), now' 's.Due(0), now' internal/verdict .
-guard 'Gate: a rival from before a batch was dropped need not move' verdict/rule.go 'r.stay.shown.Before(l.lostBatch)' 'false' internal/verdict .
+guard 'Gate: a rival from before a batch was dropped need not move' verdict/rival.go 'r.stay.shown.Before(l.lostBatch)' 'false' internal/verdict .
 guard "Gate: settlement's unread headers are not waited for" verdict/unposted.go 'len(reading) >= agree || ' '' internal/verdict .
 guard 'Gate: a liar can feign a backlog' verdict/unposted.go 'if one.Has(head) {' 'if head == head {' internal/verdict .
-guard 'Gate: a rollback overtakes the settlement that a restore has yet to read' verdict/unposted.go 'settlement.Agreed.settlement.SettlementStale() || ' '' internal/verdict .
+guard 'Gate: a rollback overtakes the settlement that a restore has yet to read' verdict/unposted.go 'settlement.Agreed.settlement.SettlementStale()' 'false' internal/verdict .
 guard 'Gate: settlement is taken for silent though another voter hears it' verdict/unposted.go 'min(outage.Lasted, t.Unreached)' 'min(outage.Lasted, max(t.Unreached, time.Hour))' internal/verdict .
 guard "Gate: settlement's news is forgotten once its nodes have come back behind" verdict/unposted.go '!stay.behind && ' '' internal/verdict .
-guard 'Gate: frozen nodes of settlement count as read' verdict/unposted.go ' && !s.stoodStill(stay.level.Sub(stay.shown))' '' internal/verdict .
+guard 'Gate: frozen nodes of settlement count as read' verdict/unposted.go ' && !s.stoodStill(stay.keptUp.Sub(stay.shown))' '' internal/verdict .
 guard "Gate: one of settlement's nodes is enough for it to count as read" verdict/unposted.go 'count >= settlement.Agree' 'count >= 1' internal/verdict .
 guard 'Gate: one node of settlement holds up a rollback for ever' verdict/unposted.go 'count >= settlement.Agree' 'count >= len(read)' internal/verdict .
 guard "Gate: settlement's word counts however old it is" verdict/unposted.go 'now.Add(MaxLag-momentAge)' 'now.Add(-time.Hour)' internal/verdict .
-guard 'Gate: silent settlement is waited for for ever' verdict/unposted.go 'outage.counts() && outage.Lasted >= patience-s.outages' 'patience < 0' internal/verdict .
+guard 'Gate: silent settlement is waited for for ever' verdict/unposted.go 'outage.counts() && outage.Lasted >= mustLast-s.outages' 'mustLast < 0' internal/verdict .
 guard 'Gate: a pause counts as waiting for settlement' verdict/unposted.go 'if Age(l.listened.looked, now) > MaxLag {' 'if false {' internal/verdict .
-guard 'Gate: settlement counts as unreached at once' verdict/unposted.go 'outage.counts() && outage.Lasted >= patience-s.outages' 'outage.Lasted > 0*patience' internal/verdict .
+guard 'Gate: settlement counts as unreached at once' verdict/unposted.go 'outage.counts() && outage.Lasted >= mustLast-s.outages' 'outage.Lasted > 0*mustLast' internal/verdict .
 guard 'Gate: a validator that is cut off declares an outage' verdict/unposted.go 'listened[len(listened)-quorum]' 'listened[len(listened)-1]' internal/verdict .
 guard 'Gate: a batch that has been seen counts for nothing' verdict/unposted.go 'settlement.Seen != nil &&' 'false &&' internal/verdict .
 guard 'Gate: a node that trails far counts as healthy' verdict/unposted.go 'else if r.Asked.Sub(s.shown) > MaxLag' 'else if false' internal/verdict .
@@ -283,27 +282,27 @@ guard 'Gate: a consumer that was unread falls with an older rollback' ingest/dig
 guard 'Gate: new consumers put a fall off for ever' verdict/moment.go 'l.close(first)' '_ = first' internal/verdict .
 guard 'Gate: a block whose fall is due gets new links' ingest/digest/fallen.go 'm.open != nil &&' 'false &&' internal/ingest/digest FallIsDue
 guard 'Gate: a restart forgets when the nodes moved' verdict/reading.go 'later(r.Asked, r.MovedBefore)' 'r.Asked' test/stories KnowsWhenTheNodesLastMoved
-guard 'Gate: a reorganization is recorded as far as a node that lags has it' verdict/rule.go ' && !l.inPart()' '' internal/verdict .
-guard 'Gate: a peer whose clock stood still puts a low head off' verdict/loan.go 'earlier(at, d.whole)); d.since.Before(d.higher) {' 'at); d.since.Before(d.higher) { d.whole = at;' internal/verdict .
-guard 'Gate: a loan has replies from before its question' verdict/loan.go '!r.Asked.Before(since) && ' '' internal/verdict .
-guard "Gate: a peer's low head is added up across a break" verdict/loan.go ' && !d.since.After(asked)' '' internal/verdict .
-guard 'Gate: a batch need not still be posted' verdict/astray.go '!l.settlement.Stands(l.batchOf(posted), l.settlementLive(&l.displaced))' 'l.settlement.Stands(l.batchOf(posted), l.settlementLive(&l.displaced)) && false' internal/verdict .
-guard 'Gate: a refutation does not wait for settlement' verdict/proof.go ' || !f.Unposted && !settlement.IsRecorded(before)' ' || before.Now.IsZero()' internal/verdict .
+guard 'Gate: a reorganization is recorded as far as a node that lags has it' verdict/rule_settlement.go ' && !l.inPart()' '' internal/verdict .
+guard 'Gate: a peer whose clock stood still puts a low head off' verdict/low_head_peers.go $'earlier(at, low.whole))\n\tif low.since.Before(low.higher) {' 'at); if low.since.Before(low.higher) { low.whole = at' internal/verdict .
+guard 'Gate: a peer relays replies from before the question' verdict/relay.go '!r.Asked.Before(since) && ' '' internal/verdict .
+guard "Gate: a peer's low head is added up across a break" verdict/low_head_peers.go '!low.since.After(asked)' 'true' internal/verdict .
+guard 'Gate: a batch need not still be posted' verdict/astray.go 'stillPosted &&' '(stillPosted || true) &&' internal/verdict .
+guard 'Gate: a refutation does not wait for settlement' verdict/proof.go '!f.Unposted && !settlement.IsRecorded(before)' 'before.Now.IsZero()' internal/verdict .
 guard "Gate: a refutation waits for settlement's latest block" verdict/proof.go 'now.Add(MaxLag-momentAge)' 'now.Add(-MaxLag)' internal/verdict .
-guard 'Gate: a refutation does not wait for a conflict' verdict/proof.go 'c.InDoubt(max(b.Number, f.Unbuilt)) || c.Pending() || ' '' internal/verdict .
-guard 'Gate: an announced block refutes' verdict/proof.go 'c.InDoubt(max(b.Number, f.Unbuilt)) || ' '' internal/verdict .
+guard 'Gate: a refutation does not wait for a conflict' verdict/proof.go 'c.InDoubt(max(f.Block.Number, f.Unbuilt)) || c.Pending()' 'false' internal/verdict .
+guard 'Gate: an announced block refutes' verdict/proof.go 'c.InDoubt(max(f.Block.Number, f.Unbuilt)) || ' '' internal/verdict .
 guard 'Gate: a proof fells a consumer that came after settlement was read' verdict/rule.go 'earlier(left.knownAsOf(), left.unpostedAsOf)' 'left.knownAsOf()' internal/verdict .
 guard 'Gate: a consumer that comes during an outage holds its source up' verdict/unposted.go '!s.Outage.counts()' 'true' internal/verdict .
-guard 'Gate: distant settlement is never recorded' verdict/rule.go 'read.distant = true' '' internal/verdict .
+guard 'Gate: distant settlement is never recorded' verdict/rule_settlement.go 'read.distant = true' '' internal/verdict .
 guard 'Gate: one pause makes a node distant' verdict/reading.go 'next.distance = min(' 'next.distance = max(' internal/verdict .
 guard "Gate: a distant node's replies from before the suspicion count" verdict/nodes.go 'later(w.due, w.Now.Add(-MaxLag-readingTrips*r.distance))' 'w.Now.Add(-MaxLag - readingTrips*r.distance)' internal/verdict .
-guard 'Gate: nodes that contradict finality are waited for' verdict/unposted.go ' || r.Replaces(agreed.At(agreed.Final))' '' internal/verdict .
-guard 'Gate: a low head waits as long as a rival for an outage' verdict/unposted.go 'patience = 0' '' internal/verdict .
+guard 'Gate: nodes that contradict finality are waited for' verdict/unposted.go 'r.Replaces(agreed.At(agreed.Final))' 'false' internal/verdict .
+guard 'Gate: a low head waits as long as a rival for an outage' verdict/unposted.go 'mustLast = 0' '' internal/verdict .
 
 # The gate: batches that have been read, and consumers of announced blocks.
 guard 'Gate: a batch stays seen after the log has dropped it' ingest/watch/seen.go 'slices.ContainsFunc(b.unagreed, undone)' 'undone == nil' internal/ingest/watch .
 guard 'Gate: a batch stays seen after the log has replaced a block under it' ingest/watch/seen.go 'agreed.Revision > b.revision+1' 'false' internal/ingest/watch .
-guard 'Gate: a batch stays seen though a peer is shown a rival' ingest/watch/seen.go ' || b.replaced(*lent, b.shown)' ' || lent == nil' internal/ingest/watch .
+guard 'Gate: a batch stays seen though a peer is shown a rival' ingest/watch/seen.go ' || b.replaced(*relayed, b.shown)' ' || relayed == nil' internal/ingest/watch .
 guard "Gate: a reorganization's batch is not seen" ingest/watch/seen.go 'agreed.Revision > b.revision+1' 'agreed.Revision >= b.revision' internal/ingest/watch .
 guard 'Gate: a batch that was once dropped is not seen again' ingest/watch/seen.go '!state.SettlementDropped(in)' 'state != nil' internal/ingest/watch .
 guard 'Gate: a batch is forgotten once its nodes are behind' ingest/watch/seen.go 'slices.ContainsFunc(b.way, r.Replaces)' '!r.Has(b.in())' internal/ingest/watch .
@@ -320,15 +319,15 @@ guard 'Gate: a false declaration is never refuted' ingest/digest/declared.go 'if
 guard 'Gate: a link is declared to an announced block' safety/declaration.go ' && !source.announced(n)' '' internal/ingest/digest Announce
 
 # The gate: an absent log.
-guard 'Absent: a posted block refutes though settlement is silent' verdict/proof.go 'settled || settlement.HeadStands(w) && ' 'settled || ' internal/verdict .
+guard 'Absent: a posted block refutes though settlement is silent' verdict/proof.go 'settlement.HeadStands(w) && ' '' internal/verdict .
 guard 'Absent: a posted block refutes though its chain is off it' verdict/proof.go ' && nodes.Stands(b, moving(nodes))' '' internal/verdict .
 guard "Absent: settlement's next block is not enough" verdict/proof.go 'return settled || ' 'return ' internal/verdict .
 guard 'Absent: a posted block speaks for the height above it' verdict/proof.go 'f.Unbuilt == 0 && b.Number' 'b.Number' internal/verdict .
 guard 'Absent: nodes that never showed a block have come down from it' verdict/proof.go 'if c.OnlyPosted(f.Lost) {' 'if false {' internal/verdict .
 guard 'Absent: nodes that are behind their own rival refute' verdict/proof.go ' && !nodes.Concur(w, low)' ' && low != nil' internal/verdict .
-guard 'Answers: a rival after an outage ends no low head' verdict/reading.go 'if s.first || !s.moved.After(since) { //' 'if false { //' internal/verdict .
-guard 'Absent: a chain that stays low refutes nothing' verdict/proof.go '|| f.dipLasts(agreed, nodes, w)' '|| false' internal/verdict .
-guard 'Absent: a head that has just come down counts though it is frozen' verdict/proof.go ' && r.Asked.Sub(r.stay.shown) >= dipLasts' '' internal/verdict .
+guard 'Answers: a rival after an outage ends no low head' verdict/sequencer.go 'if mayBeThatOld { //' 'if false { //' internal/verdict .
+guard 'Absent: a chain that stays low refutes nothing' verdict/proof.go '|| f.stayedLow(agreed, nodes, w)' '|| false' internal/verdict .
+guard 'Absent: a head that has just come down counts though it is frozen' verdict/proof.go ' && r.Asked.Sub(r.stay.shown) >= lowHeadLasts' '' internal/verdict .
 guard 'Absent: a head that stays anywhere counts as low' verdict/proof.go 'f.rewound(r, agreed) && r.Asked' 'r.Asked' internal/verdict .
 guard 'Absent: a low head counts though the others have a new block' verdict/proof.go 'return !nodes.anyNew(agreed, w.Now) && ' 'return ' internal/verdict .
 guard "Absent: one low head is enough though none is the sequencer's" verdict/proof.go 'nodes.deciding(nodes.Agree)' 'nodes.deciding(1)' internal/verdict .
@@ -340,10 +339,10 @@ guard 'Absent: any rewound node counts though another has a new block' verdict/p
 guard "Absent: one replica's new block outweighs the sequencer" verdict/proof.go 'nodes.Sequencer || ' '' internal/verdict .
 guard 'Absent: a further low head begins the wait again' verdict/proof.go 'return lower || ' 'return lower && false || ' internal/verdict .
 guard 'Absent: a node on an invalid block shows nothing' verdict/proof.go 'f.Reason == api.ReasonInvalidBlock && r.Has(f.Lost)' 'false' internal/verdict .
-guard "Conflict: its fall is true of the present" verdict/rule.go 'held.Add(-MaxLag)' 'later(held, now)' internal/verdict KnownToHaveOutlastedIt
+guard 'Conflict: its fall is true of the present' verdict/rule.go 'held.Add(-MaxLag)' 'later(held, l.now)' internal/verdict KnownToHaveOutlastedIt
 guard "Conflict: its moment never advances" verdict/rule.go 'held.Add(-MaxLag)' 'held.Add(-time.Hour)' internal/verdict KnownToHaveOutlastedIt
 guard 'Abandon: a voter two hops away counts for nothing' ingest/watch/hearing.go 'Nearby: w.ReachedByPeer(now)' 'Nearby: false' test/stories TwoHopsAwayHearsIt
-guard 'Seen: what peers have read is not passed on' ingest/watch/exchange.go 'e.relayed.Load()' 'nil' test/stories PassesOnWhichBatches
+guard 'Seen: what peers have read is not passed on' ingest/watch/exchange.go 'e.peersRead.Load()' 'nil' test/stories PassesOnWhichBatches
 guard 'Outage: a peer with no quorum is waited for' ingest/watch/canvass.go 'case c.Health.PeerIsCutOff(p.addr):' 'case false:' test/stories TooFarAwayToHaveAQuorum
 guard 'Absent: a node that is astray shows nothing' verdict/proof.go 'agreed.astray() && r.Has(agreed.Owed.FirstReplaced)' 'false' internal/verdict .
 guard 'Absent: a node counts though it lacks a live block' verdict/proof.go 'case !r.Has(agreed.At(agreed.Live)):' 'case false:' internal/verdict .
@@ -364,27 +363,26 @@ guard 'Nodes: one is enough' verdict/nodes.go 'return count >= n.Agree' 'return 
 guard 'Nodes: the highest decides the head' verdict/nodes.go 'heights[len(heights)-n.Agree]' 'heights[len(heights)-1]' internal/verdict .
 guard 'Nodes: a frozen one is heard' verdict/nodes.go 'return !n.stoodStill(w.Now.Sub(n.moved(&r.stay)))' 'return true' internal/verdict .
 guard 'Nodes: a frozen one gives evidence' verdict/nodes.go 'return !n.stoodStill(r.Asked.Sub(r.stay.shown))' 'return true' internal/verdict .
-guard 'Nodes: one that is first seen is taken for lively' verdict/nodes.go 's.shown.Sub(s.moved) <= MaxLag' 'true' internal/verdict .
-guard 'Nodes: a lower head is a rollback at once' verdict/reading.go 'r.Asked.Sub(d.since) >= dipLasts' 'true' internal/verdict .
-guard 'Nodes: a head that rises still counts as low' verdict/reading.go 'tip <= last.Tip.Number && ' '' internal/verdict .
-guard 'Nodes: a pause counts towards a low head' verdict/reading.go 'gap-r.Answered.Sub(r.Asked) <= maxUnwatched' 'gap >= 0' internal/verdict .
-guard 'Nodes: one that never showed a block can roll it back' verdict/reading.go ' && r.hadShown(agreed, d.to+1)' '' internal/verdict .
-guard "Nodes: only one's own sight of the sequencer's head counts" verdict/reading.go 'agreed.chain.ShownBy(r.Node, number)' 'false' internal/verdict .
+guard 'Nodes: one that is first seen is taken for lively' verdict/frozen.go 's.shown.Sub(s.moved) <= MaxLag' 'true' internal/verdict .
+guard 'Nodes: a lower head is a rollback at once' verdict/low_head.go 'r.Asked.Sub(low.since) >= lowHeadLasts' 'true' internal/verdict .
+guard 'Nodes: a head that rises still counts as low' verdict/low_head.go 'tip <= last.Tip.Number && ' '' internal/verdict .
+guard 'Nodes: a pause counts towards a low head' verdict/low_head.go 'gap-r.Answered.Sub(r.Asked) <= maxUnwatched' 'gap >= 0' internal/verdict .
+guard 'Nodes: one that never showed a block can roll it back' verdict/low_head.go ' && r.hadShown(agreed, low.to+1)' '' internal/verdict .
+guard "Nodes: only one's own reading of the sequencer's head counts" verdict/reading.go 'agreed.chain.ShownBy(r.Node, number)' 'false' internal/verdict .
 guard 'Nodes: a block under a head that is not agreed was never shown' verdict/reading.go 'return max(peak, latest)' 'return max(0*peak, latest)' internal/verdict .
 guard 'Nodes: a head that was left before it was agreed was never shown' verdict/reading.go 'n <= high && at(n) == s.tip' 'false' internal/verdict .
-guard 'Nodes: every one is recorded as having shown a block' verdict/rule.go 'r.reached(shown.first, shown.Head().Number, shown.At)' 'shown.Head().Number' internal/verdict .
-guard 'Nodes: one that gets the agreed head late is not recorded' verdict/rule.go ' && !l.lateHolder(shown)' '' internal/verdict .
-guard 'Nodes: one that gets the agreed head is recorded again and again' verdict/rule.go ' && !c.ShownBy(r.Node, top)' ' && c == c' internal/verdict .
+guard 'Nodes: every one is recorded as having shown a block' verdict/new_blocks.go 'r.reached(shown.first, shown.Head().Number, shown.At)' 'shown.Head().Number' internal/verdict .
+guard 'Nodes: one that gets the agreed head late is not recorded' verdict/new_blocks.go ' || l.lateHolder(shown)' '' internal/verdict .
+guard 'Nodes: one that gets the agreed head is recorded again and again' verdict/new_blocks.go ' && !c.ShownBy(r.Node, top)' ' && c == c' internal/verdict .
 guard 'Nodes: one that showed a block long ago, and has left it, is not recorded' verdict/reading.go 'max(peak, latest)' 'max(0*peak, latest)' internal/verdict .
-guard "Nodes: a sequencer's that stays behind casts doubt while the replicas rise" verdict/nodes.go ' || n.roseTo(agreed, first, Lately(own.Asked), now)' '' internal/verdict .
-guard "Nodes: replicas that get a dropped block late keep it valid" verdict/nodes.go ' && !n.cameLate(agreed, r, now)' '' internal/verdict .
-guard 'Nodes: replicas that have long stood still count as rising' verdict/nodes.go ' && now.Sub(n.moved(&r.stay)) < dipLasts' '' internal/verdict .
-guard 'Nodes: replicas that have come down count as rising' verdict/nodes.go 'r.Tip.Number >= height && ' '' internal/verdict .
-guard 'Nodes: a freeze shows that there were no more blocks' verdict/nodes.go 'return n.stoodStill(w.Since.Sub(s.shown))' 'return false' internal/verdict .
-guard 'Nodes: an allowance is added to the time that a freeze takes to show' verdict/nodes.go 'w.ForAnswer && age >= SupportAllowance' 'false' internal/verdict .
-guard 'Nodes: a timestamp that falls keeps out the blocks before it' verdict/rule.go 'headers[k].Time < headers[k-1].Time' 'false' internal/verdict .
-guard "Nodes: one's word on finality is believed" verdict/rule.go 'min(l.agreed.Top, r.Finalized)' \
-	'min(l.agreed.Top, max(r.Finalized, l.nodes.Readings[0].Finalized))' internal/verdict .
+guard "Nodes: a sequencer's that stays behind casts doubt while the replicas rise" verdict/sequencer.go ' || n.roseTo(agreed, first, Lately(own.Asked), now)' '' internal/verdict .
+guard 'Nodes: replicas that get a dropped block late keep it valid' verdict/sequencer.go ' && !n.cameLate(agreed, r, now)' '' internal/verdict .
+guard 'Nodes: replicas that have long stood still count as rising' verdict/sequencer.go ' && now.Sub(n.moved(&r.stay)) < lowHeadLasts' '' internal/verdict .
+guard 'Nodes: replicas that have come down count as rising' verdict/sequencer.go 'r.Tip.Number >= height && ' '' internal/verdict .
+guard 'Nodes: a freeze shows that there were no more blocks' verdict/recorded.go 'return n.stoodStill(w.Since.Sub(s.shown))' 'return false' internal/verdict .
+guard 'Nodes: an allowance is added to the time that a freeze takes to show' verdict/recorded.go 'w.ForAnswer && age >= SupportAllowance' 'false' internal/verdict .
+guard 'Nodes: a timestamp that falls keeps out the blocks before it' verdict/new_blocks.go 'headers[k].Time < headers[k-1].Time' 'false' internal/verdict .
+guard "Nodes: one's word on finality is believed" verdict/rule_settlement.go 'min(l.agreed.Top, r.Finalized)' 'min(l.agreed.Top, max(r.Finalized, l.nodes.Readings[0].Finalized))' internal/verdict .
 
 # Second readings, and silence.
 guard 'Reading: a peer that hears no node waits for its nodes all the same' ingest/digest/witness.go 'd.ownReading(ctx, r, asker, func() {' 'd.ownReading(from.Context(), r, asker, func() {' internal/ingest/digest .

@@ -85,17 +85,16 @@ defect 'Notices are served unconfirmed' validator/read.go $'v.quorum.Read(ctx)\n
 	$'v.replica.Load(), error(nil)\n\t_ = err\n\treturn v.noticesIn('
 
 # The gate, with one of its steps left out.
-defect 'Nothing waits for a sign of life' verdict/nodes.go 'w.MovedSince = since' '_ = since'
+defect 'Nothing waits for a sign of life' verdict/frozen.go 'w.MovedSince = since' '_ = since'
 defect 'A rollback does not ask settlement' verdict/drops.go 'l.mayFall(d) && ' '' 'under a batch'
 defect 'A chain is sent back without asking settlement' verdict/astray.go 'l.settlement.HeadStands(l.settlementLive(&s.Suspicion)) && ' ''
-defect 'Finality is not asked for again' verdict/rule.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))' 'about finality'
+defect 'Finality is not asked for again' verdict/rule_settlement.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))' 'about finality'
 
 # Wrong answers and stalls that an earlier version had, put back.
-defect 'A node that restarts behind shows a rollback' verdict/reading.go $'d.rewound && r.hasLasted(d, agreed) && !r.onlyCastsDoubt(agreed) {\n\t\t\treturn d.to + 1, d.since.Add(dipLasts)' \
-	$'d.to >= agreed.Posted && d.to < agreed.Top && r.hadShown(agreed, d.to+1) {\n\t\t\treturn d.to + 1, d.since' 'restarts behind'
-defect 'A frozen node is heard' verdict/nodes.go 'return n.BlockTime > 0 && lasted >=' 'return false && lasted >=' 'nodes freeze|^rollback$'
+defect 'A node that restarts behind shows a rollback' verdict/low_head.go $'low.rewound && r.hasLasted(low, agreed) && !r.onlyCastsDoubt(agreed) {\n\t\t\treturn low.to + 1, low.since.Add(lowHeadLasts)' $'low.to >= agreed.Posted && low.to < agreed.Top && r.hadShown(agreed, low.to+1) {\n\t\t\treturn low.to + 1, low.since' 'restarts behind'
+defect 'A frozen node is heard' verdict/frozen.go 'return n.BlockTime > 0 && lasted >=' 'return false && lasted >=' 'nodes freeze|^rollback$'
 defect 'An abandon is one event' safety/abandon.go 't.chains[i].Abandoned != nil && t.upholdAbandon(i)' 't.chains[i].Abandoned != nil && t.before.chains[i].Abandoned == nil && t.upholdAbandon(i)' 'goes dark'
-defect 'An announcement does not ask settlement' verdict/drops.go '!l.unposted(&a.wait) || ' '' 'under a batch'
+defect 'An announcement does not ask settlement' verdict/announced.go 'l.unposted(&a.wait) && ' '' 'under a batch'
 defect 'A match with a forgotten block counts as final' ingest/digest/matching.go 'final != s.link.Hash ||' 'final != s.link.Hash && false ||' 'alone reads'
 defect "A peer's page is spoiled" logindex/peerpages.go 'return p, rest[len(data):]' 'p.entries[0]++; return p, rest[len(data):]' 'empty disk|^crash$'
 

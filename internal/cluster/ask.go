@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// A peer has briefPatience to answer, or peerPatience for as long as its heartbeats come.
-	briefPatience, peerPatience = 500 * time.Millisecond, 4 * time.Second
+	// A peer has briefTimeout to answer, or livePeerTimeout for as long as its heartbeats come.
+	briefTimeout, livePeerTimeout = 500 * time.Millisecond, 4 * time.Second
 	// alivePace is how often those are looked at meanwhile.
 	alivePace         = 50 * time.Millisecond
 	maxPeerReplyBytes = 64 << 20
@@ -36,11 +36,11 @@ func (a Asker) alive(peer string) bool { return slices.Contains(a.Health.Peers()
 
 // Ask reads the JSON that a peer serves at a path.
 func (a Asker) Ask(ctx context.Context, peer, path string, into any) error {
-	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	ctx, cancel := context.WithTimeout(ctx, livePeerTimeout)
 	defer cancel()
 	go func() {
 		defer cancel()
-		for ok := sleep.For(ctx, briefPatience); ok && a.alive(peer); {
+		for ok := sleep.For(ctx, briefTimeout); ok && a.alive(peer); {
 			ok = sleep.For(ctx, alivePace)
 		}
 	}()

@@ -159,7 +159,7 @@ func (h *history) comeBack() {
 	h.moveTo(rival)
 	h.held = append(h.held, h.observeChain(rival))
 	h.moveTo(tip)
-	h.sendTwice(h.observeLapse(tip.chain))
+	h.sendTwice(h.observeRetraction(tip.chain))
 	h.release()
 	h.release()
 }

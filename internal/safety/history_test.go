@@ -36,7 +36,7 @@ var mustOccur = []string{
 func heldRecords() (kinds []string) {
 	for _, record := range []safety.Record{
 		&safety.Head{}, &safety.Fall{}, &safety.SendBack{}, &safety.Digest{}, &safety.Refutation{}, &safety.Settlement{}, &safety.Postings{},
-		&safety.Misplaced{}, &safety.Abandon{}, &safety.Readmit{}, &safety.Void{}, &safety.Announce{}, &safety.Rewind{}, &safety.ConfirmChains{}, &safety.Lapse{},
+		&safety.Misplaced{}, &safety.Abandon{}, &safety.Readmit{}, &safety.Void{}, &safety.Announce{}, &safety.Rewind{}, &safety.ConfirmChains{}, &safety.Retraction{},
 	} {
 		kinds = append(kinds, heldRecord(record, true), heldRecord(record, false))
 	}

@@ -194,7 +194,7 @@ func (h *harness) observeLostBatch(first *block) observation {
 	m, chain := h.model, first.chain
 	abandoned, joins, settlement := m.chains[chain].abandoned, m.joins, m.upsets
 	notice, _ := h.state.Chain(chain).Abandonment()
-	return h.untilLapse(chain, observation{
+	return h.untilRetraction(chain, observation{
 		what:   fmt.Sprintf("%v has lost its batch", first),
 		record: &safety.Fall{Chain: uint32(chain), Settlement: h.state.Basis(chain).Settlement, First: first.ref(), Newest: h.state.Newest(), Abandon: notice},
 		stale: func() bool {

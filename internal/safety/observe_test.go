@@ -27,27 +27,27 @@ func (h *harness) judge(chain int) (outdated func() bool) {
 	return func() bool { return m.chains[chain].upsets != own || m.upsets != settlement }
 }
 
-// untilLapse returns an observation that the model also drops once a proof about its chain has lapsed.
-func (h *harness) untilLapse(chain int, o observation) observation {
-	m, lapses, stale := h.model, h.model.chains[chain].lapses, o.stale
+// untilRetraction returns an observation that the model also drops once a proof about its chain is retracted.
+func (h *harness) untilRetraction(chain int, o observation) observation {
+	m, retractions, stale := h.model, h.model.chains[chain].retractions, o.stale
 	switch r := o.record.(type) {
 	case *safety.Fall:
-		r.Lapses = h.state.Chain(chain).Lapses()
+		r.Retractions = h.state.Chain(chain).Retractions()
 	case *safety.SendBack:
-		r.Lapses = h.state.Chain(chain).Lapses()
+		r.Retractions = h.state.Chain(chain).Retractions()
 	}
-	o.stale = func() bool { return m.chains[chain].lapses != lapses || stale() }
+	o.stale = func() bool { return m.chains[chain].retractions != retractions || stale() }
 	return o
 }
 
-// observeLapse says that a chain is back on its blocks. Of several that are made in one state, only the first counts.
-func (h *harness) observeLapse(chain int) observation {
+// observeRetraction says that a chain is back on its blocks. Of several that are made in one state, only the first counts.
+func (h *harness) observeRetraction(chain int) observation {
 	m := h.model
-	return h.untilLapse(chain, observation{
-		what:   fmt.Sprintf("lapse of %c", 'A'+chain),
-		record: &safety.Lapse{Chain: uint32(chain), Count: h.state.Chain(chain).Lapses()},
+	return h.untilRetraction(chain, observation{
+		what:   fmt.Sprintf("retraction of %c", 'A'+chain),
+		record: &safety.Retraction{Chain: uint32(chain), Count: h.state.Chain(chain).Retractions()},
 		stale:  func() bool { return false },
-		event:  func() { m.chains[chain].lapses++ },
+		event:  func() { m.chains[chain].retractions++ },
 	})
 }
 
@@ -106,7 +106,7 @@ func (h *harness) observeHead(tip *block) observation {
 // observeRollback concludes that a chain has left its blocks from first up.
 func (h *harness) observeRollback(first *block) observation {
 	m, joins, settlement := h.model, h.model.joins, h.model.upsets
-	return h.untilLapse(first.chain, observation{
+	return h.untilRetraction(first.chain, observation{
 		what:   fmt.Sprintf("rollback from %v", first),
 		record: &safety.Fall{Chain: uint32(first.chain), Settlement: h.state.Basis(first.chain).Settlement, First: first.ref(), Newest: h.state.Newest()},
 		stale: func() bool {
@@ -123,7 +123,7 @@ func (h *harness) observeRollback(first *block) observation {
 func (h *harness) observeConflict(chain int) observation {
 	m, posted, settlement := h.model, h.model.chains[chain].conflict, h.model.upsets
 	first, joins := m.chains[chain].top.ancestor(m.settled(chain).number+1), m.joins
-	return h.untilLapse(chain, observation{
+	return h.untilRetraction(chain, observation{
 		what:   fmt.Sprintf("%v displaces %v", posted, first),
 		record: &safety.Fall{Chain: uint32(chain), Settlement: h.state.Basis(chain).Settlement, First: first.ref(), Posted: cmp.Or(posted, first).ref(), Newest: h.state.Newest()},
 		stale: func() bool {
@@ -139,7 +139,7 @@ func (h *harness) observeConflict(chain int) observation {
 func (h *harness) observeAstray(tip *block) observation {
 	m, settled, upset := h.model, h.model.settled(tip.chain), h.judge(tip.chain)
 	head, outdated := h.head(tip)
-	return h.untilLapse(tip.chain, observation{
+	return h.untilRetraction(tip.chain, observation{
 		what:   fmt.Sprintf("send back from %v to %v", tip, settled),
 		record: &safety.SendBack{Head: *head, Settlement: h.state.Basis(tip.chain).Settlement, RebuildOn: settled.ref()},
 		stale: func() bool {

@@ -92,7 +92,7 @@ func TestNodesThatHaveJustRewoundRefuteNothingUntilTheyHaveStayedLow(t *testing.
 		if s.nodes.BlockTime = quickBlockTime; s.refutes(heads) {
 			t.Errorf("a log that is %s is absent at once", name)
 		}
-		if s.show(dipLasts-3*MaxLag-4*tick, heads); s.refutes(heads) {
+		if s.show(lowHeadLasts-3*MaxLag-4*tick, heads); s.refutes(heads) {
 			t.Errorf("a log that is %s is absent a second before the low head has lasted", name)
 		}
 		if !s.refutes(heads) {
@@ -109,12 +109,12 @@ func TestAChainThatBuildsNothingRefutesOnceItHasStayedLowForAsLongAsARollbackTak
 		first, then [3]string
 		refutes     bool
 	}{
-		"the sequencer stays low":       {false, dipLasts, [3]string{"2", "4", "4"}, [3]string{"2", "4", "4"}, true},
-		"not for long enough":           {false, dipLasts / 2, [3]string{"2", "4", "4"}, [3]string{"2", "4", "4"}, false},
-		"it stays on the fallen blocks": {false, dipLasts, [3]string{"4", "4", "4"}, [3]string{"4", "4", "4"}, false},
-		"the replicas get a new block":  {false, dipLasts, [3]string{"2", "4", "4"}, [3]string{"2", "5", "5"}, false},
-		"two unmarked nodes stay low":   {true, dipLasts, [3]string{"2", "2", "4"}, [3]string{"2", "2", "4"}, true},
-		"only one does":                 {true, dipLasts, [3]string{"2", "4", "4"}, [3]string{"2", "4", "4"}, false},
+		"the sequencer stays low":       {false, lowHeadLasts, [3]string{"2", "4", "4"}, [3]string{"2", "4", "4"}, true},
+		"not for long enough":           {false, lowHeadLasts / 2, [3]string{"2", "4", "4"}, [3]string{"2", "4", "4"}, false},
+		"it stays on the fallen blocks": {false, lowHeadLasts, [3]string{"4", "4", "4"}, [3]string{"4", "4", "4"}, false},
+		"the replicas get a new block":  {false, lowHeadLasts, [3]string{"2", "4", "4"}, [3]string{"2", "5", "5"}, false},
+		"two unmarked nodes stay low":   {true, lowHeadLasts, [3]string{"2", "2", "4"}, [3]string{"2", "2", "4"}, true},
+		"only one does":                 {true, lowHeadLasts, [3]string{"2", "4", "4"}, [3]string{"2", "4", "4"}, false},
 	} {
 		s := newFallenScene(t, (*fallenScene).rollBack)
 		s.nodes.BlockTime, s.nodes.Sequencer = time.Second, !c.unmarked
@@ -140,7 +140,7 @@ func TestANodeThatStaysBelowABlockRefutesOnlyIfThatWasEverShown(t *testing.T) {
 		s.reorganize()
 		s.apply(&safety.Fall{Settlement: s.state.Basis(0).Settlement, First: lost.Block(), Newest: s.state.Newest()})
 		s.nodes.BlockTime = modelBlockTime
-		s.shows(s.blocks[2], dipLasts+MaxLag)
+		s.shows(s.blocks[2], lowHeadLasts+MaxLag)
 		f, w := Finding{Outcome: Absent, Lost: lost.Block(), Unbuilt: lost.Number}, Lately(s.now)
 		if f.shown(s.state.Chain(0), &s.nodes, w, s.nodes.moving(w, s.now)) != shown {
 			t.Errorf("that it refutes should be %v", shown)
@@ -156,7 +156,7 @@ func TestANodeThatNeverShowedAFallenBlockDoesNotRefuteByStayingLow(t *testing.T)
 	s.apply(&safety.Digest{Block: unseen.Block(), Parent: unseen.Parent, Time: unseen.Time})
 	s.reorganize()
 	s.apply(&safety.Fall{Settlement: s.state.Basis(0).Settlement, First: unseen.Block(), Newest: s.state.Newest()})
-	s.poll(dipLasts, s.head)
+	s.poll(lowHeadLasts, s.head)
 	c, w := s.state.Chain(0), Lately(s.now)
 	if lost := (Finding{Lost: unseen.Block(), Unbuilt: 4}); lost.shown(c, &s.nodes, w, s.nodes.moving(w, s.now.Add(-MaxLag))) {
 		t.Error("it does")
@@ -196,7 +196,7 @@ func TestNodesThatAreAstrayShowALogAbsentOnlyIfTheyMove(t *testing.T) {
 	if s.refutes(obeyed) {
 		t.Error("those that have obeyed do, though they may have frozen since")
 	}
-	if s.show(dipLasts-4*MaxLag-6*tick, obeyed); s.refutes(obeyed) {
+	if s.show(lowHeadLasts-4*MaxLag-6*tick, obeyed); s.refutes(obeyed) {
 		t.Error("they do a second before they have stayed for long enough")
 	}
 	if !s.refutes(obeyed) {
@@ -213,7 +213,7 @@ func TestAReplicaThatKeepsABlockWhichTheSequencerDroppedHoldsUpNoRefutation(t *t
 	if s.refutes([3]string{"2", "3'"}) {
 		t.Error("it refutes while the sequencer's node may only have restarted behind")
 	}
-	if s.show(dipLasts, [3]string{"2", "3'"}); !s.refutes([3]string{"2", "3'"}) {
+	if s.show(lowHeadLasts, [3]string{"2", "3'"}); !s.refutes([3]string{"2", "3'"}) {
 		t.Error("it does not once that node has stayed low for long enough")
 	}
 }
@@ -241,7 +241,7 @@ func TestNoTimeRefutesAConsumerFromAfterTheNotice(t *testing.T) {
 			for _, blockTime := range []time.Duration{0, quickBlockTime} {
 				s := newFallenScene(t, how)
 				s.finding.AfterNotice, s.nodes.BlockTime = true, blockTime
-				for began := s.now; s.now.Sub(began) < 2*dipLasts; {
+				for began := s.now; s.now.Sub(began) < 2*lowHeadLasts; {
 					if s.refutes(heads) {
 						t.Fatalf("with blocks every %v, the heads %q do after %v", blockTime, heads, s.now.Sub(began))
 					}

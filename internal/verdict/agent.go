@@ -13,6 +13,8 @@ import (
 // So the validator reads that node, and then asks the agent. If the node had left a block, and the batcher has still
 // never had it, then the block was rolled back at the moment of the reading. The agent's word binds nobody: the chain
 // may go back a moment later. So a consumer that is newer than the reading needs another. See journal/quick-falls.md.
+//
+// Example: the sequencer's node shows A5'. The agent then says that the batcher has had nothing above A4. A5 falls.
 
 // AgentWord is what a chain's agent has said. It is immutable.
 type AgentWord struct {
@@ -22,7 +24,8 @@ type AgentWord struct {
 	Unsent func(number, timestamp uint64) bool
 }
 
-// unsentSince returns the sequencer's reading, if that was made since a time and a block was unsent then. Otherwise it returns nil.
+// unsentSince returns the sequencer's reading, if that was made since a time and a block was unsent then.
+// Otherwise it returns nil.
 func (n *Nodes) unsentSince(b api.Block, agreed Agreed, since, now time.Time) *Reading {
 	word, c := n.Agent, agreed.chain
 	if word == nil || !n.Sequencer || word.Sequencer.Node != n.Readings[0].Node {
@@ -30,8 +33,9 @@ func (n *Nodes) unsentSince(b api.Block, agreed Agreed, since, now time.Time) *R
 	}
 	recent := n.Heard(word.Sequencer, Window{Since: later(since, now.Add(-MaxLag))})
 	// Whatever is known of a batch outranks the agent.
-	mayBePosted := b.Number <= agreed.Posted || c.Pending() || c.MayBePosted(b) || c.Stale() || c.Behind()
-	if !recent || mayBePosted || !word.Unsent(b.Number, c.TimeOf(b)) {
+	mayBePosted := b.Number <= agreed.Posted || c.Pending() || c.MayBePosted(b)
+	catchingUp := c.Stale() || c.Behind()
+	if !recent || mayBePosted || catchingUp || !word.Unsent(b.Number, c.TimeOf(b)) {
 		return nil
 	}
 	return word.Sequencer
@@ -44,7 +48,7 @@ func (p *Posting) LeftUnsent(s *Suspicion) (asOf time.Time, proven bool) {
 		return time.Time{}, false
 	}
 	rival := own.rival(p.agreed)
-	replacesAncestor := p.agreed.Has(s.About) && rival != (api.Block{}) && rival.Number <= s.About.Number
+	replacesAncestor := p.agreed.Has(s.About) && rival != noBlock && rival.Number <= s.About.Number
 	// A node that has come back from an old disk shows a head that has fallen.
 	current := !own.onlyCastsDoubt(p.agreed) && !p.agreed.dropped(own.Tip)
 	left := (replacesAncestor || own.Replaces(s.About)) && current
@@ -64,6 +68,7 @@ func (s *Suspicion) replacedUnsent(f Finding, agreed Agreed, nodes *Nodes, now t
 
 // askAgent has the agent asked about a drop, and again whenever a block has come since that may be a consumer.
 func (l *look) askAgent(d *drop) {
+	assert(len(l.arrivals) > 0, "each look notes the newest block first")
 	due := later(d.Since, l.now.Add(-MaxLag/2))
 	if at, unsent := l.LeftUnsent(&d.Suspicion); unsent {
 		d.leftAt, due = at, later(due, l.arrivals[len(l.arrivals)-1].at)

@@ -26,6 +26,9 @@ import (
 //	afresh        show it, and call it safe, late, moving      -
 //	un-posted     show a rival, and still do MaxLag later      -
 //
+// Example: the nodes call A5 safe. Settlement is then read, and its head is S9. A second later they still call A5 safe.
+// So its batch is in S9 or below, and A5 is credited to S9: it is posted for as long as S9 stands.
+//
 // A node that reports less than before, or nothing, undoes nothing. See journal/derived.md.
 
 // maxCredits bounds the safe heads that wait for settlement at once. Each has its own wait, as they come in bursts.
@@ -80,7 +83,7 @@ func (l *look) derived() safety.Record {
 func (p *Posting) postedBy(since time.Time, passes func(SafeReading) bool) func(SafeReading) api.Block {
 	return func(r SafeReading) api.Block {
 		if r.Asked.Before(since) || r.derivesFromRival(p.settlement.Agreed) || (passes != nil && !passes(r)) {
-			return api.Block{}
+			return noBlock
 		}
 		return r.Posted
 	}
@@ -119,7 +122,8 @@ func (l *look) safeAmong(shown Branch, base api.Block) uint64 {
 	}
 	height, _ := l.nodes.safeThrough(shown.span(), l.postedBy(Lately(l.now).Since, nil))
 	failing := l.nodes.WouldFail(l.state)
-	if under := failing.Number <= base.Number && l.agreed.Has(failing); under || shown.Has(failing) {
+	under := failing.Number <= base.Number && l.agreed.Has(failing)
+	if under || shown.Has(failing) {
 		height = min(height, failing.Number-1) // The core would make it live.
 	}
 	if height > base.Number {
@@ -133,7 +137,8 @@ func (l *look) credited() safety.Record {
 	l.noteCredits()
 	var proven safety.Record
 	for _, c := range l.derivation.credits {
-		if l.vouchedFor(c) || (l.settlementHolds(c) && (l.stayedSafe(c) || l.wasLastWord(c))) {
+		borneOut := l.vouchedFor(c) || (l.settlementHolds(c) && (l.stayedSafe(c) || l.wasLastWord(c)))
+		if borneOut {
 			record := l.safeRecord(c.About.Number)
 			record.In, record.Traced = l.settlement.Agreed.At(l.settlement.Agreed.Top), l.namesOnlyAgreed(c)
 			proven = record
@@ -152,14 +157,17 @@ func (l *look) noteCredits() {
 	d.credits = slices.DeleteFunc(d.credits, func(c *credit) bool {
 		return !agreed.Has(c.About) || c.About.Number > height || !isNews(c.About.Number)
 	})
-	if height = l.safeNow(); agreed.chain.Abandoned() {
+	height = l.safeNow()
+	if agreed.chain.Abandoned() {
 		height = l.creditableIfAbandoned()
 	}
 	count := len(d.credits)
-	if isNews(height) && count < maxCredits && (count == 0 || height > d.credits[count-1].About.Number) {
+	highest := count == 0 || height > d.credits[count-1].About.Number
+	if isNews(height) && highest && count < maxCredits {
 		suspicion := Suspicion{About: agreed.At(height), Since: l.now}
 		d.credits = append(d.credits, &credit{Suspicion: suspicion, first: l.nodes.Safe})
 	}
+	assert(len(d.credits) <= maxCredits, "a chain's credits are bounded")
 }
 
 // vouchedFor reports whether a credit needs no wait. The nodes have just begun to call its block safe, and neither then
@@ -167,8 +175,8 @@ func (l *look) noteCredits() {
 func (l *look) vouchedFor(c *credit) bool {
 	vouches := func(r SafeReading) bool {
 		first := c.first.of(r.Node)
-		return l.movedSinceReorganization(first) && first.Posted.Number >= c.About.Number &&
-			first.knowsOnly(l.settlement.Agreed) && r.knowsOnly(l.settlement.Agreed)
+		justBegan := l.movedSinceReorganization(first) && first.Posted.Number >= c.About.Number
+		return justBegan && first.knowsOnly(l.settlement.Agreed) && r.knowsOnly(l.settlement.Agreed)
 	}
 	height, _ := l.nodes.safeThrough(l.agreed.span(), l.postedBy(l.ask(&l.Ask, &c.Suspicion, 0).Since, vouches))
 	return l.settlement.IsRecorded(l.ask(&l.AskSettlement, &c.Suspicion, 0)) && height >= c.About.Number
@@ -177,15 +185,16 @@ func (l *look) vouchedFor(c *credit) bool {
 // settlementHolds reports whether the agreed branch of settlement has the block that a credit's was derived from.
 // Settlement's nodes may have frozen below that block. So they must move, unless the chain's nodes know of no more.
 func (l *look) settlementHolds(c *credit) bool {
-	if !c.read.Since.IsZero() {
+	if c.read.raised() {
 		return true
 	}
 	l.AskSettlement = append(l.AskSettlement, c.ReadDue())
-	if c.Read(l.settlement, l.now) &&
-		(l.namesOnlyAgreed(c) || l.settlement.HeadStands(l.settlementLive(&c.Suspicion))) {
+	read := c.Read(l.settlement, l.now)
+	toItsHead := read && (l.namesOnlyAgreed(c) || l.settlement.HeadStands(l.settlementLive(&c.Suspicion)))
+	if toItsHead {
 		c.read.note(c.About, l.now)
 	}
-	return !c.read.Since.IsZero()
+	return c.read.raised()
 }
 
 func (l *look) namesOnlyAgreed(c *credit) bool {
@@ -198,6 +207,7 @@ func (l *look) namesOnlyAgreed(c *credit) bool {
 // They would not know if they had frozen. So they must move, and then say it, unless they had named settlement's
 // agreed blocks.
 func (l *look) stayedSafe(c *credit) bool {
+	assert(c.read.raised(), "settlement is read before the nodes are asked again")
 	w := l.ask(&l.Ask, &c.read, MaxLag)
 	if !l.namesOnlyAgreed(c) {
 		if !l.nodes.Stands(c.About, l.nodes.moving(w, c.read.Due(MaxLag))) {
@@ -230,7 +240,8 @@ func (l *look) stillSafe() safety.Record {
 		*s = Suspicion{}
 		return nil
 	}
-	if s.About.Number <= c.StillSafe() || s.About.Number > due || !l.agreed.Has(s.About) {
+	stillDue := s.About.Number > c.StillSafe() && s.About.Number <= due && l.agreed.Has(s.About)
+	if !stillDue {
 		s.note(l.agreed.At(due), l.now)
 		*alive = Suspicion{}
 	}
@@ -241,7 +252,8 @@ func (l *look) stillSafe() safety.Record {
 	}
 	alive.note(s.About, l.now)
 	height, _ := l.nodes.safeThrough(l.agreed.span(), l.verifiedBy(l.ask(&l.Ask, alive, 0).Since, nil))
-	if height = min(height, stands); height <= c.StillSafe() {
+	height = min(height, stands)
+	if height <= c.StillSafe() {
 		return nil
 	}
 	return &safety.StillSafe{Chain: uint32(l.index), Block: l.agreed.At(min(height, s.About.Number))}
@@ -271,12 +283,13 @@ func (l *look) safeGoal() safety.Record {
 		*s = Suspicion{}
 		return nil
 	}
-	if s.Since.IsZero() {
+	if !s.raised() {
 		s.note(l.top, l.now)
 	}
 	caughtUp := func(r SafeReading) bool {
 		derivedEnough := !r.namesSettlement() || r.Origin.Number >= l.state.SettlementFloor()
-		return derivedEnough && l.agreed.Has(r.Verified) && r.Verified.Number >= c.StillSafe() && !r.Lowered
+		verifiedEnough := l.agreed.Has(r.Verified) && r.Verified.Number >= c.StillSafe()
+		return derivedEnough && verifiedEnough && !r.Lowered
 	}
 	heights := l.nodes.safeHeights(l.agreed.span(), l.verifiedBy(l.ask(&l.Ask, s, MaxLag).Since, caughtUp))
 	if len(heights) < l.nodes.Safe.Agree {
@@ -299,7 +312,8 @@ func (p *Posting) notCalledSafe(s *Suspicion) bool {
 	return !p.state.SettlementStale() && p.nodes.Safe.concur(func(r SafeReading) bool {
 		height, known := p.nodes.under(r.Posted, p.agreed.span())
 		_, callsSafe := p.nodes.under(r.Posted, spanOf(s.About))
-		return !r.Asked.Before(w.Since) && known && height >= p.agreed.chain.Safe() && !callsSafe
+		noLessThanBefore := known && height >= p.agreed.chain.Safe()
+		return !r.Asked.Before(w.Since) && noLessThanBefore && !callsSafe
 	})
 }
 
@@ -347,11 +361,11 @@ func (p *Posting) calledSafe(b api.Block, since time.Time) bool {
 // A stale node cannot.
 func (l *look) rivalIsPosted(rival api.Block) bool {
 	c := l.agreed.chain
-	return l.agreed.settlement == nil && c.Derived() && !c.WasSafe(rival) && l.calledSafe(rival, Lately(l.now).Since)
+	return !l.agreed.isSettlement() && c.Derived() && !c.WasSafe(rival) && l.calledSafe(rival, Lately(l.now).Since)
 }
 
 // unposts reports whether a drop is by a rival on a derived chain, and so takes even posted blocks.
-func (l *look) unposts(d *drop) bool { return !d.dip && l.agreed.chain.Derived() }
+func (l *look) unposts(d *drop) bool { return !d.byLowHead && l.agreed.chain.Derived() }
 
 // mayFall reports whether a drop's blocks are unposted, or need not be. The nodes must then still lack them when they
 // are asked late, as they may only have been trailing.
@@ -378,7 +392,7 @@ func lastingOf(c safety.Chain) uint64 {
 func (n *Nodes) LastSafe(state *safety.State, index int, now time.Time) api.Block {
 	c := state.Chain(index)
 	if !c.Derived() {
-		return api.Block{}
+		return noBlock
 	}
 	p := PostingOf(state, index, n, Settlement{Agreed: AgreedSettlement(state)}, now)
 	return c.At(max(p.creditableIfAbandoned(), c.Posted())).Block

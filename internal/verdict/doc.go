@@ -1,9 +1,24 @@
 // Package verdict decides what a validator may say, given the agreed state and what the
 // chains' nodes have shown it. It reads no clock and starts no goroutine: times are arguments.
 //
-// A [Reading] is what one node has shown, and [Nodes] has the readings of one chain. From
-// those, a block stands or is in doubt, which is all that an answer needs. Whatever cannot be taken
-// back goes through the gate, which gate.go describes. bounds.go has every time that a promise rests on.
+// A [Reading] is what one node has shown, and [Nodes] has the readings of one chain. From those, a block stands or is
+// in doubt, which is all that an answer needs. Whatever cannot be taken back goes through the [Gate]. Read gate.go
+// first, and then bounds.go, which has every time that a promise rests on.
+//
+//	what nodes have shown   branch.go, reading.go, nodes.go, frozen.go, recorded.go, safe_heads.go, fork.go
+//	what peers have seen    relay.go, low_head_peers.go
+//	which record is next    rule.go for a chain, and rule_settlement.go
+//	new blocks              new_blocks.go
+//	a rollback              rival.go or low_head.go, then drops.go; or announced.go
+//	"it is unposted"        posting.go, by unposted.go, agent.go or derived.go
+//	a batch differs         astray.go, resume.go
+//	a notice's moment       moment.go, retraction.go
+//	what is no proof        doubt.go, sequencer.go, warning.go
+//	a message and its log   compare.go, table.go, proof.go; hope.go and failure.go for a derived chain
+//	after a restore         restored.go, takeover.go
+//	for an operator         node_state.go
+//
+// In the examples, A5 is block 5 of chain A, and A5' is a rival: another block at that height. S9 is settlement's.
 //
 // Any answer but retry goes out only if each thing that it rests on was confirmed by requests
 // sent no earlier than the question's arrival, less an allowance.

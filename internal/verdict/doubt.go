@@ -11,10 +11,13 @@ import (
 // Some things that nodes show look like a rollback, and also happen where there is none. They are never proof, however
 // long they last. The blocks are in doubt, and get retry, until the chain builds, posts or announces.
 // See journal/doubts.md.
+//
+// Example: A5 was rolled back, and A5' is agreed. A load balancer turns to a stale node, which shows A5 again. A5' gets
+// retry, and does not fall. It would if the node showed a new A6 on top of A5.
 
 // onlyCastsDoubt reports whether a node is on a rival of an agreed block that proves no rollback or reorganization.
 func (r *Reading) onlyCastsDoubt(agreed Agreed) bool {
-	if agreed.settlement != nil {
+	if agreed.isSettlement() {
 		return agreed.lacks(r.Tip) && agreed.dropped(r.Tip)
 	}
 	return r.onOldBranch(agreed) || agreed.mayBeObeying(r.Tip, r.rival(agreed))
@@ -24,7 +27,7 @@ func (r *Reading) onlyCastsDoubt(agreed Agreed) bool {
 // A load balancer does that whenever it turns to a stale node.
 func (r *Reading) onOldBranch(agreed Agreed) bool {
 	rival := r.rival(agreed)
-	if rival == (api.Block{}) || (rival.Number > agreed.Final && !agreed.shown(rival.Number)) {
+	if rival == noBlock || (rival.Number > agreed.Final && !agreed.shown(rival.Number)) {
 		return false
 	}
 	announced := func(a safety.Rewind) bool { return r.Has(a.First) && r.Tip.Number <= a.Last.Number }
@@ -34,13 +37,13 @@ func (r *Reading) onOldBranch(agreed Agreed) bool {
 // mayBeObeying reports whether a head, whose branch leaves the agreed one at rival, is a sibling of the block that the
 // chain must rebuild on. An OP Stack node rewinds by way of such a sibling, and can stay on it for minutes.
 func (a Agreed) mayBeObeying(head, rival api.Block) bool {
-	if head != rival || rival == (api.Block{}) {
+	if head != rival || rival == noBlock {
 		return false
 	}
 	if a.Owed != nil && head.Number == a.Owed.RebuildOn.Number {
 		return head != a.Owed.FirstReplaced
 	}
-	return a.settlement == nil && head.Number == a.Top && a.chain.MustRebuildOn(a.At(a.Top))
+	return !a.isSettlement() && head.Number == a.Top && a.chain.MustRebuildOn(a.At(a.Top))
 }
 
 // Doubt is why blocks get retry with no notice on its way. It is only for an operator.
@@ -65,29 +68,29 @@ const (
 func (n *Nodes) Doubt(agreed Agreed, now time.Time) (why Doubt, first uint64) {
 	deciding, w := n.deciding(n.Agree), Lately(now)
 	rivalFrom := func(such func(*Reading, api.Block) bool) uint64 {
-		height := func(r *Reading) (uint64, bool) {
-			rival := r.rival(agreed)
-			return rival.Number, rival != api.Block{} && r.astray.lasts(r.Asked) && such(r, rival)
-		}
-		return max(agreed.Posted+1, min(deciding.lowest(w, height), n.evenFrozen().lowest(w, height)))
+		lasting := func(r *Reading, rival api.Block) bool { return r.astray.lasts(r.Asked) && such(r, rival) }
+		from := min(deciding.rivalFrom(agreed, w, lasting), n.evenFrozen().rivalFrom(agreed, w, lasting))
+		return max(agreed.Posted+1, from)
 	}
-	if agreed.settlement != nil {
-		if first = rivalFrom(func(r *Reading, _ api.Block) bool { return r.onlyCastsDoubt(agreed) }); first <= agreed.Top {
-			return OldBranch, first
+	if agreed.isSettlement() {
+		first = rivalFrom(func(r *Reading, _ api.Block) bool { return r.onlyCastsDoubt(agreed) })
+		if first > agreed.Top {
+			return NoDoubt, 0
 		}
-		return NoDoubt, 0
+		return OldBranch, first
 	}
 	old := rivalFrom(func(r *Reading, _ api.Block) bool { return r.onOldBranch(agreed) })
 	sibling := rivalFrom(func(r *Reading, rival api.Block) bool { return agreed.mayBeObeying(r.Tip, rival) })
 	rebuilt := rivalFrom(func(_ *Reading, rival api.Block) bool { return rival.Number == agreed.Live+1 })
 	low := deciding.lowest(lastReplies, func(r *Reading) (uint64, bool) {
-		dipped := r.dippedFrom(agreed)
+		lowFrom := r.longLowFrom(agreed)
 		rewound, _ := r.rewoundFrom(agreed)
-		return dipped, dipped != rewound
+		return lowFrom, lowFrom != rewound
 	})
 	// While the replicas hold a block and go on building, the sequencer's node alone casts no doubt on it.
 	stands, _ := n.StandsThrough(agreed, w)
-	getsRetry := func(first uint64) bool { return first <= agreed.Live && first > min(stands, n.undipped(agreed, now)) }
+	vouched := min(stands, n.sequencerMayHold(agreed, now))
+	getsRetry := func(first uint64) bool { return first <= agreed.Live && first > vouched }
 	switch {
 	case getsRetry(old):
 		return OldBranch, old

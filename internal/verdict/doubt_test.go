@@ -24,7 +24,7 @@ func TestALowHeadAfterABreakIsOnlyADoubtUntilARivalComes(t *testing.T) {
 	s := newSceneOfThree(t, 2)
 	low, top := s.blocks[1], s.blocks[2]
 	s.now = s.now.Add(restartTakes)
-	s.eachShows(3*dipLasts, low, top, top)
+	s.eachShows(3*lowHeadLasts, low, top, top)
 	s.want(top, 0)
 	s.doubts(LowAfterBreak, 2)
 
@@ -36,7 +36,7 @@ func TestALowHeadAfterABreakIsOnlyADoubtUntilARivalComes(t *testing.T) {
 func TestALowHeadAfterAShorterBreakIsARollback(t *testing.T) {
 	s := newScene(t, 2)
 	s.now = s.now.Add(restartTakes - 2*tick)
-	s.shows(s.blocks[1], dipLasts+2*tick)
+	s.shows(s.blocks[1], lowHeadLasts+2*tick)
 	s.want(s.blocks[1], 1)
 }
 
@@ -44,7 +44,7 @@ func TestANodeThatRewindsAndThenRestartsLowerRollsNothingBack(t *testing.T) {
 	s := newScene(t, 3)
 	s.shows(s.blocks[2], time.Second)
 	s.now = s.now.Add(restartTakes)
-	s.shows(s.blocks[1], 2*dipLasts)
+	s.shows(s.blocks[1], 2*lowHeadLasts)
 	s.want(s.blocks[3], 0)
 }
 
@@ -55,7 +55,7 @@ func TestAPeerThatSawTheNodeComeDownMakesALowHeadARollback(t *testing.T) {
 	s.restart()
 	s.shows(s.blocks[1], tick)
 	s.nodes = *s.nodes.WatchedBy(peer.Lows(s.now), s.now, s.now)
-	s.shows(s.blocks[1], dipLasts)
+	s.shows(s.blocks[1], lowHeadLasts)
 	s.want(s.blocks[1], 1)
 }
 
@@ -63,7 +63,7 @@ func TestASiblingOfTheBlockToRebuildOnIsOnlyADoubtUntilItHasAChild(t *testing.T)
 	s := newScene(t, 3)
 	s.apply(&safety.Refutation{Block: s.blocks[3].Block(), Reason: api.ReasonMalformed})
 	sibling := s.child(s.blocks[1], s.now)
-	s.shows(sibling, 3*dipLasts)
+	s.shows(sibling, 3*lowHeadLasts)
 	s.want(s.blocks[3], 1)
 	s.doubts(Sibling, 2)
 
@@ -77,7 +77,7 @@ func TestAChainIsNotSentBackFromASiblingOfThePostedBlockToRebuildOn(t *testing.T
 	s.post(s.blocks[1:3]...)
 	s.apply(&safety.Refutation{Block: s.blocks[3].Block(), Reason: api.ReasonMalformed})
 	s.head = s.rival(2)
-	s.givesNothing(3*dipLasts, "while the chain may be obeying")
+	s.givesNothing(3*lowHeadLasts, "while the chain may be obeying")
 	s.head = s.child(s.head, s.now)
 	s.gives(2 * MaxLag)
 }
@@ -88,7 +88,7 @@ func TestAReturnToADroppedBranchIsOnlyADoubtUntilItIsBuiltOn(t *testing.T) {
 			s := newScene(t, 3)
 			head := s.grow(s.blocks[1], length)[length]
 			s.shows(head, 2*RivalLasts)
-			s.shows(s.blocks[3], 3*dipLasts)
+			s.shows(s.blocks[3], 3*lowHeadLasts)
 			s.want(head, 1)
 			s.doubts(OldBranch, 2)
 
@@ -105,7 +105,7 @@ func TestAReturnToAnAnnouncedBranchIsOnlyADoubtUpToItsLastBlock(t *testing.T) {
 	last, rival := s.child(s.blocks[2], s.now), s.child(s.blocks[1], s.now)
 	s.apply(&safety.Rewind{First: s.blocks[2].Block(), Last: last.Block()})
 	s.shows(rival, tick)
-	s.shows(last, 3*dipLasts)
+	s.shows(last, 3*lowHeadLasts)
 	s.want(rival, 1)
 	s.doubts(OldBranch, 2)
 }
@@ -121,7 +121,7 @@ func TestBlocksAreInDoubtOnceTheSequencersNodeIsUnheardAndNoBlockHasCome(t *test
 			s.nodes.Readings[0] = own
 		}
 	}
-	if replicasShow(dipLasts - tick); s.nodes.undipped(s.agreed(), s.now) != top.Number {
+	if replicasShow(lowHeadLasts - tick); s.nodes.sequencerMayHold(s.agreed(), s.now) != top.Number {
 		t.Error("they are before 8 s have passed")
 	}
 	replicasShow(2 * tick)
@@ -203,12 +203,12 @@ func TestARollbackOntoASiblingIsReportedThoughARebuildIsOwed(t *testing.T) {
 func TestTheSequencersNodeAloneOnAnOldBranchCastsNoDoubtWhileTheChainBuilds(t *testing.T) {
 	s := newSceneOfThree(t, 2)
 	old, head := s.blocks[2], s.blocks[1]
-	for range 2 * dipLasts / time.Second {
+	for range 2 * lowHeadLasts / time.Second {
 		head = s.child(head, s.now)
 		s.eachShows(time.Second, old, head, head)
 	}
 	s.want(head, 1)
-	if why, _ := s.nodes.Doubt(s.agreed(), s.now); why != NoDoubt || s.nodes.undipped(s.agreed(), s.now) != head.Number {
+	if why, _ := s.nodes.Doubt(s.agreed(), s.now); why != NoDoubt || s.nodes.sequencerMayHold(s.agreed(), s.now) != head.Number {
 		t.Errorf("it does, and the doubt is %d", why)
 	}
 }
@@ -231,7 +231,7 @@ func TestARebuildStaysOwedWhileReplicasAreOnTheSibling(t *testing.T) {
 	s := newSceneOfThree(t, 3)
 	s.apply(&safety.Refutation{Block: s.blocks[3].Block(), Reason: api.ReasonMalformed})
 	target, sibling := s.blocks[2], s.child(s.blocks[1], s.now)
-	s.eachShows(3*dipLasts, target, sibling, sibling)
+	s.eachShows(3*lowHeadLasts, target, sibling, sibling)
 	s.want(s.blocks[3], 1)
 	s.allShow(MaxLag, target)
 	s.want(target, 1)
@@ -254,7 +254,7 @@ func TestASiblingIsOnlyADoubtAfterANoticeOfBlocksThatNoNodeShowed(t *testing.T) 
 	s.apply(&safety.Void{ChainID: s.state.Network().Chains[0].ID, Hash: unseen.Hash})
 
 	s.head = s.rival(3)
-	s.givesNothing(3*dipLasts, "while the chain may be obeying")
+	s.givesNothing(3*lowHeadLasts, "while the chain may be obeying")
 	s.head = s.child(s.head, s.now)
 	s.apply(s.gives(3 * MaxLag))
 	if s.state.Chain(0).Has(s.blocks[3].Block()) {
@@ -266,7 +266,7 @@ func TestASiblingIsOnlyADoubtAfterANoticeOfBlocksThatNoNodeShowed(t *testing.T) 
 func TestALowHeadOnANewConnectionIsOnlyADoubt(t *testing.T) {
 	s := newScene(t, 2)
 	s.nodes.Readings[0].Breaks++ // Every later reply has another count.
-	s.shows(s.blocks[1], 3*dipLasts)
+	s.shows(s.blocks[1], 3*lowHeadLasts)
 	s.want(s.blocks[2], 0)
 	s.doubts(LowAfterBreak, 2)
 }
@@ -275,7 +275,7 @@ func TestALowHeadIsARollbackThoughItsConnectionIsRenewedAfterwards(t *testing.T)
 	s := newScene(t, 2)
 	s.shows(s.blocks[1], time.Second)
 	s.nodes.Readings[0].Breaks++
-	s.shows(s.blocks[1], dipLasts)
+	s.shows(s.blocks[1], lowHeadLasts)
 	s.want(s.blocks[1], 1)
 }
 
@@ -297,7 +297,7 @@ func TestSettlementsReturnToADroppedBranchIsOnlyADoubtUntilItIsBuiltOn(t *testin
 	if allSay(MaxLag, rival) != rival.Block() {
 		t.Fatal("the reorganization is not agreed")
 	}
-	if allSay(3*dipLasts, dropped) != rival.Block() {
+	if allSay(3*lowHeadLasts, dropped) != rival.Block() {
 		t.Fatal("the return is agreed")
 	}
 	if why, _ := s.nodes.Doubt(AgreedSettlement(s.state), s.now); why != OldBranch {

@@ -36,7 +36,7 @@ func (f *Failure) Holds(state *safety.State) bool {
 // WouldFail returns the block of a derived chain, or zero, that is known to fail if it is judged afresh.
 func (n *Nodes) WouldFail(state *safety.State) api.Block {
 	if n.Safe == nil || !n.Safe.Failure.Holds(state) {
-		return api.Block{}
+		return noBlock
 	}
 	return n.Safe.Failure.block
 }

@@ -89,11 +89,11 @@ func TestTwoLiarsThatTakeTurnsDecideNothing(t *testing.T) {
 
 // Neither of settlement's two nodes can be spared. One is always ahead of the agreed head, and the other keeps bringing news.
 func TestARollbackIsNotHeldUpByASettlementNodeThatKeepsTrailing(t *testing.T) {
-	withEachPatience(t, besideANodeThatKeepsTrailing)
+	forRivalAndLowHead(t, besideANodeThatKeepsTrailing)
 }
 
-// withEachPatience runs a test for a rival, and for a low head, which has only 2 s of the cascade's 10 left.
-func withEachPatience(t *testing.T, test func(t *testing.T, overdue bool, limit time.Duration)) {
+// forRivalAndLowHead runs a test for a rival, and for a low head, which has only 2 s of the cascade's 10 left.
+func forRivalAndLowHead(t *testing.T, test func(t *testing.T, overdue bool, limit time.Duration)) {
 	t.Run("a rival", func(t *testing.T) { test(t, false, MaxLag+unreachedLasts+2*LookPace) })
 	t.Run("a low head", func(t *testing.T) { test(t, true, 2*MaxLag) })
 }

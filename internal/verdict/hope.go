@@ -45,9 +45,9 @@ func WouldStand(state *safety.State, index int, hopeOf func(chain int) Hope) api
 	chains := []int{index}
 	for k := 0; k < len(chains); k++ {
 		c, hope := state.Chain(chains[k]), hopeOf(chains[k])
-		current := hope.block != (api.Block{}) && hope.block == firstInvalid(c)
+		current := hope.block != noBlock && hope.block == firstInvalid(c)
 		if !current || (k > 0 && c.Safe() < hope.block.Number) {
-			return api.Block{}
+			return noBlock
 		}
 		for _, i := range hope.needs {
 			if !slices.Contains(chains, i) {
@@ -63,5 +63,5 @@ func firstInvalid(c safety.Chain) api.Block {
 	if live := c.Height(api.LocalUnsafe); c.Top() > live {
 		return c.At(live + 1).Block
 	}
-	return api.Block{}
+	return noBlock
 }

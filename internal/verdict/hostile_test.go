@@ -46,9 +46,9 @@ func TestANodeThatTrailsTwoRollbacksCannotUndoTheSecond(t *testing.T) {
 
 func TestASecondRewindIsReportedWhileReplicasKeepWhatTheFirstDropped(t *testing.T) {
 	s := newSceneOfThree(t, 9)
-	s.eachShows(dipLasts+2*tick, s.blocks[5], s.blocks[9], s.blocks[9])
+	s.eachShows(lowHeadLasts+2*tick, s.blocks[5], s.blocks[9], s.blocks[9])
 	s.want(s.blocks[5], 1)
-	s.eachShows(dipLasts+2*tick, s.blocks[3], s.blocks[9], s.blocks[9])
+	s.eachShows(lowHeadLasts+2*tick, s.blocks[3], s.blocks[9], s.blocks[9])
 	s.want(s.blocks[3], 2)
 }
 
@@ -60,7 +60,7 @@ func TestALowHeadShowsNoRollbackOnceSettlementHasPassedIt(t *testing.T) {
 				s.apply(&safety.Digest{Block: b.Block(), Parent: b.Parent, Time: b.Time})
 			}
 			// Nothing can be reported for a while, and then settlement's news is first.
-			for range 2 * dipLasts / tick {
+			for range 2 * lowHeadLasts / tick {
 				s.poll(tick, s.blocks[1])
 			}
 			record := s.posting(s.blocks[1:3]...)
@@ -78,7 +78,7 @@ func TestALowHeadShowsNoRollbackOnceSettlementHasPassedIt(t *testing.T) {
 
 func TestTheSequencersNodeAloneCannotDenyBlocksThatHaveReturned(t *testing.T) {
 	s := newSceneOfThree(t, 3)
-	s.eachShows(dipLasts+2*tick, s.blocks[1], s.blocks[3], s.blocks[3])
+	s.eachShows(lowHeadLasts+2*tick, s.blocks[1], s.blocks[3], s.blocks[3])
 	s.want(s.blocks[1], 1)
 	absent := func() bool {
 		c := s.state.Chain(0)
@@ -100,14 +100,14 @@ func TestBlocksAboveALowHeadOfUnknownAgeAreInDoubt(t *testing.T) {
 	next := s.child(s.blocks[1], s.now)
 	s.eachShows(tick, next, next, next)
 	through := func() uint64 { return Observe(s.state.Chain(0), &s.nodes, true, Lately(s.now)).Through }
-	if s.eachShows(dipLasts/2, s.blocks[1], next, next); through() != 2 {
+	if s.eachShows(lowHeadLasts/2, s.blocks[1], next, next); through() != 2 {
 		t.Error("a node that has only just restarted behind causes a retry")
 	}
 	s.restart()
 	if s.eachShows(tick, s.blocks[1], next, next); through() != 1 {
 		t.Error("the block is vouched for, though it may have been rolled back long ago")
 	}
-	if s.eachShows(2*dipLasts, s.blocks[1], next, next); through() != 1 {
+	if s.eachShows(2*lowHeadLasts, s.blocks[1], next, next); through() != 1 {
 		t.Error("the doubt ends by itself")
 	}
 	s.want(next, 0)
@@ -120,7 +120,7 @@ func TestALowHeadIsReportedThoughTheReplicasShowedTheBlockOnlyAfterItWasLeft(t *
 	s.eachShows(2*tick, rebuilt, dropped, dropped)
 	s.eachShows(2*RivalLasts, parent, rebuilt, rebuilt)
 	s.want(rebuilt, 1)
-	s.eachShows(dipLasts, parent, rebuilt, rebuilt)
+	s.eachShows(lowHeadLasts, parent, rebuilt, rebuilt)
 	s.want(parent, 2)
 }
 
@@ -141,7 +141,7 @@ func TestALowHeadIsReportedOnlyIfEnoughNodesWereSeenToComeDown(t *testing.T) {
 			if c.restart {
 				s.restart()
 			}
-			if s.eachShows(dipLasts+2*tick, top, parent, parent); c.thirdShowedIt && !c.restart {
+			if s.eachShows(lowHeadLasts+2*tick, top, parent, parent); c.thirdShowedIt && !c.restart {
 				s.want(parent, 1)
 			} else {
 				s.want(top, 0)
@@ -166,7 +166,7 @@ func TestBlocksDoNotReturnUnderOneThatTheSequencerDroppedWithThem(t *testing.T) 
 	s.nodes.BlockTime = 12 * time.Second
 	last := s.child(s.blocks[3], s.now)
 	s.eachShows(tick, last, s.blocks[3], s.blocks[3])
-	s.eachShows(dipLasts+2*tick, s.blocks[1], s.blocks[3], s.blocks[3])
+	s.eachShows(lowHeadLasts+2*tick, s.blocks[1], s.blocks[3], s.blocks[3])
 	s.eachShows(3*MaxLag, s.blocks[1], last, last)
 	s.want(s.blocks[1], 1)
 	next := s.child(last, s.now)
@@ -196,7 +196,7 @@ func TestBlocksAboveALowHeadAreInDoubtUnlessEnoughReplicasRise(t *testing.T) {
 	low, top := s.blocks[1], s.blocks[2]
 	through := func() uint64 { return Observe(s.state.Chain(0), &s.nodes, true, Lately(s.now)).Through }
 	s.poll(tick, low, top, top)
-	if s.poll(dipLasts, low, top, top); through() != low.Number {
+	if s.poll(lowHeadLasts, low, top, top); through() != low.Number {
 		t.Error("replicas that stand still lift the doubt")
 	}
 	if s.poll(tick, s.blocks[0], s.child(top, s.now), top); through() != low.Number {
@@ -221,15 +221,15 @@ func TestReplicasThatGetADroppedBlockLateDoNotKeepItValid(t *testing.T) {
 			}
 			s.eachShows(tick, dropped, low, low)
 			replicasShow(low, lag)
-			replicasShow(dropped, dipLasts+MaxLag-lag-2*tick)
-			if s.nodes.undipped(s.agreed(), s.now) != dropped.Number {
+			replicasShow(dropped, lowHeadLasts+MaxLag-lag-2*tick)
+			if s.nodes.sequencerMayHold(s.agreed(), s.now) != dropped.Number {
 				t.Error("it is in doubt before healthy replicas must have had it for 8 s")
 			}
 			if then == "is watched afresh" {
 				s.nodes.Readings[0] = &Reading{Node: s.nodes.Readings[0].Node}
 			}
 			replicasShow(dropped, 3*tick)
-			if s.nodes.undipped(s.agreed(), s.now) >= dropped.Number {
+			if s.nodes.sequencerMayHold(s.agreed(), s.now) >= dropped.Number {
 				t.Error("it is not in doubt 9 s after it was dropped")
 			}
 		})
@@ -266,7 +266,7 @@ func TestOneRewoundNodeShowsNoLogAbsentWhileAnotherHasANewBlock(t *testing.T) {
 		s.apply(&safety.Fall{Settlement: s.state.Basis(0).Settlement, First: s.blocks[2].Block(), Newest: s.state.Newest()})
 		suspicion, third := Suspicion{Since: s.now}, s.child(s.blocks[1], s.now)
 		refutes := func() (refuted bool) {
-			for range 2 * dipLasts / LookPace {
+			for range 2 * lowHeadLasts / LookPace {
 				if s.poll(LookPace, s.blocks[1], s.blocks[2], third); marked {
 					s.nodes.Readings[1] = new(Reading)
 				}
@@ -328,7 +328,7 @@ func TestALowHeadClosesNoBlockThatTheReplicasHaveBuiltOn(t *testing.T) {
 		}
 		return closed
 	}
-	if look(dipLasts+MaxLag/2, s.blocks[3]) != 3 {
+	if look(lowHeadLasts+MaxLag/2, s.blocks[3]) != 3 {
 		t.Fatal("the low head closes nothing")
 	}
 	if look(MaxLag/2, s.child(s.blocks[3], s.now)) != 0 {

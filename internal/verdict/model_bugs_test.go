@@ -145,20 +145,20 @@ func (v *validator) explainLowHead(s *stint, w wait, clock *causeClock) {
 
 // explainSettlementsWord looks for settlement's nodes that fail late in a wait, or that seem to be reached though too few are healthy.
 func (v *validator) explainSettlementsWord(s *stint, w wait) {
-	reached, patience := v.anyValidator(reachesSettlement), unreachedLasts
+	reached, mustLast := v.anyValidator(reachesSettlement), unreachedLasts
 	if w.low != nil {
-		patience = overdueUnreachedLasts
+		mustLast = overdueUnreachedLasts
 	}
 	if s.settlement && !reachesSettlement(v) {
-		s.explain(bugSettlementHangs, MaxLag+patience+3*pollPace)
+		s.explain(bugSettlementHangs, MaxLag+mustLast+3*pollPace)
 	}
 	if s.settlement = reachesSettlement(v); !reached && v.anyValidator((*validator).justWoke) {
-		s.explain(bugRestart, firstContact+patience+3*pollPace)
+		s.explain(bugRestart, firstContact+mustLast+3*pollPace)
 	}
 	source, agreed := v.sources[ofSettlement], AgreedSettlement(v.state)
 	readable := source.count(func(n *node) bool { return n.fault != dead && n.head.Block() == agreed.At(agreed.Top) }) >= source.config.Agree
 	if !source.healthy() && !readable && v.watches[ofSettlement].reached {
-		s.explain(bugSlowSettlement, patience+3*pollPace)
+		s.explain(bugSlowSettlement, mustLast+3*pollPace)
 	}
 }
 
@@ -201,7 +201,7 @@ func (m *model) lateBy(clock *causeClock, w wait) (bug string) {
 // froze reports whether the deciding nodes had, at some time, stayed on one head below a height for as long as makes a rollback.
 func (s *source) froze(below uint64, at time.Time) bool {
 	return s.decide(func(n *node) bool {
-		long := func(at time.Time) bool { h := n.asOf(at); return h.head.Number < below && at.Sub(h.at) >= dipLasts }
+		long := func(at time.Time) bool { h := n.asOf(at); return h.head.Number < below && at.Sub(h.at) >= lowHeadLasts }
 		return long(at) || long(later(epoch, at.Add(-MaxLag)))
 	})
 }

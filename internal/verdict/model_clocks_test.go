@@ -21,7 +21,7 @@ type wait struct {
 	// The clock runs while some validator is able to give the record.
 	able func(*validator) bool
 	// low is the head, if a rollback shows only as a low head. unshown is set if it does not show at all.
-	low     *lowHead
+	low     *lowHeight
 	unshown bool
 	// The rest only tell the open bugs apart, and give no time. sign is set for a source whose next
 	// block the gate waits for. behind is the bug, if any, by which the cause waits for another's record.
@@ -50,11 +50,11 @@ type causeClock struct {
 	// lost is for how long validators' clocks have stood still, in the pauses that have ended since it began.
 	lost time.Duration
 	// low is the last low head, or nil.
-	low *lowHead
+	low *lowHeight
 }
 
-// lowHead has the height of a head, and what tells whether the agreed head has risen.
-type lowHead struct{ number, newest uint64 }
+// lowHeight has the height of a head, and what tells whether the agreed head has risen.
+type lowHeight struct{ number, newest uint64 }
 
 // endedBy reports whether a low head or the agreed head has risen, which leaves it no rollback.
 func (clock *causeClock) endedBy(w wait) bool {
@@ -223,7 +223,7 @@ func (m *model) waitToFall(b *treeBlock) wait {
 		w.unshown = true
 	default:
 		// "A notice may trail the truth by the lag of agree healthy nodes." Only a low head has no time to spare for settlement's.
-		w.low, w.limit = &lowHead{m.published.Number, m.state.Chain(0).Newest()}, cascadeTime+m.sources[ofSettlement].lagOfHealthy()
+		w.low, w.limit = &lowHeight{m.published.Number, m.state.Chain(0).Newest()}, cascadeTime+m.sources[ofSettlement].lagOfHealthy()
 		if !m.isWitnessed(b.at(w.low.number + 1)) {
 			w.behind = bugLostWitness
 		}

@@ -9,10 +9,10 @@ import (
 
 // What validators tell each other. In the product, packages watch and validator carry it.
 
-// loan is a question to a peer that is on its way.
-type loan struct {
+// question is one to a peer that is on its way.
+type question struct {
 	from *validator
-	// asked is by the borrower's clock, and arrived by the lender's.
+	// asked is by the asker's clock, and arrived by the relay's.
 	asked, arrived time.Time
 	agreed         Agreed
 }
@@ -47,32 +47,32 @@ func (v *validator) confer() {
 	// The model's log needs no majority, so one validator is a quorum.
 	v.outage = OutageOf(asked, said, nil, 1)
 	for _, w := range v.watches {
-		v.borrow(w)
+		v.askRelay(w)
 	}
 }
 
-func (v *validator) borrow(w *watch) {
-	lends := func(other *validator) bool { return !other.paused() && other.watches[w.of].reached }
-	if l := w.loan; l != nil && lends(l.from) {
+func (v *validator) askRelay(w *watch) {
+	relays := func(other *validator) bool { return !other.paused() && other.watches[w.of].reached }
+	if l := w.question; l != nil && relays(l.from) {
 		theirs := &l.from.watches[w.of].view
 		if theirs.evenFrozen().Silent(Window{Since: l.arrived}) {
 			return
 		}
-		w.lent, w.lentAt = w.lent.Borrow(theirs.Lend(agreedOf(l.from.replica, w.of), l.arrived).After(&w.view, l.asked), l.asked, v.readClock(), l.agreed), v.clock
+		w.relayed, w.relayedAt = w.relayed.WithRelayed(theirs.Relay(agreedOf(l.from.replica, w.of), l.arrived).After(&w.view, l.asked), l.asked, v.readClock(), l.agreed), v.clock
 		w.news = true
 	}
-	w.loan = nil
-	if k := slices.IndexFunc(v.validators, lends); k >= 0 && !w.reached {
+	w.question = nil
+	if k := slices.IndexFunc(v.validators, relays); k >= 0 && !w.reached {
 		from := v.validators[k]
-		w.loan = &loan{from, v.readClock(), from.readClock(), agreedOf(v.replica, w.of)}
-		from.watches[w.of].lendsFrom = from.clock
+		w.question = &question{from, v.readClock(), from.readClock(), agreedOf(v.replica, w.of)}
+		from.watches[w.of].relaysFrom = from.clock
 	}
 }
 
 // evidence returns the readings that the gate and the refutations go by.
 func (v *validator) evidence(of int) *Nodes {
-	if w := v.watches[of]; !w.reached && w.lent != nil && v.clock.Sub(w.lentAt) < MaxLag {
-		return w.lent
+	if w := v.watches[of]; !w.reached && w.relayed != nil && v.clock.Sub(w.relayedAt) < MaxLag {
+		return w.relayed
 	}
 	return &v.watches[of].view
 }

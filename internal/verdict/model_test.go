@@ -32,8 +32,8 @@ import (
 var (
 	histories = flag.Int("histories", 48, "histories in TestTheGateAgreesWithItsModel")
 	firstSeed = flag.Uint64("seed", 0, "the seed of the first of them")
-	// -trace shows how a history came to fail. No gain was measured. It is off by default, as it prints every history in full. Give it
-	// with -histories 1 and -seed, as journal/nodes.md does.
+	// -trace shows how a history came to fail. It is off by default, as it prints every history in full.
+	// Give it with -histories 1 and -seed, as journal/nodes.md does.
 	tracing = flag.Bool("trace", false, "print all that happens in them")
 )
 

@@ -212,7 +212,7 @@ func (m *model) checkRollback(before *safety.State, fall api.Fall, record safety
 	case announced && slices.ContainsFunc(recent, unposted): // "Even if it is taken back."
 		m.reached["rollback: announced"]++
 	case nodes.decide(func(n *node) bool {
-		return nodes.stayedBelow(n, first, dipLasts, before.Chain(0).Posted(), recent[0].at)
+		return nodes.stayedBelow(n, first, lowHeadLasts, before.Chain(0).Posted(), recent[0].at)
 	}):
 		m.reached["rollback: a low head"]++
 	case !announced && !slices.ContainsFunc(recent, func(t moment) bool { return left(t) && !t.onlyDoubt }):

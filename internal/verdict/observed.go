@@ -36,7 +36,8 @@ func ForSupport(now time.Time) Window {
 	return Window{Since: now.Add(-SupportAllowance), Now: now, ForAnswer: true}
 }
 
-// ObserveSettlement reports whether, within that window, settlement's batches are recorded, and its agreed head stands too.
+// ObserveSettlement reports whether, within that window, settlement's batches are recorded,
+// and whether its agreed head stands too.
 func ObserveSettlement(state *safety.State, readings Readings, now time.Time) (recorded, postedStand bool) {
 	w, settlement := ForSupport(now), SettlementOf(state, readings)
 	recorded = settlement.IsRecorded(w)
@@ -46,7 +47,7 @@ func ObserveSettlement(state *safety.State, readings Readings, now time.Time) (r
 // Observe returns what has been heard of one chain. postedStand says that settlement's agreed head stands.
 func Observe(c safety.Chain, nodes *Nodes, postedStand bool, w Window) (o safety.Observation) {
 	o.Through, _ = nodes.StandsThrough(AgreedChain(c), w)
-	o.Through = min(o.Through, nodes.undipped(AgreedChain(c), w.Now))
+	o.Through = min(o.Through, nodes.sequencerMayHold(AgreedChain(c), w.Now))
 	if c.Matched() < c.Height(api.LocalUnsafe) {
 		o.Young = nodes.young(w)
 	}

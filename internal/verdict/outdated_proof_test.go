@@ -42,7 +42,7 @@ func TestALowHeadThatAPeerSawRiseIsNoRollback(t *testing.T) {
 				return s.blocks[2]
 			}
 			s.head = nil
-			for at := time.Duration(0); at < c.falls+dipLasts; at = s.now.Sub(began) {
+			for at := time.Duration(0); at < c.falls+lowHeadLasts; at = s.now.Sub(began) {
 				peer.Readings[0] = read(peer.Readings[0], headAt(at), s.agreed(), s.now)
 				if own, asked := s.nodes.Readings[0], at-c.roundTrip; asked >= 0 && at%c.roundTrip == 0 && (!c.cut || headAt(asked) == s.blocks[2]) {
 					s.nodes.Readings[0] = own.Next(replyOf(own, headAt(asked), s.agreed(), began.Add(asked), s.now), s.agreed())

@@ -8,10 +8,13 @@ import (
 
 // rereading finds out when a restored cluster has read settlement as far as any lost log had found it final.
 //
-// What a node said before the confirmation proves nothing: it may have been behind, and this validator may have run through
-// the restore. So each node is first seen to move, and is then asked what is final. That is its goal. It is not asked
-// without end, as finality may rise faster than it is recorded. But each time that a node first answers, all are asked once
-// more. Otherwise nodes that give an old answer in turn would count together.
+// What a node said before the confirmation proves nothing: it may have been behind, and this validator may have run
+// through the restore. So each node is first seen to move, and is then asked what is final. That is its goal. It is not
+// asked without end, as finality may rise faster than it is recorded. But each time that a node first answers, all are
+// asked once more. Otherwise nodes that give an old answer in turn would count together.
+//
+// Example: the backup has S5 final. After the confirmation the only node moves, and then calls S9 final. Settlement is
+// read whole once S9 is agreed to be final, though the node may say S12 by then.
 type rereading struct {
 	// base is the restore's NoticeBase, and since when this validator first saw it confirmed.
 	base  uint64
@@ -50,12 +53,15 @@ func (r *rereading) whole(state *safety.State, nodes *Nodes, now time.Time) bool
 // goalOf is given the reading of a node that has moved.
 func (r *rereading) goalOf(reading *Reading, agree int, now time.Time) (final uint64, known bool) {
 	g := r.goals[reading.Node]
-	if g == nil || g.final == nil && reading.stay.behind {
+	onlyCatchesUp := g != nil && g.final == nil && reading.stay.behind
+	if g == nil || onlyCatchesUp {
 		g = &goal{moved: now}
 		r.goals[reading.Node] = g
 	}
-	if g.final == nil && reading.FinalityAsked.After(g.moved) && reading.CallsFinal >= r.floor {
-		if g.final = new(reading.CallsFinal); agree > 1 {
+	askedSinceMove, behind := reading.FinalityAsked.After(g.moved), reading.CallsFinal < r.floor
+	if g.final == nil && askedSinceMove && !behind {
+		g.final = new(reading.CallsFinal)
+		if agree > 1 {
 			r.joined = now
 		}
 	}
@@ -68,24 +74,27 @@ func (r *rereading) goalOf(reading *Reading, agree int, now time.Time) (final ui
 	return *g.final, g.asked.After(r.joined)
 }
 
-// awaitsBatches reports whether it is too soon to record what a restored chain's nodes show. They may have come back on a branch that fell
-// long ago, and blocks that were finalized would then be linked to it, and fall with it. Only the chain's batches can show that.
+// awaitsBatches reports whether it is too soon to record what a restored chain's nodes show. They may have come back on
+// a branch that fell long ago, and blocks that were finalized would then be linked to it, and fall with it. Only the
+// chain's batches can show that.
 func awaitsBatches(state *safety.State, c safety.Chain) bool {
 	_, _, unread := c.Unread()
 	return c.Stale() && (state.SettlementStale() || unread)
 }
 
-// belowRivals returns a head that ends below a restored chain's two posted rivals, if it has headers that the core lacks, or else nil.
-// The core takes no head that is on the second rival, and the first cannot be refuted until the headers below it are known.
+// belowRivals returns a head that ends below a restored chain's two posted rivals, if it has headers that the core
+// lacks, or else nil. The core takes no head that is on the second rival, and the first cannot be refuted until the
+// headers below it are known.
 func (l *look) belowRivals() *safety.Head {
 	c, rivals := l.agreed.chain, l.state.Rivals(l.index)
-	if rivals == nil || !c.Has(rivals[0]) || c.Pending() || c.Abandoned() {
+	onFirstRival := rivals != nil && c.Has(rivals[0])
+	if !onFirstRival || c.Pending() || c.Abandoned() {
 		return nil
 	}
-	shown, any := l.nodes.Concurred(l.agreed, Lately(l.now))
+	shown, concur := l.nodes.Concurred(l.agreed, Lately(l.now))
 	through := min(l.agreed.shares(shown), rivals[0].Number-1)
-	if !any || through <= c.Known() {
+	if !concur || through <= c.Known() {
 		return nil
 	}
-	return l.head(uint32(l.index), shown.upTo(through, l.agreed))
+	return l.head(shown.upTo(through, l.agreed))
 }

@@ -56,7 +56,7 @@ func TestARestartIsGivenNoWaitThatProvesTooLittle(t *testing.T) {
 			},
 			"another validator has seen the proof end": func(s *stepScene) {
 				s.givesNothing(2*MaxLag, "at first")
-				s.restartWithNote(MaxLag, func() { s.apply(&safety.Lapse{Count: s.state.Chain(0).Lapses()}); s.post() })
+				s.restartWithNote(MaxLag, func() { s.apply(&safety.Retraction{Count: s.state.Chain(0).Retractions()}); s.post() })
 			},
 		} {
 			t.Run(name+"/"+why, func(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"github.com/meridian-network/belay/internal/safety"
 )
 
-// scene is one chain with one node, whose replies a test gives by hand.
+// scene is one chain with one node, whose replies the test chooses.
 type scene struct {
 	*testing.T
 	tree
@@ -97,7 +97,7 @@ func (s *scene) eachShows(span time.Duration, heads ...*treeBlock) {
 // await has the node show a head until the gate gives a record, which is not applied.
 func (s *scene) await(head *treeBlock) safety.Record {
 	s.Helper()
-	for range 2 * dipLasts / tick {
+	for range 2 * lowHeadLasts / tick {
 		if s.poll(tick, head); s.rule().Record != nil {
 			return s.rule().Record
 		}
@@ -177,19 +177,19 @@ func TestAReadingFromBeforeTheLastRevisionReportsNothing(t *testing.T) {
 
 func TestALowHeadCountsOnlyWhileItIsWatchedAndDoesNotRise(t *testing.T) {
 	s := newScene(t, 9)
-	s.shows(s.blocks[2], dipLasts-time.Second)
-	s.shows(s.blocks[3], dipLasts/2)
+	s.shows(s.blocks[2], lowHeadLasts-time.Second)
+	s.shows(s.blocks[3], lowHeadLasts/2)
 	s.now = s.now.Add(restartTakes / 2)
 	paused := replyOf(s.nodes.Readings[0], s.blocks[3], s.agreed(), s.now, s.now)
 	paused.Paused = true
 	s.nodes.Readings[0] = s.nodes.Readings[0].Next(paused, s.agreed())
-	s.shows(s.blocks[3], dipLasts/2+time.Second)
+	s.shows(s.blocks[3], lowHeadLasts/2+time.Second)
 	s.want(s.blocks[9], 0)
 
 	// It comes down further. That is timed by itself.
-	s.shows(s.blocks[1], dipLasts/2)
+	s.shows(s.blocks[1], lowHeadLasts/2)
 	s.want(s.blocks[3], 1)
-	s.shows(s.blocks[1], dipLasts/2+2*tick)
+	s.shows(s.blocks[1], lowHeadLasts/2+2*tick)
 	s.want(s.blocks[1], 2)
 }
 
@@ -197,9 +197,9 @@ func TestALowHeadCountsOnlyWhileItIsWatchedAndDoesNotRise(t *testing.T) {
 func TestALowHeadThatFallsFurtherAndRisesALittleBeginsAgain(t *testing.T) {
 	for last, rollback := range map[int]bool{2: true, 3: false} {
 		s := newScene(t, 6)
-		s.shows(s.blocks[4], dipLasts/2)
+		s.shows(s.blocks[4], lowHeadLasts/2)
 		s.shows(s.blocks[2], MaxLag)
-		if s.shows(s.blocks[last], dipLasts/2); (s.state.LatestNotice() > 0) != rollback {
+		if s.shows(s.blocks[last], lowHeadLasts/2); (s.state.LatestNotice() > 0) != rollback {
 			t.Errorf("on block %d, that it is a rollback should be %v", last, rollback)
 		}
 	}
@@ -208,7 +208,7 @@ func TestALowHeadThatFallsFurtherAndRisesALittleBeginsAgain(t *testing.T) {
 func TestANodeBelowTheSettledHeadNeverShowsARollback(t *testing.T) {
 	s := newScene(t, 3)
 	s.apply(s.posting(s.blocks[1:3]...))
-	s.shows(s.blocks[1], 3*dipLasts)
+	s.shows(s.blocks[1], 3*lowHeadLasts)
 	s.want(s.blocks[3], 0)
 }
 
@@ -222,11 +222,11 @@ func TestARestartDoesNotCreditANodeWithBlocksOfADroppedBatch(t *testing.T) {
 
 	// The node froze before it had the batch's last block.
 	s.restart()
-	s.shows(s.blocks[2], 2*dipLasts)
+	s.shows(s.blocks[2], 2*lowHeadLasts)
 	s.want(unseen, 1)
 
 	// A block that it had shown is still missed.
-	s.shows(s.blocks[1], 2*dipLasts)
+	s.shows(s.blocks[1], 2*lowHeadLasts)
 	s.want(s.blocks[1], 2)
 }
 
@@ -304,7 +304,7 @@ func TestANodeThatNeverShowedABlockCannotRollItBack(t *testing.T) {
 	next := s.child(s.blocks[1], s.now)
 	// Another validator, with other nodes, reports the block.
 	s.othersReport(next)
-	s.shows(s.blocks[1], 3*dipLasts)
+	s.shows(s.blocks[1], 3*lowHeadLasts)
 	s.want(next, 0)
 }
 
@@ -367,7 +367,7 @@ func TestALowHeadIsTimedAfreshOnceItsBlockHasFallen(t *testing.T) {
 	s := newScene(t, 3)
 	unheard := Settlement{Nodes: &Nodes{Agree: 1, Readings: []*Reading{{}}}, Agreed: AgreedSettlement(s.state)}
 	for _, head := range []*treeBlock{s.blocks[2], s.blocks[1]} {
-		for began := s.now; s.now.Sub(began) < dipLasts+MaxLag; {
+		for began := s.now; s.now.Sub(began) < lowHeadLasts+MaxLag; {
 			s.poll(LookPace, head)
 		}
 		if head == s.blocks[2] {
@@ -405,7 +405,7 @@ func TestANodeThatWasSeenToShowABlockCanRollItBack(t *testing.T) {
 	blocks := s.grow(s.blocks[1], 2)
 	s.poll(tick, blocks[2])
 	s.othersReport(blocks[1])
-	s.shows(s.blocks[1], dipLasts+2*tick)
+	s.shows(s.blocks[1], lowHeadLasts+2*tick)
 	s.want(s.blocks[1], 1)
 }
 

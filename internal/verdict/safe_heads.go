@@ -78,7 +78,7 @@ func (s *SafeHeads) concur(bearsOut func(SafeReading) bool) bool {
 
 // Answering reports whether Agree nodes have lately named a safe head.
 func (s *SafeHeads) Answering(now time.Time) bool {
-	return s.concur(func(r SafeReading) bool { return Age(r.Asked, now) < SupportAllowance && r.Posted != api.Block{} })
+	return s.concur(func(r SafeReading) bool { return Age(r.Asked, now) < SupportAllowance && r.Posted != noBlock })
 }
 
 // span is a branch, agreed or shown, from one height to another.
@@ -94,7 +94,7 @@ func spanOf(b api.Block) span { return span{b.Number, b.Number, func(uint64) api
 
 // under returns the highest block of a span that is known to be a head, or an ancestor of it.
 // Hashes link each node's branch, so one node is enough to show that.
-func (n *Nodes) under(head api.Block, s span) (height uint64, any bool) {
+func (n *Nodes) under(head api.Block, s span) (height uint64, ok bool) {
 	if head.Number >= s.low && head.Number <= s.high && s.at(head.Number) == head {
 		return head.Number, true
 	}
@@ -108,7 +108,8 @@ func (n *Nodes) under(head api.Block, s span) (height uint64, any bool) {
 
 // safeThrough returns the highest block of a span that is under the heads of Agree nodes.
 // head picks a node's, or the zero block if the node does not count.
-func (n *Nodes) safeThrough(s span, head func(SafeReading) api.Block) (height uint64, any bool) {
+func (n *Nodes) safeThrough(s span, head func(SafeReading) api.Block) (height uint64, ok bool) {
+	assert(n.Safe != nil, "only a derived chain is asked what is safe")
 	heights := n.safeHeights(s, head)
 	if len(heights) < n.Safe.Agree {
 		return 0, false
@@ -119,7 +120,7 @@ func (n *Nodes) safeThrough(s span, head func(SafeReading) api.Block) (height ui
 // safeHeights returns how far up a span each such head reaches, lowest first.
 func (n *Nodes) safeHeights(s span, head func(SafeReading) api.Block) (heights []uint64) {
 	for _, r := range n.Safe.Readings {
-		if height, any := n.under(head(r), s); any {
+		if height, ok := n.under(head(r), s); ok {
 			heights = append(heights, height)
 		}
 	}

@@ -18,7 +18,7 @@ func TakeoverWait(settlementBlockTime time.Duration) time.Duration {
 // read. A node that only rises through those may be cut off from its peers, and hide a takeover.
 func (r *Reading) oldAfter(reply Reply, agreed Agreed) uint64 {
 	switch {
-	case agreed.settlement == nil:
+	case !agreed.isSettlement():
 		return 0
 	case r.Asked.IsZero():
 		return agreed.Top
@@ -30,5 +30,6 @@ func (r *Reading) oldAfter(reply Reply, agreed Agreed) uint64 {
 
 // isOld reports whether a head is one of those blocks.
 func (r *Reading) isOld(tip api.Block, agreed Agreed) bool {
-	return !r.Asked.IsZero() && r.Revision == agreed.Revision && tip.Number <= r.oldThrough && !agreed.lacks(tip)
+	known := !r.Asked.IsZero() && r.Revision == agreed.Revision
+	return known && tip.Number <= r.oldThrough && !agreed.lacks(tip)
 }

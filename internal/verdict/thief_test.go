@@ -14,8 +14,8 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
-// Any reader may be asked for a loan. It is believed, but whatever it says must not end the borrower.
-func TestNoLoanMakesTheGatePanic(t *testing.T) {
+// Any reader may be asked to relay. It is believed, but whatever it says must not end the asker.
+func TestNoRelayedReplyMakesTheGatePanic(t *testing.T) {
 	const anchor, blocks = 3, 6
 	random, now := rand.New(rand.NewPCG(1, 2)), time.Unix(1000, 0)
 	hashOf := func(number uint64) common.Hash { return common.Hash{1, byte(number), byte(random.IntN(5) / 4)} }
@@ -37,19 +37,19 @@ func TestNoLoanMakesTheGatePanic(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	loan := func() Loan {
-		made := Loan{Agree: random.IntN(4), BlockTime: []time.Duration{0, -1, time.Second, math.MaxInt64}[random.IntN(4)], Sequencer: random.IntN(2) == 0}
+	answer := func() Relayed {
+		made := Relayed{Agree: random.IntN(4), BlockTime: []time.Duration{0, -1, time.Second, math.MaxInt64}[random.IntN(4)], Sequencer: random.IntN(2) == 0}
 		for range random.IntN(4) {
 			n := number()
-			lent, hash := LentReply{Node: random.Uint32N(3), Stood: time.Duration(random.Int64()) >> random.IntN(64)}, hashOf(n)
-			if lent.Tip = (api.Block{Number: n, Hash: hash}); random.IntN(4) == 0 {
-				lent.Tip = block(number())
+			relayed, hash := RelayedReply{Node: random.Uint32N(3), Stood: time.Duration(random.Int64()) >> random.IntN(64)}, hashOf(n)
+			if relayed.Tip = (api.Block{Number: n, Hash: hash}); random.IntN(4) == 0 {
+				relayed.Tip = block(number())
 			}
 			for range random.IntN(blocks) {
 				header := ethrpc.Header{Number: n, Hash: hash, Parent: hashOf(n - 1), Time: number()}
-				lent.Headers, n, hash = append(lent.Headers, header), n-1, header.Parent
+				relayed.Headers, n, hash = append(relayed.Headers, header), n-1, header.Parent
 			}
-			made.Replies = append(made.Replies, lent)
+			made.Replies = append(made.Replies, relayed)
 		}
 		return made
 	}
@@ -59,7 +59,7 @@ func TestNoLoanMakesTheGatePanic(t *testing.T) {
 		var ofChain, ofSettlement *Nodes
 		for range 20 {
 			now = now.Add(time.Duration(random.Int64N(int64(2 * time.Second))))
-			ofChain, ofSettlement = ofChain.Borrow(loan(), now, now, AgreedChain(state.Chain(0))), ofSettlement.Borrow(loan(), now, now, AgreedSettlement(state))
+			ofChain, ofSettlement = ofChain.WithRelayed(answer(), now, now, AgreedChain(state.Chain(0))), ofSettlement.WithRelayed(answer(), now, now, AgreedSettlement(state))
 			if ofChain == nil || ofSettlement == nil {
 				continue
 			}
@@ -72,6 +72,6 @@ func TestNoLoanMakesTheGatePanic(t *testing.T) {
 		}
 	}
 	if records == 0 {
-		t.Error("no loan led to a record, so the gate was not reached")
+		t.Error("no relayed reply led to a record, so the gate was not reached")
 	}
 }

@@ -27,7 +27,7 @@ func TestWhereSeveralNodesMustConcurEveryNoticeWaitsUntilTheyDoSoTwice(t *testin
 					return second.Chain(s.state, 0, nodes, settlement, s.now).Record
 				}
 				happen(s)
-				for s.look() == nil && s.now.Sub(epoch) < 2*dipLasts {
+				for s.look() == nil && s.now.Sub(epoch) < 2*lowHeadLasts {
 					rule()
 				}
 				if rule() != nil {

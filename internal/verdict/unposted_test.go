@@ -13,7 +13,7 @@ import (
 // unpostedFalls has each way in which blocks fall as unposted. Each begins one, and returns how long its chain's part takes.
 var unpostedFalls = map[string]func(*stepScene) time.Duration{
 	"a rival":    func(s *stepScene) time.Duration { s.head = s.rival(3); return RivalLasts },
-	"a low head": func(s *stepScene) time.Duration { s.head = s.blocks[2]; return dipLasts },
+	"a low head": func(s *stepScene) time.Duration { s.head = s.blocks[2]; return lowHeadLasts },
 	"an announcement": func(s *stepScene) time.Duration {
 		s.announce(s.blocks[3].Block(), s.blocks[3].Block())
 		return 0
@@ -101,7 +101,7 @@ func TestAPauseIsNoPartOfAnOutage(t *testing.T) {
 func TestALowHeadIsReportedInTimeThoughSettlementHasJustDied(t *testing.T) {
 	s := newStepScene(t, 0, 0)
 	s.head = s.blocks[2]
-	s.givesNothing(dipLasts, "while the node may yet rise")
+	s.givesNothing(lowHeadLasts, "while the node may yet rise")
 	s.settlementHead = nil
 	s.givesNothing(MaxLag+overdueUnreachedLasts-tick, "while settlement may yet answer")
 	s.gives(2 * tick)
@@ -204,7 +204,7 @@ func TestARivalNeedNotOutlastTheWaitForSettlement(t *testing.T) {
 	s.gives(MaxLag)
 }
 
-func TestAProofLapsesOnceItsBlockStandsAgain(t *testing.T) {
+func TestAProofEndsOnceItsBlockStandsAgain(t *testing.T) {
 	for _, name := range []string{"a rival", "a low head"} {
 		s := newStepScene(t, 0, 0)
 		s.givesNothing(unpostedFalls[name](s)+MaxLag/2, "at first")
@@ -216,7 +216,7 @@ func TestAProofLapsesOnceItsBlockStandsAgain(t *testing.T) {
 func TestABatchThatLandsAsALowHeadEndsLeavesNoRollback(t *testing.T) {
 	s := newStepScene(t, 0, 0)
 	s.head = s.blocks[1]
-	s.givesNothing(dipLasts+MaxLag/2, "at first")
+	s.givesNothing(lowHeadLasts+MaxLag/2, "at first")
 	s.post(s.blocks[1:3]...)
 	s.givesNothing(forEver, "once the node is below the settled head")
 }
@@ -425,7 +425,7 @@ func TestNoBlockFallsWhileAReorganizationIsRecordedInPart(t *testing.T) {
 		} else if name != "an announcement" {
 			unpostedFalls[name](s)
 		}
-		s.givesNothing(dipLasts+2*MaxLag, "while it is posted")
+		s.givesNothing(lowHeadLasts+2*MaxLag, "while it is posted")
 		head, _, revision := s.state.SettlementHeads()
 		s.apply(&safety.Settlement{Revision: revision, Replaces: head, Base: branch[0].Block(), Blocks: []safety.SettlementBlock{{Hash: branch[1].Hash}}})
 		if name == "an announcement" {
@@ -434,7 +434,7 @@ func TestNoBlockFallsWhileAReorganizationIsRecordedInPart(t *testing.T) {
 		s.settlementHead = branch[1]
 		s.givesNothing(MaxLag-tick, "for "+name+", while settlement's node trails")
 		s.settlementHead = branch[2]
-		s.givesNothing(dipLasts+2*MaxLag, "for "+name+", while the rest is read")
+		s.givesNothing(lowHeadLasts+2*MaxLag, "for "+name+", while the rest is read")
 		s.record(branch[2])
 		s.gives(2 * tick)
 	}
@@ -465,7 +465,7 @@ func TestALowHeadClosesItsBlocksOnceItHasLasted(t *testing.T) {
 	for _, step := range []struct {
 		span   time.Duration
 		closed uint64
-	}{{dipLasts - MaxLag/2, 0}, {MaxLag, 3}} {
+	}{{lowHeadLasts - MaxLag/2, 0}, {MaxLag, 3}} {
 		s.givesNothing(step.span, "meanwhile")
 		if closed := s.gate.Chain(s.state, 0, &s.nodes, s.settlement, s.now).Closed; closed != step.closed {
 			t.Errorf("blocks are closed from %d, and not %d", closed, step.closed)
@@ -477,7 +477,7 @@ func TestALowHeadClosesItsBlocksOnceItHasLasted(t *testing.T) {
 func TestARivalThatIsBuiltUponAtOnceIsStillOverdueAfterALowHead(t *testing.T) {
 	s := newStepScene(t, 0, 0)
 	s.head = s.blocks[2]
-	s.givesNothing(dipLasts-MaxLag, "while the head is low")
+	s.givesNothing(lowHeadLasts-MaxLag, "while the head is low")
 	s.head, s.settlementHead = s.rival(3), nil
 	s.givesNothing(2*tick, "at first")
 	s.head = s.child(s.head, s.now)

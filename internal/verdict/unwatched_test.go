@@ -14,10 +14,10 @@ func TestARivalThatIsFoundAfterAnOutageMayHaveEndedALowHead(t *testing.T) {
 	low, top := s.blocks[1], s.blocks[2]
 	s.poll(tick, top, top, top)
 	rival := s.child(low, s.now.Add(cascadeTime))
-	if s.poll(cascadeTime, rival, top, top); s.nodes.undipped(s.agreed(), s.now) != low.Number {
+	if s.poll(cascadeTime, rival, top, top); s.nodes.sequencerMayHold(s.agreed(), s.now) != low.Number {
 		t.Error("a block that may have been dropped 10 s ago supports an answer")
 	}
-	if s.poll(MaxLag, rival, top, top); s.nodes.undipped(s.agreed(), s.now) != top.Number {
+	if s.poll(MaxLag, rival, top, top); s.nodes.sequencerMayHold(s.agreed(), s.now) != top.Number {
 		t.Error("one node's rival causes a retry for ever")
 	}
 }
@@ -26,7 +26,7 @@ func TestARivalOfAPostedHeadThatIsFoundAfterAnOutageIsNoLowHead(t *testing.T) {
 	s := newSceneOfThree(t, 2)
 	top := s.blocks[2]
 	s.apply(s.posting(s.blocks[1:]...))
-	if s.poll(cascadeTime, s.child(s.blocks[1], s.now), top, top); s.nodes.undipped(s.agreed(), s.now) != top.Number {
+	if s.poll(cascadeTime, s.child(s.blocks[1], s.now), top, top); s.nodes.sequencerMayHold(s.agreed(), s.now) != top.Number {
 		t.Error("it is")
 	}
 }
@@ -40,14 +40,14 @@ func TestReplicasThatAnswerFirstAfterAnOutageWaitForTheSequencersNode(t *testing
 		s.poll(after, top, top, top)
 		s.nodes.Readings[0] = own
 	}
-	if replicasAnswer(cascadeTime); s.nodes.undipped(s.agreed(), s.now) != s.agreed().Posted {
+	if replicasAnswer(cascadeTime); s.nodes.sequencerMayHold(s.agreed(), s.now) != s.agreed().Posted {
 		t.Error("a block that may have been dropped 10 s ago supports an answer")
 	}
-	if replicasAnswer(MaxLag); s.nodes.undipped(s.agreed(), s.now) != s.agreed().Posted {
+	if replicasAnswer(MaxLag); s.nodes.sequencerMayHold(s.agreed(), s.now) != s.agreed().Posted {
 		t.Error("it does a second later, though the chain has built nothing")
 	}
 	top = s.child(top, s.now)
-	if replicasAnswer(tick); s.nodes.undipped(s.agreed(), s.now) != s.agreed().Top {
+	if replicasAnswer(tick); s.nodes.sequencerMayHold(s.agreed(), s.now) != s.agreed().Top {
 		t.Error("one dead node causes a retry, though the chain builds")
 	}
 }

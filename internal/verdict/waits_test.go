@@ -41,7 +41,7 @@ func TestABlockSupportsNoAnswerThoughOnlyAValidatorThatHasDiedSawItDropped(t *te
 	s.eachShows(tick, parent, top, top)
 	s.poll(tick, top, top, top)
 	s.restart()
-	if s.eachShows(cascadeTime, parent, top, top); s.nodes.undipped(s.agreed(), s.now) != parent.Number {
+	if s.eachShows(cascadeTime, parent, top, top); s.nodes.sequencerMayHold(s.agreed(), s.now) != parent.Number {
 		t.Error("the dropped block still supports an answer")
 	}
 }
@@ -54,7 +54,7 @@ func TestAFrozenSequencersNodeCausesNoRetryBesideTwoHealthyReplicas(t *testing.T
 	s := newSceneOfThree(t, 1)
 	s.nodes.BlockTime = 12 * time.Second
 	parent, top := s.blocks[1], s.child(s.blocks[1], s.now)
-	if s.eachShows(cascadeTime, parent, top, top); s.nodes.undipped(s.agreed(), s.now) != top.Number {
+	if s.eachShows(cascadeTime, parent, top, top); s.nodes.sequencerMayHold(s.agreed(), s.now) != top.Number {
 		t.Error("the block gets retry")
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 // warn notes that the blocks from one up will probably fall.
 func (l *look) warn(first api.Block) {
-	lowest := l.Falling == (api.Block{}) || first.Number < l.Falling.Number
+	lowest := l.Falling == noBlock || first.Number < l.Falling.Number
 	if lowest && first.Number > l.agreed.Firm && l.agreed.chain.IsLive(first) {
 		l.Falling = first
 	}
@@ -36,8 +36,8 @@ func (l *look) warnEarly() {
 	}
 }
 
-// Surviving returns the live blocks that would be left if each chain lost its blocks from some height, or none for zero.
-// It returns nil if no chain would lose any.
+// Surviving returns the live blocks that would be left if each chain lost its blocks from some height, or none for
+// zero. It returns nil if no chain would lose any.
 func Surviving(state *safety.State, lostFrom func(chain int) uint64) (left safety.Cut) {
 	for i := range state.Network().Chains {
 		if first := lostFrom(i); first > 0 && first > state.Chain(i).Firm() {
@@ -55,7 +55,7 @@ func Surviving(state *safety.State, lostFrom func(chain int) uint64) (left safet
 func (n *Nodes) Rivals(agreed Agreed, count uint64, now time.Time) []ethrpc.Header {
 	shown, _ := n.Concurred(agreed, Lately(now))
 	first := shown.rival(agreed)
-	if first == (api.Block{}) || first.Number <= agreed.Final {
+	if first == noBlock || first.Number <= agreed.Final {
 		return nil
 	}
 	return shown.upTo(min(shown.Head().Number, first.Number+count-1), agreed).downTo(first.Number)

@@ -9,7 +9,7 @@ Twelve seconds later the record landed, and gave a notice that was true of no re
 So does one that sees a peer fall silent, for each chain that builds nothing in the next 3 s: only that peer may have seen the chain leave.
 A lapse restarts no wait: a proof that still holds is given again at the next look. So one that is wrong, or is itself held up, costs one append.
 
-**Tests.** `TestARecordThatWasHeldUpIsRefusedOnceItsChainHasLongBeenBack`, `…OnceItsValidatorHasFallenSilent` and `TestALapseMakesNoWaitBeginAgain`.
+**Tests.** `TestARecordThatWasHeldUpIsRefusedOnceItsChainHasLongBeenBack`, `…OnceItsValidatorHasFallenSilent` and `TestARetractionMakesNoWaitBeginAgain`.
 
 **Cost.** A new kind of record, at most one a second for a chain, and a new optional field in two records and in checkpoints.
 

@@ -30,7 +30,7 @@ The first failed whenever its validator had lived long enough to write a note.
 ## A validator that loses a source as its next block comes
 
 History 101504 of the gate's model was late by 0.2 s. A validator that waited for settlement's next block was cut off just as it came. A first loan says nothing of when a node moved, so the wait was for one block more.
-A lent head that differs from the borrower's own last reply now shows a move since that reply. No peer's clock comes into it. `TestAFirstLoanShowsAMoveSinceTheBorrowersOwnLastReply` shows it.
+A lent head that differs from the borrower's own last reply now shows a move since that reply. No peer's clock comes into it. `TestAFirstRelayedReplyShowsAMoveSinceTheAskersOwnLastReply` shows it.
 
 ## The judges excuse less
 

@@ -14,7 +14,7 @@ Every message of the peer protocol was then gone through. Each row is something 
 | A status from a former voter that the files still list | The voters believed its list of members, and shut each other out. | A validator that follows a log with that removal does not. | `TestAFormerVoterCannotChangeTheMembers` |
 | A head with a huge list of nodes, or a digest with one of waits | The work grows with the square of the list. | The core refuses them. | `TestListsWhoseWorkIsQuadraticAreShort` |
 
-Nothing was found in the frames, the heartbeats, the exchange of fingerprints, the second readings or the checkpoints. Those were only read. `TestNoLoanMakesTheGatePanic` gives the gate made-up loans.
+Nothing was found in the frames, the heartbeats, the exchange of fingerprints, the second readings or the checkpoints. Those were only read. `TestNoRelayedReplyMakesTheGatePanic` gives the gate made-up loans.
 
 **What a reader can still do** is what the threat model says: give wrong answers, stop checks, and slow the log until it is revoked. A voter that is just starting believes any voter that its file names,
 since its own disk may be old. So take a former voter out of the files.

@@ -23,7 +23,7 @@ func TestRestore_AnAbandonAfterARestoreSparesTheConsumerOfLogsThatWereLost(t *te
 
 	v.restoreWithoutA(backup)
 	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
-	for until := time.Now().Add(2 * verdict.AbandonedLogsPatience); time.Now().Before(until); time.Sleep(lookPace) {
+	for until := time.Now().Add(2 * verdict.AbandonedLogsWait); time.Now().Before(until); time.Sleep(lookPace) {
 		if v.standing(b1) == "invalid" {
 			t.Fatal("B1 was finalized, and is now invalid")
 		}

@@ -37,8 +37,8 @@ type canvassed struct {
 	took  time.Duration
 	word  word
 	err   error
-	// seen and peersSaw are its last sightings, given at a time and in a life. They outlast that, in an entry with no address.
-	seen, peersSaw []Sighting
+	// seen and peersSaw are the blocks that it last named, at a time and in a life. They outlast that, in an entry with no address.
+	seen, peersSaw []ReadBlock
 	given          time.Time
 	life           uint64
 }
@@ -72,7 +72,7 @@ func (e *Exchange) KeepAskingForWord(ctx context.Context) {
 func (c *canvass) needed(asked, now time.Time) bool {
 	needs := func(w *Watcher) bool { return w.NeedsWord(now) }
 	return now.Sub(asked) > standbyPace || !c.settlement().Reaches(now) || c.settlement().NeedsTelling(now) ||
-		c.mayAbandon() || len(c.relayed.Load()) > 0 || slices.ContainsFunc(c.watchers(), needs)
+		c.mayAbandon() || len(c.peersRead.Load()) > 0 || slices.ContainsFunc(c.watchers(), needs)
 }
 
 // mayAbandon reports whether a chain's silence is being timed. A voter that hears it for a moment may stop before it is next asked.
@@ -126,7 +126,7 @@ func (c *canvass) askOne(ctx context.Context, p *canvassed, asked time.Time) {
 	c.answered.Send()
 }
 
-// forget drops the word of some peers, all but their sightings.
+// forget drops the word of some peers, all but the blocks that they have read.
 func (c *canvass) forget(which func(*canvassed) bool) {
 	for _, p := range c.peers {
 		if which(p) {
@@ -162,17 +162,17 @@ func (c *canvass) sumUp() {
 	if s := c.silences.Load(); now.Sub(s.looked) > longPause || now.Sub(s.resumed) < maxTickGap {
 		told.All = time.Time{} // After a pause, peers that are alive seem dead for a moment.
 	}
-	relayed, seen := c.sightings()
+	peersRead, seen := c.readBlocks()
 	told.Seen = seen
 	told.Most, told.Outage = c.mostAnswered(live, now), c.outage(live, now)
-	c.relayed.Store(relayed)
+	c.peersRead.Store(peersRead)
 	c.settlement().NoteTold(told)
 }
 
 func earliest(a, b time.Time) time.Time { return slices.MinFunc([]time.Time{a, b}, time.Time.Compare) }
 
-// sightings returns those that still count: the peers' own, and all.
-func (c *canvass) sightings() (own, all []Sighting) {
+// readBlocks returns those that still count: the peers' own, and all.
+func (c *canvass) readBlocks() (own, all []ReadBlock) {
 	state := c.replica.Load().State
 	for _, p := range c.peers {
 		p.seen, p.peersSaw = c.settlement().Standing(state, p.seen, p.given), c.settlement().Standing(state, p.peersSaw, p.given)

@@ -13,10 +13,10 @@ import (
 // So the quickest nodes are asked first, and the spare ones only if those are late or do not concur.
 // See journal/polls.md.
 
-// The first nodes are late after spareTrips of their usual round trips, and sparePatience.
+// The first nodes are late after spareTrips of their usual round trips, and spareSlack.
 const (
-	spareTrips    = 2
-	sparePatience = 2 * time.Millisecond
+	spareTrips = 2
+	spareSlack = 2 * time.Millisecond
 	// maxSpareWait keeps a node that fails from taking a check over its 50 ms.
 	// Slower nodes are all asked at once.
 	maxSpareWait = 20 * time.Millisecond
@@ -54,7 +54,7 @@ func (w *watched) quickest(now time.Time) (first []*poller, wait time.Duration) 
 }
 
 func (p *poller) usualWait() time.Duration {
-	return spareTrips*time.Duration(p.roundTrip.Load()) + p.interval() + sparePatience
+	return spareTrips*time.Duration(p.roundTrip.Load()) + p.interval() + spareSlack
 }
 
 // AwaitEnough is [Watcher.Await] after [Watcher.PollEnough]. It asks the spare nodes once the first are late.

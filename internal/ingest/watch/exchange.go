@@ -17,11 +17,11 @@ import (
 )
 
 const (
-	// wordPath gives a [word]. loanPath, with a source's place in [Sources.Watchers], gives a [verdict.Loan].
-	wordPath, loanPath = "/word", "/loan/"
-	// passed is the query that has a peer borrow the loan in turn.
+	// wordPath gives a [word]. relayPath, with a source's place in [Sources.Watchers], gives a [verdict.Relayed].
+	wordPath, relayPath = "/word", "/relay/"
+	// passed is the query that has a peer ask another in turn.
 	passed = "passed"
-	// standbyPace is how often a validator that needs no word asks for it. A peer may need it to pass a loan on, or may die with what it has read.
+	// standbyPace is how often a validator that needs no word asks for it. A peer may need it to pass a question on, or may die with what it has read.
 	standbyPace = time.Second
 )
 
@@ -35,8 +35,8 @@ type Exchange struct {
 	silences     atomic.Pointer[silences]
 	listener     listener
 	heardByPeers heardByPeers
-	// relayed has the peers' sightings, which the validator passes on.
-	relayed latest.Value[[]Sighting]
+	// peersRead has the blocks that the peers have read, which the validator passes on.
+	peersRead latest.Value[[]ReadBlock]
 }
 
 // Sources is what a validator follows.
@@ -56,7 +56,7 @@ func NewExchange(cfg *config.Config, replica *cluster.Replica, asker cluster.Ask
 	e.silences.Store(new(silences))
 	mux.HandleFunc("GET "+hearingPath, e.serveHearing)
 	mux.HandleFunc("GET "+wordPath, e.serveWord)
-	mux.HandleFunc("GET "+loanPath+"{source}", e.serveLoan)
+	mux.HandleFunc("GET "+relayPath+"{source}", e.serveRelay)
 	return e
 }
 
@@ -79,8 +79,8 @@ type word struct {
 	Settlement verdict.Testimony
 	// Unheard has, in the same order, how long ago it last heard each source.
 	Unheard []time.Duration
-	// Seen is [Watcher.Sightings]. PeersSaw has those that its peers last gave, for a validator which cannot ask them.
-	Seen, PeersSaw []Sighting
+	// Seen is [Watcher.ReadBlocks]. PeersSaw has those that its peers last gave, for a validator which cannot ask them.
+	Seen, PeersSaw []ReadBlock
 }
 
 // listener is a [verdict.Listener] that goroutines can share.
@@ -107,7 +107,7 @@ func (e *Exchange) word() (said word) {
 		said.Sources = append(said.Sources, w.Word(time.Now()))
 	}
 	said.Settlement = e.testify()
-	said.Seen, said.PeersSaw = e.settlement().Sightings(e.replica.Load().State), e.relayed.Load()
+	said.Seen, said.PeersSaw = e.settlement().ReadBlocks(e.replica.Load().State), e.peersRead.Load()
 	return said
 }
 
@@ -122,41 +122,41 @@ func (e *Exchange) serveWord(w http.ResponseWriter, _ *http.Request) {
 	_ = json.NewEncoder(w).Encode(e.word()) // The asker notices a short body.
 }
 
-func (e *Exchange) serveLoan(w http.ResponseWriter, r *http.Request) {
+func (e *Exchange) serveRelay(w http.ResponseWriter, r *http.Request) {
 	place, err := strconv.Atoi(r.PathValue("source"))
 	if err != nil || !e.follows() || place < 0 || place >= len(e.watchers()) {
 		w.WriteHeader(http.StatusNotFound)
 		return
 	}
-	lend := e.watchers()[place].Lend
+	relay := e.watchers()[place].Relay
 	if r.URL.RawQuery == passed {
-		lend = e.watchers()[place].Pass
+		relay = e.watchers()[place].Pass
 	}
-	loan, err := lend(r.Context())
+	replies, err := relay(r.Context())
 	if err != nil {
 		w.WriteHeader(http.StatusBadGateway)
 		return
 	}
-	_ = json.NewEncoder(w).Encode(loan)
+	_ = json.NewEncoder(w).Encode(replies)
 }
 
-// Borrow is [Shared.Borrow].
-func (e *Exchange) Borrow(ctx context.Context, peer string, index int, passes bool) (loan verdict.Loan, err error) {
-	path := loanPath + strconv.Itoa(index-verdict.OfSettlement)
+// AskRelay is [Shared.AskRelay].
+func (e *Exchange) AskRelay(ctx context.Context, peer string, index int, passes bool) (replies verdict.Relayed, err error) {
+	path := relayPath + strconv.Itoa(index-verdict.OfSettlement)
 	if passes {
 		path += "?" + passed
 	}
-	err = e.Ask(ctx, peer, path, &loan)
-	return loan, err
+	err = e.Ask(ctx, peer, path, &replies)
+	return replies, err
 }
 
-// KeepListening times for how long settlement has been out of this validator's reach, and prompts the loans that are needed.
+// KeepListening times for how long settlement has been out of this validator's reach, and has relays asked.
 func (e *Exchange) KeepListening(ctx context.Context) {
 	for ok := true; ok; ok = sleep.For(ctx, sleep.Aligned(hearingPace)) {
 		tried := e.settlement().Tried(time.Now())
 		reaches := e.settlement().CountsAsReached(time.Now())
 		e.listener.with(func(l *verdict.Listener, now time.Time) { l.Look(reaches, tried, now) })
-		e.promptLoans(time.Now())
+		e.promptRelays(time.Now())
 	}
 }
 

@@ -82,23 +82,23 @@ func (w *Watcher) forgetAgreedHeaders(agreed verdict.Agreed) {
 	}
 }
 
-// withLentHeaders adds the RLP of a loan's blocks to it, as the borrower cannot ask the nodes for that.
-func (w *Watcher) withLentHeaders(loan verdict.Loan) verdict.Loan {
+// withRawHeaders adds the RLP of the relayed blocks, as the asker cannot ask the nodes for that.
+func (w *Watcher) withRawHeaders(replies verdict.Relayed) verdict.Relayed {
 	if w.index == verdict.OfSettlement {
-		return loan
+		return replies
 	}
 	added := map[api.Block]bool{}
-	for _, reply := range loan.Replies {
-		for _, lent := range slices.Backward(reply.Headers) {
-			if b := lent.Block(); !added[b] {
+	for _, reply := range replies.Replies {
+		for _, relayed := range slices.Backward(reply.Headers) {
+			if b := relayed.Block(); !added[b] {
 				added[b] = true
 				if header, _ := w.source.RawHeaders().Get(b); header != nil {
-					loan.RawHeaders = append(loan.RawHeaders, header)
+					replies.RawHeaders = append(replies.RawHeaders, header)
 				}
 			}
 		}
 	}
-	return loan
+	return replies
 }
 
 // reportAnchor has the header of the chain's anchor agreed, if it is still wanted.

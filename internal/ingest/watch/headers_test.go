@@ -66,14 +66,14 @@ func TestHeadersThatWereNotKeptAreReadAgain(t *testing.T) {
 	}
 }
 
-func TestBorrowedHeadersAreReportedThoughNoNodeIsHeard(t *testing.T) {
+func TestRelayedHeadersAreReportedThoughNoNodeIsHeard(t *testing.T) {
 	shared, heard, unheard := agreedOn(t), uselessNodes(t), uselessNodes(t)
 	hash := haveRead(heard, 1, 0)
-	shared.Borrow = func(context.Context, string, int, bool) (verdict.Loan, error) {
-		loan := verdict.Loan{Agree: 1, Replies: []verdict.LentReply{{Headers: []ethrpc.Header{{Number: 1, Hash: hash}}}}}
-		return Chain(0, heard, Settlement(shared, heard, quiet), quiet).withLentHeaders(loan), nil
+	shared.AskRelay = func(context.Context, string, int, bool) (verdict.Relayed, error) {
+		replies := verdict.Relayed{Agree: 1, Replies: []verdict.RelayedReply{{Headers: []ethrpc.Header{{Number: 1, Hash: hash}}}}}
+		return Chain(0, heard, Settlement(shared, heard, quiet), quiet).withRawHeaders(replies), nil
 	}
-	Chain(0, unheard, Settlement(shared, unheard, quiet), quiet).borrow(t.Context(), lender{}, time.Now())
+	Chain(0, unheard, Settlement(shared, unheard, quiet), quiet).askRelay(t.Context(), relay{}, time.Now())
 	if records := len(reportAll(t, unheard, []safety.Header{{Hash: hash}})); records != 1 {
 		t.Errorf("it took %d records", records)
 	}

@@ -13,14 +13,15 @@ import (
 )
 
 // Validators tell each other how well they hear each source. One that hears it worse than a peer has that peer ask the
-// nodes, and goes by those replies for whatever cannot be taken back. They also pass on how long they have watched a low head.
+// nodes, as its relay, and goes by those replies for whatever cannot be taken back.
+// They also pass on how long they have watched a low head.
 
 const (
-	// lendPatience is how long a lender waits for the last of its nodes, once enough have answered.
-	lendPatience = 200 * time.Millisecond
-	// loanTimeout has room for a distant lender, whose nodes are distant too.
-	loanTimeout = 4 * time.Second
-	// wantedFor is how long after evidence was last wanted a validator goes on borrowing it.
+	// lastNodeWait is how long a relay waits for the last of its nodes, once enough have answered.
+	lastNodeWait = 200 * time.Millisecond
+	// relayTimeout has room for a distant relay, whose nodes are distant too.
+	relayTimeout = 4 * time.Second
+	// wantedFor is how long after evidence was last wanted a validator goes on asking for it.
 	wantedFor = 2 * idlePace
 )
 
@@ -38,18 +39,19 @@ const (
 // Word is what one validator tells another of a source.
 type Word struct {
 	Hearing Hearing
-	// Passes is the best Hearing of its peers, whose loans it passes on.
+	// Passes is the best Hearing of its peers, whose replies it passes on.
 	Passes Hearing       `json:",omitempty"`
 	Lows   []verdict.Low `json:",omitempty"`
 }
 
-// lenders has what the peers last said of their hearing, in the order in which they are tried.
-type lenders struct {
+// relays has what the peers last said of their hearing, in the order in which they are tried.
+type relays struct {
 	mu  sync.Mutex
-	all []lender
+	all []relay
 }
 
-type lender struct {
+// relay is a peer that could ask the nodes for this validator.
+type relay struct {
 	peer string
 	// hearing is the peer's own, or else if passes is set that of one of its peers.
 	hearing Hearing
@@ -57,38 +59,38 @@ type lender struct {
 	said    time.Time
 }
 
-func (l *lenders) note(said lender) {
+func (l *relays) note(said relay) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.all = slices.DeleteFunc(l.all, func(old lender) bool { return said.said.Sub(old.said) > loanTimeout })
-	if k := slices.IndexFunc(l.all, func(old lender) bool { return old.peer == said.peer }); k >= 0 {
+	l.all = slices.DeleteFunc(l.all, func(old relay) bool { return said.said.Sub(old.said) > relayTimeout })
+	if k := slices.IndexFunc(l.all, func(old relay) bool { return old.peer == said.peer }); k >= 0 {
 		l.all[k] = said
 	} else {
 		l.all = append(l.all, said)
 	}
 }
 
-func (l *lenders) forget(peer string) {
+func (l *relays) forget(peer string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.all = slices.DeleteFunc(l.all, func(old lender) bool { return old.peer == peer })
+	l.all = slices.DeleteFunc(l.all, func(old relay) bool { return old.peer == peer })
 }
 
-// best returns the peer that hears best, which is deaf if there is none. One that would pass a loan on counts only if mayPass is set, and comes last.
-func (l *lenders) best(now time.Time, mayPass bool) (best lender) {
+// best returns the peer that hears best, which is deaf if there is none. One that would pass a question on counts only if mayPass is set, and comes last.
+func (l *relays) best(now time.Time, mayPass bool) (best relay) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, one := range l.all {
 		better := one.hearing > best.hearing || one.hearing == best.hearing && best.passes && !one.passes
-		if better && now.Sub(one.said) <= loanTimeout && (mayPass || !one.passes) {
+		if better && now.Sub(one.said) <= relayTimeout && (mayPass || !one.passes) {
 			best = one
 		}
 	}
 	return best
 }
 
-// lent is what the nodes have shown a lender on this validator's behalf. It is immutable.
-type lent struct {
+// relayed is what the nodes have shown a relay on this validator's behalf. It is immutable.
+type relayed struct {
 	*verdict.Nodes
 	hearing Hearing
 	at      time.Time
@@ -138,22 +140,22 @@ func (w *Watcher) CountsAsReached(now time.Time) bool {
 
 // silentToAll reports whether too few nodes answer this validator, or any peer by its last word. A refusal is an answer.
 func (w *Watcher) silentToAll(now time.Time) bool {
-	return w.hearingWith(now, (*poller).throttled) == deaf && w.lenders.best(now, false).hearing == deaf
+	return w.hearingWith(now, (*poller).throttled) == deaf && w.relays.best(now, false).hearing == deaf
 }
 
 // Word returns what the validator has to tell its peers.
 func (w *Watcher) Word(now time.Time) Word {
-	return Word{Hearing: w.hearing(now), Passes: w.lenders.best(now, false).hearing, Lows: w.Nodes().Lows(now)}
+	return Word{Hearing: w.hearing(now), Passes: w.relays.best(now, false).hearing, Lows: w.Nodes().Lows(now)}
 }
 
 // NeedsWord reports whether the peers may know something of the nodes that this validator needs.
 func (w *Watcher) NeedsWord(now time.Time) bool {
-	return w.wanted.after(now.Add(-wantedFor)) && !w.Reaches(now) || w.Nodes().Dips(w.agreed(w.Replica.Load().State))
+	return w.wanted.after(now.Add(-wantedFor)) && !w.Reaches(now) || w.Nodes().CameDown(w.agreed(w.Replica.Load().State))
 }
 
 // TakeWord takes in what a peer has said, which was asked and answered at some times.
 func (w *Watcher) TakeWord(peer string, word Word, asked, answered time.Time) {
-	w.lenders.note(lender{peer, max(word.Hearing, word.Passes), word.Passes > word.Hearing, answered})
+	w.relays.note(relay{peer, max(word.Hearing, word.Passes), word.Passes > word.Hearing, answered})
 	if len(word.Lows) > 0 && w.Nodes().IsLow() {
 		w.change(func(next *watched) { next.Nodes = *next.WatchedBy(word.Lows, asked, answered) })
 	}
@@ -163,79 +165,82 @@ func (w *Watcher) TakeWord(peer string, word Word, asked, answered time.Time) {
 func (w *Watcher) Evidence() *verdict.Nodes {
 	w.wanted.note()
 	watched, now := w.watched.Load(), time.Now()
-	if lent := watched.lent; lent.Nodes != nil && now.Sub(lent.at) <= loanTimeout && lent.hearing > w.hearing(now) {
-		return lent.Nodes
+	if relayed := watched.relayed; relayed.Nodes != nil && now.Sub(relayed.at) <= relayTimeout && relayed.hearing > w.hearing(now) {
+		return relayed.Nodes
 	}
 	return &watched.Nodes
 }
 
 // ReachedByPeer reports whether a peer has lately said that it reaches the nodes itself.
 func (w *Watcher) ReachedByPeer(now time.Time) bool {
-	return w.lenders.best(now, false).hearing == reached
+	return w.relays.best(now, false).hearing == reached
 }
 
-// lenderToAsk returns a peer that hears the nodes better, if evidence has lately been wanted.
-func (w *Watcher) lenderToAsk(now time.Time) (from lender, any bool) {
+// relayToAsk returns a peer that hears the nodes better, if evidence has lately been wanted.
+func (w *Watcher) relayToAsk(now time.Time) (from relay, any bool) {
 	if !w.wanted.after(now.Add(-wantedFor)) {
 		return from, false
 	}
-	from = w.lenders.best(now, true)
+	from = w.relays.best(now, true)
 	return from, from.hearing > deaf && from.hearing > w.hearing(now)
 }
 
-// promptLoans looks at all the watchers at once, so that none needs a timer of its own.
-func (e *Exchange) promptLoans(now time.Time) {
+// promptRelays looks at all the watchers at once, so that none needs a timer of its own.
+func (e *Exchange) promptRelays(now time.Time) {
 	for _, w := range e.watchers() {
-		if _, any := w.lenderToAsk(now); any {
-			w.mayBorrow.Send()
+		if _, any := w.relayToAsk(now); any {
+			w.mayAskRelay.Send()
 		}
 	}
 }
 
-func (w *Watcher) keepBorrowing(ctx context.Context) {
-	for sleep.Unless(ctx, time.Hour, w.mayBorrow) {
+func (w *Watcher) keepAskingRelays(ctx context.Context) {
+	for sleep.Unless(ctx, time.Hour, w.mayAskRelay) {
 		asked := time.Now()
-		if from, any := w.lenderToAsk(asked); any {
-			w.borrow(ctx, from, asked)
+		if from, any := w.relayToAsk(asked); any {
+			w.askRelay(ctx, from, asked)
 			sleep.For(ctx, max(failurePause, pollPace-time.Since(asked)))
 		}
 	}
 }
 
-func (w *Watcher) borrow(ctx context.Context, from lender, asked time.Time) {
-	ctx, cancel := context.WithTimeout(ctx, loanTimeout)
+func (w *Watcher) askRelay(ctx context.Context, from relay, asked time.Time) {
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
 	agreed := w.agreed(w.Replica.Load().State)
-	loan, err := w.Borrow(ctx, from.peer, w.index, from.passes)
+	replies, err := w.AskRelay(ctx, from.peer, w.index, from.passes)
 	if err != nil {
-		w.lenders.forget(from.peer) // If it speaks again, it is tried last.
+		w.relays.forget(from.peer) // If it speaks again, it is tried last.
 		return
 	}
 	now := time.Now()
-	for _, header := range loan.RawHeaders {
+	for _, header := range replies.RawHeaders {
 		w.source.RawHeaders().Add(header)
 	}
-	loan = loan.After(w.Nodes(), asked)
-	w.change(func(next *watched) { next.lent = lent{next.lent.Borrow(loan, asked, now, agreed), from.hearing, now} })
+	replies = replies.After(w.Nodes(), asked)
+	w.change(func(next *watched) {
+		next.relayed = relayed{next.relayed.WithRelayed(replies, asked, now, agreed), from.hearing, now}
+	})
 }
 
-// Pass borrows for another validator, from a peer that asks the nodes itself. Any two of a quorum reach the leader, so no loan needs passing twice.
-func (w *Watcher) Pass(ctx context.Context) (verdict.Loan, error) {
-	from := w.lenders.best(time.Now(), false)
+// Pass hands another validator's question to a peer that asks the nodes itself.
+// Any two of a quorum reach the leader, so no question needs passing twice.
+func (w *Watcher) Pass(ctx context.Context) (verdict.Relayed, error) {
+	from := w.relays.best(time.Now(), false)
 	if from.hearing == deaf {
-		return verdict.Loan{}, errors.New("no peer hears the nodes")
+		return verdict.Relayed{}, errors.New("no peer hears the nodes")
 	}
-	loan, err := w.Borrow(ctx, from.peer, w.index, false)
+	replies, err := w.AskRelay(ctx, from.peer, w.index, false)
 	if err != nil && ctx.Err() == nil {
-		w.lenders.forget(from.peer)
+		w.relays.forget(from.peer)
 	}
-	return loan, err
+	return replies, err
 }
 
-// Lend asks the nodes for another validator. It fails if too few of them answer before ctx ends.
-func (w *Watcher) Lend(ctx context.Context) (verdict.Loan, error) {
+// Relay asks the nodes for another validator. It fails if too few of them answer before ctx ends.
+func (w *Watcher) Relay(ctx context.Context) (verdict.Relayed, error) {
 	since := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, loanTimeout)
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
 	w.Poll()
 	replied := func(enough func(*watched) int) func(*watched) bool {
@@ -245,10 +250,10 @@ func (w *Watcher) Lend(ctx context.Context) (verdict.Loan, error) {
 		}
 	}
 	if _, err := w.watched.Await(ctx, replied(func(now *watched) int { return now.Agree })); err != nil {
-		return verdict.Loan{}, err
+		return verdict.Relayed{}, err
 	}
-	ctx, cancel = context.WithTimeout(ctx, lendPatience)
+	ctx, cancel = context.WithTimeout(ctx, lastNodeWait)
 	defer cancel()
 	w.Await(ctx, since, true)
-	return w.withLentHeaders(w.Nodes().Lend(w.agreed(w.Replica.Load().State), since)), nil
+	return w.withRawHeaders(w.Nodes().Relay(w.agreed(w.Replica.Load().State), since)), nil
 }

@@ -68,13 +68,13 @@ func (s *seenScene) show(blocks ...safety.SettlementBlock) {
 	}
 }
 
-// lendsRival has a peer lend what the nodes show it, which is the rival branch. This validator no longer hears them.
-func (s *seenScene) lendsRival() {
+// relaysRival has a peer relay what the nodes show it, which is the rival branch. This validator no longer hears them.
+func (s *seenScene) relaysRival() {
 	own := s.watched.Load()
 	s.show(rivalBranch...)
 	shown := s.Nodes()
 	s.change(func(next *watched) {
-		next.Readings, next.lent = slices.Clone(own.Readings), lent{shown, reached, time.Now()}
+		next.Readings, next.relayed = slices.Clone(own.Readings), relayed{shown, reached, time.Now()}
 		for k, r := range next.Readings {
 			old := *r
 			old.Asked, next.Readings[k] = old.Asked.Add(-time.Minute), &old
@@ -84,7 +84,7 @@ func (s *seenScene) lendsRival() {
 		p.unanswered.Store(new(time.Now().Add(-time.Minute)))
 	}
 	s.noteSeen(s.state())
-	s.change(func(next *watched) { next.lent = lent{} })
+	s.change(func(next *watched) { next.relayed = relayed{} })
 }
 
 // propose has the nodes show the branch, and returns its record, which is not agreed.
@@ -106,7 +106,7 @@ func (s *seenScene) wantSeen(want bool, when string) {
 	s.t.Helper()
 	s.NoteTold(Told{Asked: time.Now()})
 	own := s.Settlement(s.state()).Seen(0, postedBlock)
-	told := slices.ContainsFunc(s.Sightings(s.state()), func(one Sighting) bool { return one.posts(s.state(), 0, postedBlock) })
+	told := slices.ContainsFunc(s.ReadBlocks(s.state()), func(one ReadBlock) bool { return one.posts(s.state(), 0, postedBlock) })
 	if own != want || told != want {
 		s.t.Errorf("%s, that the batch is seen is %v, and that peers are told so is %v", when, own, told)
 	}
@@ -130,7 +130,7 @@ func TestABatchIsNoLongerSeenOnceTheLogHasGoneAnotherWay(t *testing.T) {
 		"it has the batch":                      func(s *seenScene) { s.agree(s.branch...) },
 		"it has dropped the batch":              func(s *seenScene) { s.agree(s.branch...); s.agree() },
 		"it has replaced a lower block":         func(s *seenScene) { s.agree(s.branch[0]); s.agree(rivalBranch...) },
-		"it has a rival, which a peer is shown": func(s *seenScene) { s.agree(rivalBranch...); s.lendsRival() },
+		"it has a rival, which a peer is shown": func(s *seenScene) { s.agree(rivalBranch...); s.relaysRival() },
 	} {
 		s := newSeenScene(t)
 		s.propose()

@@ -6,37 +6,37 @@ import (
 	"time"
 )
 
-func TestALoanHasOnlyRepliesThatWereAskedForAfterItsQuestion(t *testing.T) {
+func TestAPeerRelaysOnlyRepliesThatWereAskedForAfterItsQuestion(t *testing.T) {
 	s := newSceneOfThree(t, 40)
 	asked, rival := s.now.Add(tick), s.grow(s.blocks[30], 3)[3]
 	s.poll(2*tick, rival, s.blocks[40])
-	lent := (*Nodes)(nil).Borrow(s.nodes.Lend(s.agreed(), asked), epoch, epoch, s.agreed())
-	if r := lent.Readings; !r[0].Has(s.blocks[1].Block()) || r[0].Head() != rival.Block() || r[1].Tip != s.blocks[40].Block() || !r[2].Asked.IsZero() {
-		t.Errorf("the borrower has %v, %v and %v", r[0].Head(), r[1].Head(), r[2].Head())
+	relayed := (*Nodes)(nil).WithRelayed(s.nodes.Relay(s.agreed(), asked), epoch, epoch, s.agreed())
+	if r := relayed.Readings; !r[0].Has(s.blocks[1].Block()) || r[0].Head() != rival.Block() || r[1].Tip != s.blocks[40].Block() || !r[2].Asked.IsZero() {
+		t.Errorf("the asker has %v, %v and %v", r[0].Head(), r[1].Head(), r[2].Head())
 	} else if !r[0].Asked.Equal(epoch) {
-		t.Error("a reply is not dated by the borrower's question")
+		t.Error("a reply is not dated by the asker's question")
 	}
 }
 
-func TestANodeThatIsFrozenForALenderIsSoForItsBorrower(t *testing.T) {
+func TestANodeThatIsFrozenForARelayIsSoForItsAsker(t *testing.T) {
 	s := newScene(t, 1)
 	s.nodes.BlockTime = time.Second
 	s.shows(s.blocks[1], minFrozenAfter+time.Second)
-	if lent := (*Nodes)(nil).Borrow(s.nodes.Lend(s.agreed(), s.now), s.now, s.now, s.agreed()); !lent.Silent(Lately(s.now)) {
+	if relayed := (*Nodes)(nil).WithRelayed(s.nodes.Relay(s.agreed(), s.now), s.now, s.now, s.agreed()); !relayed.Silent(Lately(s.now)) {
 		t.Error("it is heard")
 	}
 }
 
-func TestAMalformedLoanChangesNothing(t *testing.T) {
+func TestAMalformedRelayedAnswerChangesNothing(t *testing.T) {
 	s := newSceneOfThree(t, 3)
-	for name, spoil := range map[string]func(*Loan){
-		"too few must agree":  func(l *Loan) { l.Agree = 1 },
-		"too many must":       func(l *Loan) { l.Agree = 4 },
-		"headers with a hole": func(l *Loan) { l.Replies[0].Headers[1].Number, l.Replies[1].Headers[1].Number = 7, 7 },
+	for name, spoil := range map[string]func(*Relayed){
+		"too few must agree":  func(l *Relayed) { l.Agree = 1 },
+		"too many must":       func(l *Relayed) { l.Agree = 4 },
+		"headers with a hole": func(l *Relayed) { l.Replies[0].Headers[1].Number, l.Replies[1].Headers[1].Number = 7, 7 },
 	} {
-		loan := s.nodes.Lend(s.agreed(), epoch)
-		spoil(&loan)
-		if lent := (*Nodes)(nil).Borrow(loan, s.now, s.now, s.agreed()); lent != nil && !lent.Silent(Lately(s.now)) {
+		answer := s.nodes.Relay(s.agreed(), epoch)
+		spoil(&answer)
+		if relayed := (*Nodes)(nil).WithRelayed(answer, s.now, s.now, s.agreed()); relayed != nil && !relayed.Silent(Lately(s.now)) {
 			t.Errorf("%s: it counts", name)
 		}
 	}
@@ -51,7 +51,7 @@ func TestALowHeadCountsForAsLongAsSomeValidatorWatchedIt(t *testing.T) {
 	}{"without a break": {falls: true}, "with one": {unwatched: MaxLag}, "under an older head": {newer: 1}} {
 		s := newSceneOfThree(t, 2)
 		heads := []*treeBlock{s.blocks[1], s.blocks[2], s.blocks[2]}
-		s.eachShows(dipLasts-MaxLag, heads...)
+		s.eachShows(lowHeadLasts-MaxLag, heads...)
 		lows := s.nodes.Lows(s.now)
 		lows[0].Newest -= c.newer
 		s.restart()
@@ -77,15 +77,15 @@ func TestAValidatorTellsOfNoLowHeadThatItHasStoppedWatching(t *testing.T) {
 // The validator hears the chain, and only a peer hears settlement.
 func TestALowHeadIsReportedInTimeThoughOnlyAPeerHearsSettlement(t *testing.T) {
 	s := newStepScene(t, 0, 0)
-	lender, head := &Nodes{Agree: 1, Readings: unread(1)}, s.settlementHead
+	relay, head := &Nodes{Agree: 1, Readings: unread(1)}, s.settlementHead
 	s.head, s.settlementHead, s.peer = s.blocks[1], nil, []Testimony{{Reaches: true, Listened: time.Hour}}
 	s.settlement.Nodes = &Nodes{Agree: 1, Readings: unread(1)}
-	for began := s.now; s.now.Sub(began) < dipLasts+MaxLag+4*LookPace; {
+	for began := s.now; s.now.Sub(began) < lowHeadLasts+MaxLag+4*LookPace; {
 		agreed := AgreedSettlement(s.state)
-		lender.Readings[0] = read(lender.Readings[0], head, agreed, s.now)
-		s.settlement.Nodes = s.settlement.Borrow(lender.Lend(agreed, s.now), s.now, s.now, agreed)
+		relay.Readings[0] = read(relay.Readings[0], head, agreed, s.now)
+		s.settlement.Nodes = s.settlement.WithRelayed(relay.Relay(agreed, s.now), s.now, s.now, agreed)
 		if s.await(LookPace) != nil {
-			if waited := s.now.Sub(began); waited < dipLasts+MaxLag {
+			if waited := s.now.Sub(began); waited < lowHeadLasts+MaxLag {
 				t.Errorf("it is after only %v", waited)
 			}
 			return
@@ -95,20 +95,20 @@ func TestALowHeadIsReportedInTimeThoughOnlyAPeerHearsSettlement(t *testing.T) {
 }
 
 // The validator loses the node just as its next block comes. A wait for a sign of life must not take another block.
-func TestAFirstLoanShowsAMoveSinceTheBorrowersOwnLastReply(t *testing.T) {
+func TestAFirstRelayedReplyShowsAMoveSinceTheAskersOwnLastReply(t *testing.T) {
 	s := newScene(t, 2)
 	s.poll(tick, s.blocks[1])
 	own, lost := Nodes{Readings: slices.Clone(s.nodes.Readings)}, s.now
 	s.poll(MaxLag, s.blocks[2])
 	movedSince := func(at, asked time.Time) bool {
-		lent := (*Nodes)(nil).Borrow(s.nodes.Lend(s.agreed(), s.now).After(&own, asked), asked, s.now, s.agreed())
-		return !lent.Silent(Window{MovedSince: at})
+		relayed := (*Nodes)(nil).WithRelayed(s.nodes.Relay(s.agreed(), s.now).After(&own, asked), asked, s.now, s.agreed())
+		return !relayed.Silent(Window{MovedSince: at})
 	}
 	if !movedSince(lost.Add(-tick), s.now) || movedSince(lost.Add(tick), s.now) {
-		t.Error("the move is missed, or is dated later than the borrower can know")
+		t.Error("the move is missed, or is dated later than the asker can know")
 	}
 	if movedSince(lost.Add(-2*tick), lost.Add(-tick)) {
-		t.Error("a loan that may be older than the borrower's own reply shows a move since that")
+		t.Error("a relayed reply that may be older than the asker's own reply shows a move since that")
 	}
 	if own.Readings = s.nodes.Readings; movedSince(lost, s.now.Add(tick)) {
 		t.Error("a head that has not changed shows a move")

@@ -24,8 +24,8 @@ func TestARecordThatWasHeldUpIsRefusedOnceItsChainHasLongBeenBack(t *testing.T) 
 			if _, err := s.state.Apply(held); !errors.Is(err, safety.ErrStale) {
 				t.Fatalf("%+v is not refused: %v", held, err)
 			}
-			if s.givesNothing(cascadeTime, "with the chain still there"); s.state.Chain(0).Lapses() != 1 {
-				t.Errorf("%d lapses are recorded", s.state.Chain(0).Lapses())
+			if s.givesNothing(cascadeTime, "with the chain still there"); s.state.Chain(0).Retractions() != 1 {
+				t.Errorf("%d retractions are recorded", s.state.Chain(0).Retractions())
 			}
 			s.head = rival
 			s.apply(s.gives(2 * MaxLag))
@@ -33,15 +33,15 @@ func TestARecordThatWasHeldUpIsRefusedOnceItsChainHasLongBeenBack(t *testing.T) 
 	}
 }
 
-// A lapse may be held up too, or come from a validator that has ceased to hear the chain.
-func TestALapseMakesNoWaitBeginAgain(t *testing.T) {
+// A retraction may be held up too, or come from a validator that has ceased to hear the chain.
+func TestARetractionMakesNoWaitBeginAgain(t *testing.T) {
 	s := newStepScene(t, 0, 0)
 	s.head = s.blocks[2]
-	s.givesNothing(dipLasts+MaxLag/2, "before settlement has been read")
-	s.apply(&safety.Lapse{})
+	s.givesNothing(lowHeadLasts+MaxLag/2, "before settlement has been read")
+	s.apply(&safety.Retraction{})
 	s.apply(s.gives(MaxLag))
-	if s.givesNothing(cascadeTime, "after the rollback"); s.state.Chain(0).Lapses() != 1 {
-		t.Error("a proof that has had its notice lapses")
+	if s.givesNothing(cascadeTime, "after the rollback"); s.state.Chain(0).Retractions() != 1 {
+		t.Error("a proof that has had its notice is retracted")
 	}
 }
 
@@ -51,7 +51,7 @@ func TestARecordThatWasHeldUpIsRefusedOnceItsValidatorHasFallenSilent(t *testing
 	s.head = s.rival(3)
 	held := s.gives(2 * MaxLag)
 	s.head, s.gate, s.settlement.Peers = s.blocks[3], Gate{looked: s.now}, &Peers{Lost: s.now}
-	s.givesNothing(lostPeerPatience+2*MaxLag, "with the chain back on its block")
+	s.givesNothing(lostPeerDelay+2*MaxLag, "with the chain back on its block")
 	if _, err := s.state.Apply(held); !errors.Is(err, safety.ErrStale) {
 		t.Errorf("%+v is not refused: %v", held, err)
 	}
@@ -63,7 +63,7 @@ func TestARecordThatWasHeldUpIsRefusedOnceTheOtherValidatorsHaveRestarted(t *tes
 	s.head = s.rival(3)
 	held := s.gives(2 * MaxLag)
 	s.head, s.gate, s.settlement.Peers = s.blocks[3], Gate{}, new(Peers)
-	s.givesNothing(lostPeerPatience+2*MaxLag, "with the chain back on its block")
+	s.givesNothing(lostPeerDelay+2*MaxLag, "with the chain back on its block")
 	if _, err := s.state.Apply(held); !errors.Is(err, safety.ErrStale) {
 		t.Errorf("%+v is not refused: %v", held, err)
 	}

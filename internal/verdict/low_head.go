@@ -1,0 +1,173 @@
+package verdict
+
+import (
+	"slices"
+	"time"
+)
+
+// A chain that rewinds and then builds nothing shows no rival. All that shows is a low head: a node's head is below one
+// that it had shown. That is a rollback once it has lasted for 8 s without rising, unless the node may have restarted.
+//
+// Example: the sequencer's node showed A7, and 100 ms later it shows A4. If it stays there for 8 s, A5 to A7 are
+// dropped. Had it answered nobody for a second in between, they would only be in doubt, however long it stayed.
+
+// maxLowHeads bounds how many successive falls of a node's head are timed.
+const maxLowHeads = 16
+
+// lowHead says since when some validator has watched a node stay no higher than a block, without rising.
+type lowHead struct {
+	to    uint64
+	since time.Time
+	// whole is from when this validator has watched it with no break at all.
+	// It forgives a short break, unless a peer saw the node higher.
+	whole time.Time
+	// higher, unless zero, is when the node was last asked by some validator and was higher.
+	higher time.Time
+	// rewound is set if validators saw the node come down, and it has answered them ever since. It has not restarted.
+	rewound bool
+}
+
+// lacksOnlyUnposted reports whether the node is below the agreed head, and not below the settled one.
+func (low lowHead) lacksOnlyUnposted(agreed Agreed) bool {
+	return low.to >= agreed.Posted && low.to < agreed.Top
+}
+
+// timeLowHeads returns the low heads of a new reading, highest first. They begin afresh whenever the node was not
+// watched. One that crashes twice may well come back at the same old head, and have risen in between.
+func (r *Reading) timeLowHeads(last *Reading, agreed Agreed) (lows []lowHead) {
+	tip, to := r.Tip.Number, agreed.shares(r.Branch)
+	if agreed.isSettlement() || !r.isLow(agreed) || to < agreed.Posted {
+		return nil
+	}
+	gap := Age(last.Asked, r.Answered)
+	noRise := tip <= last.Tip.Number && agreed.newest == last.newest
+	watched := !r.Paused && gap-r.Answered.Sub(r.Asked) <= maxUnwatched
+	if noRise && watched {
+		ended := func(low lowHead) bool { return low.to >= agreed.Top || low.to < to }
+		lows = slices.DeleteFunc(slices.Clone(last.lowHeads), ended)
+	}
+	if gap > maxWholeGap {
+		for k := range lows {
+			lows[k].whole = r.Answered
+		}
+	}
+	if n := len(lows); n == 0 || to < lows[n-1].to {
+		begun := lowHead{to: to, since: r.Answered, whole: r.Answered}
+		if last.Tip.Number > tip {
+			begun.higher = last.Asked
+		}
+		lows = append(lows[:min(n, maxLowHeads-1)], begun)
+	}
+	for k, low := range lows {
+		lows[k].rewound = r.cameDownTo(low.to, agreed) || (low.rewound && !r.mayHaveRestarted(last))
+	}
+	assert(len(lows) <= maxLowHeads, "a node's low heads are bounded")
+	assert(lows[len(lows)-1].to == to, "the last low head is where the node is now")
+	return lows
+}
+
+// isLow reports whether the node is below the agreed head. Off the agreed branch, it must have shown a higher block.
+func (r *Reading) isLow(agreed Agreed) bool {
+	switch {
+	case r.Tip.Number >= agreed.Top:
+		return false
+	case agreed.Has(r.Tip):
+		return true
+	}
+	return r.Has(agreed.At(agreed.Posted)) && r.hadShown(agreed, r.Tip.Number+1)
+}
+
+// mayHaveRestarted reports whether the node had time for that after an earlier reading.
+func (r *Reading) mayHaveRestarted(last *Reading) bool {
+	return Age(last.Asked, r.Answered) >= restartTakes
+}
+
+// cameDownTo reports whether the node has shown an agreed block above a height, and cannot have restarted since.
+func (r *Reading) cameDownTo(height uint64, agreed Agreed) bool {
+	higher := func(s stay) bool { return !s.shown.Before(r.run) && s.tip.Number > height && agreed.Has(s.tip) }
+	return agreed.shares(r.runPeak) > height || slices.ContainsFunc(r.earlier, higher)
+}
+
+// longLowFrom returns the first unposted block that the node had shown and was watched to stay below for 8 s, or 0.
+func (r *Reading) longLowFrom(agreed Agreed) uint64 {
+	for _, low := range slices.Backward(r.lowHeads) {
+		if r.hasLasted(low, agreed) {
+			return low.to + 1
+		}
+	}
+	return 0
+}
+
+// rewoundFrom is the same for the low heads that are a rollback, and not only a doubt. It adds when the 8 s ended.
+func (r *Reading) rewoundFrom(agreed Agreed) (first uint64, at time.Time) {
+	for _, low := range slices.Backward(r.lowHeads) {
+		low.since = later(low.since, r.doubted)
+		if low.rewound && r.hasLasted(low, agreed) && !r.onlyCastsDoubt(agreed) {
+			return low.to + 1, low.since.Add(lowHeadLasts)
+		}
+	}
+	return 0, at
+}
+
+func (r *Reading) hasLasted(low lowHead, agreed Agreed) bool {
+	longEnough := r.Asked.Sub(low.since) >= lowHeadLasts
+	return low.lacksOnlyUnposted(agreed) && longEnough && r.hadShown(agreed, low.to+1)
+}
+
+// staysBelow reports whether the node had shown an agreed block, and was watched to stay below it for 8 s.
+func (r *Reading) staysBelow(agreed Agreed, number uint64) bool {
+	first := r.longLowFrom(agreed)
+	return first > 0 && first <= number
+}
+
+// IsLow reports whether any node is below the agreed head.
+func (n *Nodes) IsLow() bool {
+	return slices.ContainsFunc(n.Readings, func(r *Reading) bool { return len(r.lowHeads) > 0 })
+}
+
+// CameDown reports whether the nodes that can show a rewind have come down from an agreed block.
+func (n *Nodes) CameDown(agreed Agreed) bool {
+	return n.deciding(n.Agree).Concur(lastReplies, func(r *Reading) bool {
+		return slices.ContainsFunc(r.lowHeads, func(low lowHead) bool {
+			return low.lacksOnlyUnposted(agreed) && r.hadShown(agreed, low.to+1)
+		})
+	})
+}
+
+// provenByLowHead returns the proof, if there is one, that the sequencer's node, or with none marked Agree nodes,
+// had shown an unposted block and has long stayed below it. Such a node looks frozen by then, and still counts.
+func (l *look) provenByLowHead() Suspicion {
+	assert(!l.agreed.isSettlement(), "a low head is no reorganization")
+	first := l.stayedLow.About.Number
+	unposted := first > l.agreed.Posted && first <= l.agreed.Top
+	if !unposted || l.stayedBelow(lastReplies) != first {
+		l.stayedLow = Suspicion{}
+		first = l.stayedBelow(lastReplies)
+		if first > l.agreed.Top {
+			return Suspicion{}
+		}
+		l.stayedLow = Suspicion{About: l.agreed.At(first), Since: l.now}
+	}
+	assert(first > l.agreed.Posted, "a low head drops no posted block")
+	// The nodes are asked again only once. They have concurred for 8 s, which leaves no time for another round.
+	asked := l.ask(&l.Ask, &l.stayedLow, 0)
+	if l.stayedBelow(asked) > first {
+		return Suspicion{}
+	}
+	// Settlement must be read as of the end of the 8 s, as a batch that landed within them leaves no rollback.
+	var ended time.Time
+	for _, r := range l.nodes.decidingReadings() {
+		if from, at := r.rewoundFrom(l.agreed); from > 0 && from <= first {
+			ended = later(ended, at)
+		}
+	}
+	return Suspicion{About: l.stayedLow.About, Since: ended, overdue: true}
+}
+
+// stayedBelow is the height for that proof by the replies in a window. It is above every block if there is none.
+func (l *look) stayedBelow(w Window) uint64 {
+	return l.nodes.deciding(l.nodes.Agree).lowest(w, func(r *Reading) (uint64, bool) {
+		first, _ := r.rewoundFrom(l.agreed)
+		return first, first > 0 && r.Tip.Number >= l.agreed.Posted
+	})
+}

@@ -1,0 +1,116 @@
+package verdict
+
+import (
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// A replica follows only new blocks. After a rewind it keeps the old branch until a rival arrives. So only the
+// sequencer's own node shows a rewind with no rival, and answers must allow for what that node shows or may hide.
+//
+// Example: two replicas hold A7, so it stands. The sequencer's node has been at A4 for 8 s. That may be a rollback
+// whose notice is on its way, so A5 to A7 get retry.
+
+// deciding returns the nodes that show a rewind with no rival: the sequencer's own, or with none marked, so many of
+// all. They count even if they look frozen.
+func (n *Nodes) deciding(unmarked int) *Nodes {
+	if n.Sequencer {
+		return &Nodes{Agree: 1, Readings: n.Readings[:1]}
+	}
+	return &Nodes{Agree: unmarked, Readings: n.Readings}
+}
+
+// decidingReadings returns the readings of those nodes.
+func (n *Nodes) decidingReadings() []*Reading { return n.deciding(n.Agree).Readings }
+
+// HaveLeft reports whether those nodes are heard, and lack a block.
+func (n *Nodes) HaveLeft(b api.Block, now time.Time) bool {
+	return n.deciding(n.Agree).Concur(Lately(now), func(r *Reading) bool { return !r.Has(b) })
+}
+
+// sequencerMayHold returns the highest agreed block that the sequencer's node cannot yet have stayed below for 8 s.
+func (n *Nodes) sequencerMayHold(agreed Agreed, now time.Time) uint64 {
+	if !n.Sequencer {
+		return agreed.Top
+	}
+	own := n.Readings[0]
+	// After an outage the replicas may answer first. That node gets as long as a healthy one may take.
+	justBack := func(r *Reading) bool { return now.Sub(r.back) < MaxLag }
+	awaited := Age(own.Asked, now) > lowHeadLasts && n.Concur(lastReplies, justBack)
+	if awaited || n.mayHaveRewoundUnheard(agreed, now) {
+		return agreed.Posted
+	}
+	first, low := own.lowSince(agreed, now.Add(-lowHeadLasts))
+	// The only validator that saw it higher may have died.
+	// So while the node is heard, it need not be known to have shown the block.
+	cameDown := low && (own.hadShown(agreed, first) || n.Heard(own, Lately(now)))
+	// The 8 s begin again whenever the agreed head rises.
+	if !cameDown || n.roseTo(agreed, first, Lately(own.Asked), now) {
+		return agreed.Top
+	}
+	return first - 1
+}
+
+// lowSince returns the first unposted block that the node may have stayed below, without rising, since a time.
+// It goes by the node's heads alone, for the block may have been agreed only since its last reply.
+func (r *Reading) lowSince(agreed Agreed, since time.Time) (first uint64, ok bool) {
+	if from := r.longLowFrom(agreed); from > 0 && !agreed.Has(r.Tip) {
+		return from, true
+	}
+	to := agreed.Posted
+	for s := range r.stays {
+		mayBeThatOld := s.first || !s.moved.After(since)
+		if !agreed.Has(s.tip) {
+			rival := r.rival(agreed)
+			justBuiltRival := rival != noBlock && r.Asked.Sub(s.shown) < MaxLag
+			if !justBuiltRival {
+				break
+			}
+			if mayBeThatOld { // It was not watched before the rival, and may have been low throughout.
+				first = max(rival.Number, to+1)
+				return first, first <= agreed.Top
+			}
+			continue // The replicas have yet to get the rival, so the time before it still counts.
+		}
+		if s.tip.Number < to {
+			break
+		}
+		to = s.tip.Number
+		if mayBeThatOld {
+			return to + 1, to < agreed.Top
+		}
+	}
+	return 0, false
+}
+
+// mayHaveRewoundUnheard reports whether, for 8 s, the sequencer's node has been unheard and no new block has come.
+func (n *Nodes) mayHaveRewoundUnheard(agreed Agreed, now time.Time) bool {
+	own := n.Readings[0]
+	unheard := Age(own.Asked, now) > lowHeadLasts || n.stoodStill(now.Sub(own.stay.shown)-lowHeadLasts)
+	return n.Sequencer && unheard && !n.roseTo(agreed, agreed.Posted, lastReplies, now)
+}
+
+// roseTo reports whether Agree nodes have come to a new head in the last 8 s, at a height or above it.
+func (n *Nodes) roseTo(agreed Agreed, height uint64, w Window, now time.Time) bool {
+	return n.Concur(w, func(r *Reading) bool {
+		cameBack := slices.ContainsFunc(r.earlier, func(s stay) bool { return s.tip == r.Tip })
+		isNew := r.Tip.Number >= height && !cameBack && !n.cameLate(agreed, r, now)
+		return isNew && now.Sub(n.moved(&r.stay)) < lowHeadLasts
+	})
+}
+
+// cameLate reports whether the sequencer's node showed a replica's head so long ago that a healthy replica would have
+// had it for 8 s. A replica that trails may get a block long after its chain has dropped it.
+func (n *Nodes) cameLate(agreed Agreed, replica *Reading, now time.Time) bool {
+	own, head := n.Readings[0], replica.Tip
+	for s := range own.stays {
+		if s.tip.Number >= head.Number && now.Sub(s.shown) < lowHeadLasts+MaxLag {
+			return false
+		}
+	}
+	// The agreed state may know that the node showed it before this validator was watching.
+	shownToOthers := own.Asked.After(replica.stay.shown) && agreed.Has(head) && own.hadShown(agreed, head.Number)
+	return n.Sequencer && (own.showed(head) || shownToOthers)
+}
