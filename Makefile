@@ -1,9 +1,12 @@
-.PHONY: quick untimed core stories other-modules short-audit packages quick-model timed backlog scenes promises attacks floods simulate needs image regressions audit audit-all build test lint model bench demo release clean mutants
+.PHONY: compiled simulation whole-runs e2e commands
+.PHONY: quick core stories other-modules short-audit packages quick-model timed backlog scenes promises attacks floods simulate needs image regressions audit audit-all build test lint model bench demo release clean mutants
 
 # Tests turn on the core's costly audits and the named crash points.
 TAGS := invariants,crashpoints
 # Many tests run a whole network, so each package gets about five cores, or the machine.
 PACKAGES_AT_ONCE ?= $(shell echo $$((($$(nproc) + 4) / 5)))
+# A test that starts processes takes about a core under the race detector, so Go's default would fill the machine.
+TESTS_AT_ONCE ?= $(shell echo $$((($$(nproc) + 10) / 6)))
 VERSION := $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 export PATH := $(PATH):$(CURDIR)/bin/tools
 
@@ -22,27 +25,59 @@ TEST_INPUTS := needs examples/viem/node_modules contracts/node_modules clients/t
 # Kinds of test run side by side, if there are cores for that.
 SIDE_BY_SIDE = $(MAKE) --keep-going --output-sync=target --jobs=$(shell echo $$((($$(nproc) + 7) / 8)))
 
-# All that CI runs. Under the race detector the heavy stories need the machine to themselves.
+# All that CI runs, in stages. A validator rightly acts on a node that is unheard for a second, so a test in real time
+# fails if it is starved. Work that takes every core it can get therefore has a stage of its own.
+STAGES := stage-computing stage-packages stage-stories stage-heavy-stories timed
+.PHONY: $(STAGES)
 test: $(TEST_INPUTS)
-	$(SIDE_BY_SIDE) untimed short-audit quick-model RACE=-race ONLY=light
-	$(MAKE) stories RACE=-race ONLY=heavy
-	$(MAKE) timed
+	$(MAKE) --keep-going --jobs=1 $(STAGES) RACE=-race
+
+stage-computing:
+	$(SIDE_BY_SIDE) simulation core quick-model compiled lint
+stage-packages:
+	$(SIDE_BY_SIDE) packages whole-runs short-audit other-modules
+stage-stories:
+	$(SIDE_BY_SIDE) stories e2e commands ONLY=light
+stage-heavy-stories:
+	$(MAKE) stories ONLY=heavy
 
 # The answer for a developer: every untimed test, without the race detector.
 quick: $(TEST_INPUTS)
-	$(SIDE_BY_SIDE) untimed AT_ONCE=$$(($$(nproc) * 3 / 2))
+	$(SIDE_BY_SIDE) simulation core lint other-modules
+	$(SIDE_BY_SIDE) stories e2e commands packages whole-runs AT_ONCE=$$(($$(nproc) * 3 / 2))
 
-untimed: packages stories core lint other-modules
+# Fills Go's build cache, so that no compiler runs beside the tests of the later stages.
+compiled: build
+	@go test $(RACE) -tags $(TAGS) -run '^$$' $(PACKAGES) ./meridian ./test/e2e ./cmd/belay >/dev/null
+	go test $(RACE) -tags $(TAGS),twoworlds -c -o /dev/null ./test/stories
+	go -C tools/geth tool -n geth
+	go -C tools/s3 tool -n versitygw
+
+GO_TEST = go test -tags $(TAGS) -timeout 30m
 
 # These packages start no goroutine, so the race detector would only slow them, eightfold.
 CORE := ./internal/safety ./internal/raftlog/protocol
 core:
-	go test -tags $(TAGS) -timeout 30m $(CORE)
+	$(GO_TEST) $(CORE)
 
-SLOWEST := ./test/e2e ./cmd/belay ./meridian ./test/simulation ./internal/raftlog ./internal/cluster ./internal/ethrpc
+simulation:
+	$(GO_TEST) $(RACE) ./test/simulation
+
+whole-runs:
+	$(GO_TEST) $(RACE) ./meridian
+
+e2e:
+	$(GO_TEST) $(RACE) ./test/e2e
+
+commands:
+	$(GO_TEST) $(RACE) -parallel $(TESTS_AT_ONCE) ./cmd/belay
+
+# Every package that has no target of its own, with the slowest first.
+WITH_A_TARGET := $(CORE) ./test/simulation ./meridian ./test/e2e ./cmd/belay ./test/stories
+SLOWEST := ./internal/ingest/digest ./internal/ethrpc ./internal/logindex ./internal/cluster ./internal/verdict
+PACKAGES = $(SLOWEST) $(filter-out $(shell go list $(WITH_A_TARGET)),$(shell go list ./...))
 packages:
-	@go test $(RACE) -tags $(TAGS) -p $(PACKAGES_AT_ONCE) -timeout 30m $(SLOWEST) \
-		$(filter-out $(shell go list $(CORE) ./test/stories),$(shell go list ./...))
+	@$(GO_TEST) $(RACE) -p $(PACKAGES_AT_ONCE) -parallel $(TESTS_AT_ONCE) $(PACKAGES)
 
 # RUN=^TestRestore selects the stories of one subject.
 stories:

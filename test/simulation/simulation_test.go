@@ -24,7 +24,7 @@ func TestSimulation(t *testing.T) {
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
-	cores := fmt.Sprint(min(8, runtime.NumCPU()))
+	cores := fmt.Sprint(runtime.NumCPU())
 	run := func(t *testing.T, args ...string) []byte {
 		output, err := exec.Command(program, args...).CombinedOutput()
 		if err != nil {
