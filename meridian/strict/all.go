@@ -34,6 +34,7 @@ const promiseCount = 87
 
 // What each kind of run takes, in tenths of a core.
 const sceneCost, operatorCost, chaosCost, workloadCost, floodCost, peakCost = 6, 7, 20, 27, 50, 80
+const peakInJSONCost = 120
 
 // A job plays one run into a folder, and judges it.
 type job struct {
@@ -96,6 +97,10 @@ func (c *campaign) jobs(size int, cores int64) (jobs []job) {
 	}
 	if 10*cores >= peakCost {
 		jobs = append(jobs, c.workload("peak-faults", c.seed, peakCost))
+		jobs = append(jobs, c.workload("peak-all-faults", c.seed, peakCost, "--agents"))
+	}
+	if 10*cores >= peakInJSONCost {
+		jobs = append(jobs, c.workload("peak-all-faults", c.seed+1, peakInJSONCost, "--agents", "--json"))
 	}
 	seeds(1, func(seed uint64) {
 		jobs = append(jobs, c.workload("validators", seed, workloadCost), c.workload("settlement", seed, workloadCost), c.workload("five", seed, workloadCost))
@@ -108,6 +113,10 @@ func (c *campaign) jobs(size int, cores int64) (jobs []job) {
 	seeds(1, func(seed uint64) { jobs = append(jobs, c.machines(seed)...) })
 	seeds(4, func(seed uint64) { jobs = append(jobs, c.scene(fmt.Sprint("operations-", seed), operatorCost)) })
 	seeds(6, func(seed uint64) { jobs = append(jobs, c.scene(fmt.Sprint("storm-", seed), sceneCost)) })
+	seeds(2, func(seed uint64) {
+		jobs = append(jobs, c.scene(fmt.Sprint("stock-", seed), operatorCost))
+		jobs = append(jobs, c.scene(fmt.Sprint("features-", seed), operatorCost))
+	})
 	// Chaos gives derived chains to the odd seeds.
 	seeds(3, func(seed uint64) { jobs = append(jobs, c.chaos(2*seed, seed%3 != 0)) })
 	seeds(2, func(seed uint64) { jobs = append(jobs, c.chaos(2*seed+1, seed%2 != 0)) })
@@ -264,7 +273,7 @@ func (f findings) addReport(path string) error {
 	if report.MemoryMB > 0 {
 		f.broke(ruleMemory, report.MemoryMB <= memoryBoundMB)
 	}
-	if report.Name == "peak-faults" {
+	if strings.HasPrefix(report.Name, "peak-") {
 		f.broke(ruleSpeed, report.SpeedKept)
 	}
 	if len(report.InvalidBecause) > 0 {

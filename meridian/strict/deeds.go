@@ -39,6 +39,19 @@ const (
 	sawLedger = "ledger"    // of the halts or keys in Asked, those in On were in force; and Belay had made Number halts by itself
 	sawGate   = "gate"      // Chain owed Rebuild
 	sawCursor = "cursor"    // the cursor Number, from before a restore, gave Notices, or the error Got
+
+	sawRoutes   = "routes"   // belay_routes gave Routes
+	sawHeads    = "heads"    // the subscription that began at Sent pushed Heads, or ended if there are none
+	sawTransfer = "transfer" // belay_transaction gave Transfer
+	sawUndone   = "undone"   // the pages of belay_undone for notice Number add up to Undone
+	called      = "call"     // the credential of Role called Method, with the reason Name, and got the error Code
+	sawActs     = "acts"     // the calls in On had taken effect, and after that belay_acts gave Acts
+	upgraded    = "upgrade"  // the validators were upgraded one at a time
+	served      = "served"   // a voter called a final log valid
+	admitted    = "admitted" // the agent's filter let Message into the pool
+	polled      = "failsafe" // the agent's filter said that the failsafe is Got
+	sealed      = "sealed"   // the agent gave the sequencer Block
+	replaced    = "replaced" // the agent took Block off its node's branch
 )
 
 // A deed is one call or command. Received is zero if it failed, though it may have taken effect.
@@ -54,6 +67,17 @@ type deed struct {
 	Asked, On      []string     `json:",omitempty"`
 	Notices        []uint64     `json:",omitempty"`
 	Rebuild        *api.Rebuild `json:",omitempty"`
+
+	Routes   []api.RouteStatus      `json:",omitempty"`
+	Heads    *api.HeadsUpdate       `json:",omitempty"`
+	Transfer *api.TransactionReport `json:",omitempty"`
+	Undone   *api.UndonePage        `json:",omitempty"`
+	Role     api.AdminRole          `json:",omitempty"`
+	Method   string                 `json:",omitempty"`
+	Code     int                    `json:",omitempty"`
+	Acts     []api.RecordedAct      `json:",omitempty"`
+	Message  *history.Message       `json:",omitempty"`
+	Block    *api.Block             `json:",omitempty"`
 }
 
 func readDeeds(dir string) (deeds []*deed, err error) {

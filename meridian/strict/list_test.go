@@ -28,10 +28,13 @@ func TestTheListOfPromisesIsFrozen(t *testing.T) {
 // `make promises` plants the lies, and fails unless each is caught.
 func TestEveryRuleHasALie(t *testing.T) {
 	var covered []string
-	for _, l := range slices.Concat(lies, operatorLies) {
+	for _, l := range slices.Concat(lies, operatorLies, featureLies) {
 		covered = append(covered, l.rules...)
 	}
-	source := slices.Concat(must(os.ReadFile("rules.go")), must(os.ReadFile("rules_notices.go")), must(os.ReadFile("rules_operator.go")))
+	var source []byte
+	for _, file := range must(filepath.Glob("rules*.go")) {
+		source = append(source, must(os.ReadFile(file))...)
+	}
 	rules := regexp.MustCompile(`\brule\w+ += "(P.*)"`).FindAllSubmatch(source, -1)
 	for _, rule := range rules {
 		if !slices.Contains(covered, string(rule[1])) {

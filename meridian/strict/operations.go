@@ -302,6 +302,8 @@ var furtherScenes = []scene{
 	{name: "takeover", about: "voters that a restore gave up come back, read the takeover, and restart", operate: tryTakeoverHeard},
 	{name: "takeover-frozen", about: "the same, but their node of settlement freezes just before the takeover", operate: tryTakeoverFrozen},
 	{name: "upgrade", about: "an earlier release's cluster is upgraded in a halt as A rolls back; later its backup is restored", operate: tryUpgrade},
+	{name: "rolling-upgrade", about: "each validator in turn gets a later release, as A rolls back", operate: tryRollingUpgrade},
+	{name: "holders", about: "A's node prunes its receipts, and then each validator in turn loses its disk", operate: tryHolders},
 }
 
 func tryContradiction(o *operator) {

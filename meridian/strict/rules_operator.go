@@ -52,6 +52,7 @@ var expectations = []string{
 	ruleContradiction, ruleCommands, ruleMembers, ruleRefuses, ruleIndex, ruleRation, ruleTLS, ruleOldLogs, ruleAdds,
 	ruleOversize, ruleClients, ruleExposure, ruleRing, ruleKept, ruleAnnounced, ruleTakeover, ruleCopied, ruleUpgraded,
 	ruleStream, ruleOverload, ruleUnsent, ruleCleanRestart, ruleSkip, ruleAdmin,
+	ruleRemembered, ruleSecrets, ruleActivated, ruleObeys, ruleDeposits, ruleHolders,
 }
 
 func (j *judge) judgeOperations(f findings) {
@@ -61,6 +62,7 @@ func (j *judge) judgeOperations(f findings) {
 	j.judgeGates(f)
 	j.judgeLedger(f)
 	j.judgeAutomaticHalts(f)
+	j.judgeFeatures(f)
 	for _, d := range j.done(expected) {
 		if f.broke(d.Rule, d.Got == d.Want) {
 			f.say(d.Rule, d.Sent, "%s: got %s, want %s", d.Name, d.Got, d.Want)

@@ -3,6 +3,12 @@ package main
 import (
 	"errors"
 	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/meridian/internal/history"
 )
 
 // formerVariable names the belay program of the release to upgrade from.
@@ -41,4 +47,55 @@ func tryUpgrade(o *operator) {
 	o.moveOn()
 	o.restore(backup, restoration{})
 	o.rollBackUnposted(2)
+}
+
+// tryRollingUpgrade follows docs/upgrading.md, to the program that scripts/build-next-release.sh makes. One voter first
+// goes there and back.
+func tryRollingUpgrade(o *operator) {
+	next := filepath.Join(filepath.Dir(o.self), "belay-next")
+	if _, o.stuck = os.Stat(next); o.stuck != nil {
+		return
+	}
+	o.warmUp()
+	var final question
+	o.do(func() { final = question{messages: o.finalHead(o.A).logs[:1], level: api.LocalUnsafe} })
+	for _, v := range o.seats {
+		o.every(20*ms, func() {
+			if sent := history.Now(); o.ask(v, sec, final)[0] {
+				o.write(deed{Do: served, Validator: v, Sent: sent, Received: history.Now()})
+			}
+		})
+	}
+	install := func(v int, program string) {
+		o.leaveMarks()
+		o.rollBackUnposted(1)
+		back := o.stopCleanly(v)
+		o.do(func() { o.commands[o.names[v]][0] = program })
+		time.Sleep(sec)
+		back()
+		o.awaitReady(ruleActivated, o.running()...)
+		time.Sleep(2 * sec)
+	}
+	activated := func(v int) bool {
+		return strings.Contains(string(must(os.ReadFile(filepath.Join(o.dir, o.names[v]+".log")))), "activated new rules")
+	}
+	d := deed{Do: upgraded, Sent: history.Now()}
+	install(1, next)
+	install(1, o.belay)
+	for _, v := range o.running() {
+		o.expect(ruleActivated, "the rules are active before "+o.names[v]+" has them", activated(0), false)
+		install(v, next)
+	}
+	for _, v := range o.running() {
+		o.insist(ruleActivated, o.names[v]+" activates the new rules", func() error {
+			if !activated(v) {
+				return errors.New("it has not logged that")
+			}
+			return nil
+		})
+	}
+	o.moveOn()
+	d.Received = history.Now()
+	o.write(d)
+	o.newDisks(2)
 }
