@@ -30,11 +30,11 @@ const (
 	workloads = "meridian/strict/workloads"
 )
 
-const promiseCount = 87
+const promiseCount = 93
 
 // What each kind of run takes, in tenths of a core.
 const sceneCost, operatorCost, chaosCost, workloadCost, floodCost, peakCost = 6, 7, 20, 27, 50, 80
-const peakInJSONCost = 120
+const peakWithAgentsCost = 150
 
 // A job plays one run into a folder, and judges it.
 type job struct {
@@ -97,10 +97,10 @@ func (c *campaign) jobs(size int, cores int64) (jobs []job) {
 	}
 	if 10*cores >= peakCost {
 		jobs = append(jobs, c.workload("peak-faults", c.seed, peakCost))
-		jobs = append(jobs, c.workload("peak-all-faults", c.seed, peakCost, "--agents"))
 	}
-	if 10*cores >= peakInJSONCost {
-		jobs = append(jobs, c.workload("peak-all-faults", c.seed+1, peakInJSONCost, "--agents", "--json"))
+	if 10*cores >= peakWithAgentsCost {
+		jobs = append(jobs, c.workload("peak-all-faults", c.seed, peakWithAgentsCost, "--agents"))
+		jobs = append(jobs, c.workload("peak-all-faults", c.seed+1, peakWithAgentsCost, "--agents", "--json"))
 	}
 	seeds(1, func(seed uint64) {
 		jobs = append(jobs, c.workload("validators", seed, workloadCost), c.workload("settlement", seed, workloadCost), c.workload("five", seed, workloadCost))

@@ -42,6 +42,8 @@ const (
 
 	sawRoutes   = "routes"   // belay_routes gave Routes
 	sawHeads    = "heads"    // the subscription that began at Sent pushed Heads, or ended if there are none
+	sawHead     = "head"     // belay_block gave Block as the head at Level
+	released    = "released" // the agent showed the batcher Block
 	sawTransfer = "transfer" // belay_transaction gave Transfer
 	sawUndone   = "undone"   // the pages of belay_undone for notice Number add up to Undone
 	called      = "call"     // the credential of Role called Method, with the reason Name, and got the error Code
@@ -73,6 +75,8 @@ type deed struct {
 	Transfer *api.TransactionReport `json:",omitempty"`
 	Undone   *api.UndonePage        `json:",omitempty"`
 	Role     api.AdminRole          `json:",omitempty"`
+	Level    api.Level              `json:",omitzero"`
+	Misspelt bool                   `json:",omitempty"` // the call had a field that its method lacks
 	Method   string                 `json:",omitempty"`
 	Code     int                    `json:",omitempty"`
 	Acts     []api.RecordedAct      `json:",omitempty"`

@@ -5,6 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -27,12 +31,14 @@ func drawFeatures(name string, seed uint64) scene {
 		o.awaitReady(ruleAdmin, o.running()...)
 		o.expectRemembered(dropped, notice)
 		o.changeSecrets()
+		o.expectNoQuorumReported()
 	}}
 }
 
 // failAround has validators and nodes fail around rollbacks, forgeries, halts and levels of the route from A to B.
 func (o *operator) failAround(s *schedule) {
 	s.repeat(12*sec, func(r *rand.Rand, lasts func()) {
+		defer o.awaitVoters() // An operator's call needs a quorum within 20 s.
 		v := r.IntN(3)
 		[]func(){
 			func() { o.down(o.names[v], lasts) },
@@ -43,8 +49,10 @@ func (o *operator) failAround(s *schedule) {
 		}[r.IntN(5)]()
 	})
 	s.failNodes(o.world)
+	var halting sync.Mutex // Even a forger obeys a halt.
 	s.repeat(10*sec, func(r *rand.Rand, _ func()) {
-		if r.IntN(4) == 0 {
+		if r.IntN(4) == 0 && halting.TryLock() {
+			defer halting.Unlock()
 			o.instant("forge", func() { o.extend(o.A, forge(o.D.posted.logs[0])) })
 		} else {
 			o.rollBackUnposted(1 + r.IntN(3))
@@ -54,6 +62,8 @@ func (o *operator) failAround(s *schedule) {
 	defer a.Close()
 	s.repeat(20*sec, func(r *rand.Rand, lasts func()) {
 		if r.IntN(2) == 0 {
+			halting.Lock()
+			defer halting.Unlock()
 			defer o.resume(a, o.halt(a))
 		} else {
 			o.setRoute(a, api.CrossSafe)
@@ -94,6 +104,7 @@ func (o *operator) watchFeatures() {
 	for _, v := range o.running() {
 		o.every(100*ms, func() { o.readHeads(v) })
 		o.every(100*ms, func() { o.readRoutes(v) })
+		o.every(200*ms, func() { o.readHeadByLevel(v) })
 		o.every(200*ms, func() {
 			c, b := o.draw()
 			o.readTransfer(v, c, b)
@@ -118,6 +129,15 @@ func (o *operator) readHeads(v int) {
 			d.Heads = nil
 		}
 		d.Received = history.Now()
+		o.write(d)
+	}
+}
+
+func (o *operator) readHeadByLevel(v int) {
+	d := deed{Do: sawHead, Validator: v, Level: api.Levels[rand.N(len(api.Levels))]}
+	c, _ := o.draw()
+	if report := result[api.BlockReport](o.world, &d, "belay_block", c.chainID(), d.Level); report != nil {
+		d.Block = &report.Block
 		o.write(d)
 	}
 }
@@ -188,4 +208,21 @@ func (o *operator) expectRemembered(dropped *built, notice uint64) {
 			o.expect(ruleRemembered, fmt.Sprint("belay undone ", n+1, " fails"), failed, after.Incomplete)
 		}
 	}
+}
+
+// timesLogged counts a text in a validator's log.
+func (o *operator) timesLogged(v int, text string) int {
+	return strings.Count(string(must(os.ReadFile(filepath.Join(o.dir, o.names[v]+".log")))), text)
+}
+
+func (o *operator) expectNoQuorumReported() {
+	const trouble = `has begun" kind=no-quorum`
+	before := o.timesLogged(0, trouble)
+	back := o.kill(1, 2)
+	time.Sleep(15 * sec)
+	o.expect(ruleNoQuorum, "the survivor has logged it", o.timesLogged(0, trouble) > before, true)
+	said, err := o.runTyping("", []string{"status", "--config", o.file(0)})
+	namesBoth := strings.Contains(said, o.names[1]) && strings.Contains(said, o.names[2])
+	o.expect(ruleNoQuorum, "belay status fails, and names the dead", err != nil && namesBoth, true)
+	back()
 }

@@ -40,7 +40,7 @@ func sealWithPool(r *record, d *deed) {
 	}
 }
 
-// featureLies need the records of the scenes for P79 to P87.
+// featureLies need the records of the scenes for P79 to P90.
 var featureLies = []lie{
 	{"each route counts one message more", []string{ruleExposed}, eachRoute(func(r *api.RouteStatus) { r.Exposed++ })},
 	{"each route counts half its messages", []string{ruleExposed}, eachRoute(func(r *api.RouteStatus) { r.Exposed /= 2 })},
@@ -76,4 +76,9 @@ var featureLies = []lie{
 	})},
 	{"the failsafe is never on", []string{ruleFailsafe}, alter(polled, func(_ *record, d *deed) { d.Got = "false" })},
 	{"the agent lets every block be sealed", []string{ruleSealed}, alter(sealed, sealWithPool)},
+	{"each head was asked for as local-unsafe", []string{ruleHeadByLevel}, alter(sawHead, func(_ *record, d *deed) {
+		d.Level = api.LocalUnsafe
+	})},
+	{"every call was misspelt", []string{ruleMisspelt}, alter(called, func(_ *record, d *deed) { d.Misspelt = true })},
+	{"blocks are released 1 s sooner", []string{ruleHeld}, alter(released, func(_ *record, d *deed) { d.Received -= second })},
 }

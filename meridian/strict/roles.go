@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -78,7 +79,11 @@ func (o *operator) callAsEachRole() {
 		} else if d.Method == "admin_voidBlock" && d.Role == api.RoleAdmin {
 			return // So any notice of a void is a false one.
 		}
-		err := o.callWith(secrets[d.Role], d.Validator, into, d.Method, o.paramsOf(d, lastHalt)...)
+		params := o.paramsOf(d, lastHalt)
+		if d.Misspelt = len(params) > 0 && slices.Contains(mayCall[d.Method], d.Role) && rand.N(4) == 0; d.Misspelt {
+			params[0] = json.RawMessage(`{"chain":"0x388",` + string(must(json.Marshal(params[0]))[1:]))
+		}
+		err := o.callWith(secrets[d.Role], d.Validator, into, d.Method, params...)
 		if refusal, refused := errors.AsType[*api.Error](err); refused {
 			d.Code = refusal.Code
 		} else if err == nil {

@@ -12,24 +12,28 @@ import (
 	"github.com/meridian-network/belay/meridian/internal/history"
 )
 
-// The rules for P79 to P87. In their scenes settlement never reorganizes, no block returns, and nothing is restored.
+// The rules for P79 to P90. In their scenes settlement never reorganizes, no block returns, and nothing is restored.
 const (
-	ruleExposed    = "P79 a route counts the messages whose consumers are read, and not yet cross-safe"
-	ruleListed     = "P79 a route is listed with its acknowledged level"
-	rulePushedTrue = "P80 a pushed head has its level, and falls only with a notice"
-	rulePushed     = "P80 what a validator's statuses have said for 1 s has been pushed"
-	ruleTransfer   = "P63 P81 a transaction's standing and messages are true, or it is incomplete"
-	ruleDeliveries = "P81 a message's deliveries are its consumers that stand, on every chain that was searched"
-	ruleUndoneList = "P63 P81 belay_undone lists the notice's transactions, or is incomplete"
-	ruleRole       = "P82 a call is refused, and does nothing, just if it is beyond its role"
-	ruleActs       = "P83 each change has one act, with its credential, the same everywhere"
-	ruleService    = "P84 in a rolling upgrade, no second passes without a valid answer"
-	ruleReplaced   = "P85 an agent replaces only a block that a notice began with"
-	ruleAdmitted   = "P86 the filter admits no message that is barred"
-	ruleFailsafe   = "P86 the failsafe is on at the first poll after an admitted message is barred"
-	ruleSealed     = "P86 the agent gives the sequencer no block with a message that is barred"
+	ruleExposed     = "P79 a route counts the messages whose consumers are read, and not yet cross-safe"
+	ruleListed      = "P79 a route is listed with its acknowledged level"
+	rulePushedTrue  = "P80 a pushed head has its level, and falls only with a notice"
+	rulePushed      = "P80 what a validator's statuses have said for 1 s has been pushed"
+	ruleTransfer    = "P63 P81 a transaction's standing and messages are true, or it is incomplete"
+	ruleDeliveries  = "P81 a message's deliveries are its consumers that stand, on every chain that was searched"
+	ruleUndoneList  = "P63 P81 belay_undone lists the notice's transactions, or is incomplete"
+	ruleRole        = "P82 a call is refused, and does nothing, just if it is beyond its role"
+	ruleActs        = "P83 each change has one act, with its credential, the same everywhere"
+	ruleService     = "P84 in a rolling upgrade, no second passes without a valid answer"
+	ruleReplaced    = "P85 an agent replaces only a block that a notice began with"
+	ruleAdmitted    = "P86 the filter admits no message that is barred"
+	ruleFailsafe    = "P86 the failsafe is on at the first poll after an admitted message is barred"
+	ruleSealed      = "P86 the agent gives the sequencer no block with a message that is barred"
+	ruleHeadByLevel = "P80 belay_block gives a level's head"
+	ruleMisspelt    = "P88 a change with an unknown field gets -32602, and does nothing"
+	ruleHeld        = "P90 the batcher is shown no block until it has been held for 3 s"
 
 	// These are expectations.
+	ruleNoQuorum   = "P89 a voter with no quorum logs that, and belay status fails and names the dead"
 	ruleRemembered = "P81 what was undone is known after its nodes dropped it, and an incomplete command fails"
 	ruleSecrets    = "P82 a secret is added, rotated and revoked with no restart"
 	ruleActivated  = "P84 new rules are activated once every validator has them, and no sooner"
@@ -42,6 +46,7 @@ func (j *judge) judgeFeatures(f findings) {
 	judges := map[string]func(findings, *deed){
 		sawRoutes: j.judgeListedRoutes, sawTransfer: j.judgeTransfer, sawUndone: j.judgeUndone, upgraded: j.judgeService,
 		replaced: j.judgeReplacement, admitted: j.judgeAdmission, sealed: j.judgeSealed,
+		sawHead: j.judgeHeadByLevel,
 	}
 	for _, d := range j.deeds {
 		if judge := judges[d.Do]; judge != nil && d.Received < j.end {
@@ -51,6 +56,7 @@ func (j *judge) judgeFeatures(f findings) {
 	j.judgePushes(f)
 	j.judgeCalls(f)
 	j.judgeFailsafe(f)
+	j.judgeReleases(f)
 }
 
 // shownBefore reports whether the last status before a moment gave a block a level.
@@ -161,6 +167,15 @@ func (j *judge) judgePushedHeads(f findings, pushes []*history.Status, began mom
 	}
 	for _, t := range found {
 		f.add(findings{rulePushedTrue: t})
+	}
+}
+
+func (j *judge) judgeHeadByLevel(f findings, d *deed) {
+	b := j.find(d.Block)
+	j.claim(f, "belay_block", d.Validator, b, d.Level, d.Sent, d.Received)
+	hasLevel := func(x *block) bool { return j.surelyLive(x, d.Level, d) }
+	if f.broke(ruleHeadByLevel, mayBeLive(b, d) && !slices.ContainsFunc(j.at[place{b.Chain, b.Number + 1}], hasLevel)) {
+		f.say(ruleHeadByLevel, d.Sent, "validator %d gives %v as the %v head", d.Validator, b, d.Level)
 	}
 }
 
@@ -293,12 +308,14 @@ func (j *judge) judgeUndone(f findings, d *deed) {
 func (j *judge) judgeCalls(f findings) {
 	calls := j.done(called)
 	for _, c := range calls {
-		kept := c.Code != api.CodeUnauthorized
-		if !slices.Contains(mayCall[c.Method], c.Role) {
+		rule, kept := ruleRole, c.Code != api.CodeUnauthorized
+		if c.Misspelt {
+			rule, kept = ruleMisspelt, c.Code == api.CodeMalformed
+		} else if !slices.Contains(mayCall[c.Method], c.Role) {
 			kept = c.Received == 0 && (c.Code == 0 || c.Code == api.CodeUnauthorized)
 		}
-		if (c.Received != 0 || c.Code != 0) && f.broke(ruleRole, kept) {
-			f.say(ruleRole, c.Sent, "validator %d gave the code %d to %s by the role %s", c.Validator, c.Code, c.Method, c.Role)
+		if (c.Received != 0 || c.Code != 0) && f.broke(rule, kept) {
+			f.say(rule, c.Sent, "validator %d gave the code %d to %s by the role %s", c.Validator, c.Code, c.Method, c.Role)
 		}
 	}
 	texts := map[hexutil.Uint64]string{}
@@ -324,6 +341,8 @@ func judgeActsOf(f findings, c, view *deed, acts []api.RecordedAct) {
 	rule, kept := ruleActs, len(acts) == 1 && acts[0].Method == c.Method && acts[0].Credential == credentialOf(c.Role)
 	if !slices.Contains(mayCall[c.Method], c.Role) && c.Sent < view.Sent {
 		rule, kept = ruleRole, !changed && len(acts) == 0
+	} else if c.Misspelt && c.Sent < view.Sent {
+		rule, kept = ruleMisspelt, !changed && len(acts) == 0
 	} else if !changed {
 		return
 	}
@@ -355,6 +374,28 @@ func (j *judge) judgeReplacement(f findings, d *deed) {
 	ordered := func(n *notice) bool { return history.At(n.Time) <= d.Sent && slices.Contains(n.first, b) }
 	if f.broke(ruleReplaced, slices.ContainsFunc(j.named[b], ordered)) {
 		f.say(ruleReplaced, d.Sent, "the agent replaced %v", b)
+	}
+}
+
+// judgeReleases begins anew at each start of the agent, which first lets through the heights that it may have released.
+func (j *judge) judgeReleases(f findings) {
+	var floor *block // the agent has held back a sound child of this block
+	var since moment
+	for _, d := range j.done(released) {
+		restarted := func(e *history.Event) bool {
+			return e.Do == "kill" && e.Node == agentOfB && since < e.Start && e.Start < d.Received
+		}
+		b := j.find(d.Block)
+		if !b.covers(floor) || slices.ContainsFunc(j.events, restarted) {
+			floor = nil
+		}
+		if floor != nil && b != floor && f.broke(ruleHeld, d.Received-b.born >= 3*second) {
+			f.say(ruleHeld, d.Sent, "the batcher was shown %v after %s", b, seconds(d.Received-b.born))
+		}
+		heldBack := func(x *block) bool { return x.parent() == b && !x.named && x.onBranch.holds(d.Sent, d.Received) }
+		if floor == nil && slices.ContainsFunc(j.all, heldBack) {
+			floor, since = b, d.Sent
+		}
 	}
 }
 

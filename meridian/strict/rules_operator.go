@@ -52,7 +52,7 @@ var expectations = []string{
 	ruleContradiction, ruleCommands, ruleMembers, ruleRefuses, ruleIndex, ruleRation, ruleTLS, ruleOldLogs, ruleAdds,
 	ruleOversize, ruleClients, ruleExposure, ruleRing, ruleKept, ruleAnnounced, ruleTakeover, ruleCopied, ruleUpgraded,
 	ruleStream, ruleOverload, ruleUnsent, ruleCleanRestart, ruleSkip, ruleAdmin,
-	ruleRemembered, ruleSecrets, ruleActivated, ruleObeys, ruleDeposits, ruleHolders,
+	ruleRemembered, ruleSecrets, ruleActivated, ruleObeys, ruleDeposits, ruleHolders, ruleNoQuorum,
 }
 
 func (j *judge) judgeOperations(f findings) {

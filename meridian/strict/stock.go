@@ -27,6 +27,7 @@ rollup_node: http://%[3]s:8551
 engine: {url: "http://%[3]s:8551", jwt_secret_file: engine.jwt, listen: "%[3]s:9659"}
 filter: {listen: "%[3]s:9658"}
 obey: {inbox: true}
+batcher: {listen: "%[3]s:9656", hold: 3s}
 belay: {key: %q, urls: ["http://%s:9650", "http://%s:9650", "http://%s:9650"]}
 `
 
@@ -68,6 +69,13 @@ func (o *operator) startStock() *stock {
 	filter, engine := must(rpc.Dial("http://"+host+":9658")), must(rpc.Dial("http://"+host+":9659"))
 	o.every(100*ms, func() { go s.offer(filter) })
 	o.every(sec, func() { s.poll(filter) })
+	batcher := must(rpc.Dial("http://" + host + ":9656"))
+	o.every(100*ms, func() {
+		d := deed{Do: released, Block: new(api.Block)}
+		if callAgent(batcher, &d, d.Block, "eth_getBlockByNumber", "latest", false) {
+			o.write(d)
+		}
+	})
 	time.Sleep(sec / 2) // A block is built between two polls.
 	o.every(blockTime, func() { s.seal(engine) })
 	return s
@@ -97,12 +105,12 @@ func (s *stock) expectRebuild(step string) {
 	})
 }
 
-// callFilter waits for as long as a stock pool does.
-func callFilter(filter *rpc.Client, d *deed, into any, method string, params ...any) bool {
+// callAgent waits for as long as a stock pool does.
+func callAgent(agent *rpc.Client, d *deed, into any, method string, params ...any) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*sec)
 	defer cancel()
 	d.Sent = history.Now()
-	err := filter.CallContext(ctx, into, method, params...)
+	err := agent.CallContext(ctx, into, method, params...)
 	d.Received = history.Now()
 	return err == nil
 }
@@ -118,7 +126,7 @@ func (s *stock) offer(filter *rpc.Client) {
 	if !unasked {
 		d := deed{Do: admitted, Chain: s.B.index, Message: new(s.short(m))}
 		at := map[string]any{"timestamp": hexutil.Uint64(time.Now().Unix()), "timeout": hexutil.Uint64(7200)}
-		if !callFilter(filter, &d, nil, "interop_checkAccessList", message.AccessList(m.Claim()), "cross-unsafe", at) {
+		if !callAgent(filter, &d, nil, "interop_checkAccessList", message.AccessList(m.Claim()), "cross-unsafe", at) {
 			return
 		}
 		s.write(d)
@@ -128,7 +136,7 @@ func (s *stock) offer(filter *rpc.Client) {
 
 func (s *stock) poll(filter *rpc.Client) {
 	d, on := deed{Do: polled, Chain: s.B.index}, false
-	if !callFilter(filter, &d, &on, "admin_getFailsafeEnabled") {
+	if !callAgent(filter, &d, &on, "admin_getFailsafeEnabled") {
 		return
 	}
 	d.Got = fmt.Sprint(on)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -76,9 +75,7 @@ func tryRollingUpgrade(o *operator) {
 		o.awaitReady(ruleActivated, o.running()...)
 		time.Sleep(2 * sec)
 	}
-	activated := func(v int) bool {
-		return strings.Contains(string(must(os.ReadFile(filepath.Join(o.dir, o.names[v]+".log")))), "activated new rules")
-	}
+	activated := func(v int) bool { return o.timesLogged(v, "activated new rules") > 0 }
 	d := deed{Do: upgraded, Sent: history.Now()}
 	install(1, next)
 	install(1, o.belay)
