@@ -122,10 +122,10 @@ func (o *operator) readHeads(v int) {
 	}
 	defer socket.Close()
 	subscription, err := socket.Subscribe(context.Background(), "belay", pushed, "heads")
-	for open := err == nil; open; open = d.Heads != nil {
+	for err == nil {
 		select {
 		case d.Heads = <-pushed:
-		case <-subscription.Err():
+		case err = <-subscription.Err():
 			d.Heads = nil
 		}
 		d.Received = history.Now()

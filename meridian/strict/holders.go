@@ -8,7 +8,8 @@ import (
 	"github.com/meridian-network/belay/api"
 )
 
-// tryHolders leaves A's old logs only with the voters, and replaces every disk. The logs must then outlast any one voter.
+// tryHolders leaves A's old logs only with the voters, and replaces every disk.
+// The logs must then outlast any one voter.
 func tryHolders(o *operator) {
 	const segments, segmentBlocks = 6, 256
 	o.warmUp()

@@ -65,9 +65,13 @@ var featureLies = []lie{
 	{"belay_undone leaves out a block", []string{ruleUndoneList}, alter(sawUndone, func(_ *record, d *deed) {
 		d.Undone.Blocks = d.Undone.Blocks[min(1, len(d.Undone.Blocks)):]
 	})},
-	{"every caller had the role read", []string{ruleRole}, alter(called, func(_ *record, d *deed) { d.Role = api.RoleRead })},
+	{"every caller had the role read", []string{ruleRole}, alter(called, func(_ *record, d *deed) {
+		d.Role = api.RoleRead
+	})},
 	{"the newest act is missing", []string{ruleActs}, alter(sawActs, func(_ *record, d *deed) { d.Acts = d.Acts[1:] })},
-	{"an upgrade began 2 s sooner", []string{ruleService}, alter(upgraded, func(_ *record, d *deed) { d.Sent -= 2 * second })},
+	{"an upgrade began 2 s sooner", []string{ruleService}, alter(upgraded, func(_ *record, d *deed) {
+		d.Sent -= 2 * second
+	})},
 	{"the agent goes back a block too far", []string{ruleReplaced}, alter(replaced, func(r *record, d *deed) {
 		d.Block = parentOf(r, d.Block)
 	})},
@@ -80,5 +84,7 @@ var featureLies = []lie{
 		d.Level = api.LocalUnsafe
 	})},
 	{"every call was misspelt", []string{ruleMisspelt}, alter(called, func(_ *record, d *deed) { d.Misspelt = true })},
-	{"blocks are released 1 s sooner", []string{ruleHeld}, alter(released, func(_ *record, d *deed) { d.Received -= second })},
+	{"blocks are released 1 s sooner", []string{ruleHeld}, alter(released, func(_ *record, d *deed) {
+		d.Received -= second
+	})},
 }

@@ -154,7 +154,8 @@ func (o *operator) changeSecrets() {
 		for _, v := range voters {
 			err := o.callWith(secret, v, nil, "admin_admins")
 			asWanted := (want && err == nil) || (!want && errors.Is(err, client.ErrUnauthorized))
-			o.expect(ruleSecrets, fmt.Sprintf("%s rightly answers the %s secret with %v", o.names[v], what, err), asWanted, true)
+			claim := fmt.Sprintf("%s rightly answers the %s secret with %v", o.names[v], what, err)
+			o.expect(ruleSecrets, claim, asWanted, true)
 		}
 	}
 	first := o.addCredential(name, api.RoleRead)

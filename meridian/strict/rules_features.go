@@ -275,7 +275,8 @@ func (j *judge) judgeDeliveries(f findings, d *deed, source *block, m history.Me
 		}
 	}
 	if others > 0 && f.broke(ruleDeliveries, false) {
-		f.say(ruleDeliveries, d.Sent, "validator %d lists too much for log %d of %v: %v", d.Validator, m.LogIndex, source, listed)
+		f.say(ruleDeliveries, d.Sent, "validator %d lists too much for log %d of %v: %v",
+			d.Validator, m.LogIndex, source, listed)
 	}
 }
 
@@ -379,21 +380,26 @@ func (j *judge) judgeReplacement(f findings, d *deed) {
 
 // judgeReleases begins anew at each start of the agent, which first lets through the heights that it may have released.
 func (j *judge) judgeReleases(f findings) {
-	var floor *block // the agent has held back a sound child of this block
+	var floor *block // the agent has held back a child of this block, and not for a rebuild
 	var since moment
 	for _, d := range j.done(released) {
 		restarted := func(e *history.Event) bool {
 			return e.Do == "kill" && e.Node == agentOfB && since < e.Start && e.Start < d.Received
 		}
 		b := j.find(d.Block)
+		if b == nil {
+			continue
+		}
 		if !b.covers(floor) || slices.ContainsFunc(j.events, restarted) {
 			floor = nil
 		}
 		if floor != nil && b != floor && f.broke(ruleHeld, d.Received-b.born >= 3*second) {
 			f.say(ruleHeld, d.Sent, "the batcher was shown %v after %s", b, seconds(d.Received-b.born))
 		}
-		heldBack := func(x *block) bool { return x.parent() == b && !x.named && x.onBranch.holds(d.Sent, d.Received) }
-		if floor == nil && slices.ContainsFunc(j.all, heldBack) {
+		heldBack := func(x *block) bool { return x.parent() == b && x.onBranch.holds(d.Sent, d.Received) }
+		above := j.at[place{b.Chain, b.Number + 1}]
+		rebuilt := slices.ContainsFunc(above, func(x *block) bool { return x.named })
+		if floor == nil && !rebuilt && slices.ContainsFunc(above, heldBack) {
 			floor, since = b, d.Sent
 		}
 	}

@@ -31,8 +31,8 @@ batcher: {listen: "%[3]s:9656", hold: 3s}
 belay: {key: %q, urls: ["http://%s:9650", "http://%s:9650", "http://%s:9650"]}
 `
 
-// drawStock gives B a sequencer that knows nothing of Belay, and an agent. The agent is killed at each step of a rebuild,
-// and then fails for 80 s, beside validators and nodes.
+// drawStock gives B a sequencer that knows nothing of Belay, and an agent. The agent is killed at each step of a
+// rebuild, and then fails for 80 s, beside validators and nodes.
 func drawStock(name string, seed uint64) scene {
 	return scene{name: name, operate: func(o *operator) {
 		o.warmUp()

@@ -99,7 +99,8 @@ func payloadOf(b *built) payload {
 func (s *stock) expectOnlyDeposits(rule string, b, parent *built, timestamp uint64) {
 	want := attributesOf(parent, timestamp)
 	want.NoTxPool = true
-	s.expect(rule, fmt.Sprint("the making of ", b.Block), fmt.Sprint(b.parent.Block, s.builtFrom[b]), fmt.Sprint(parent.Block, want))
+	got := fmt.Sprint(b.parent.Block, s.builtFrom[b])
+	s.expect(rule, fmt.Sprint("the making of ", b.Block), got, fmt.Sprint(parent.Block, want))
 }
 
 func (s *stock) find(hash common.Hash) (b *built) {
