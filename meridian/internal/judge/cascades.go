@@ -116,7 +116,8 @@ func (t *trial) judgeFalls(found *findings) {
 // judgeTelling demands that a chain is told of a fall, unless the fall is over in time.
 func (t *trial) judgeTelling(found *findings, f *fall) {
 	b, told := f.block, t.toldAt(f)
-	late := t.ticked(f, min(told, f.over, t.lastMoment())-t.run.ClockError) > cascadeBound
+	until := min(told, f.over, t.lastMoment()) - t.run.ClockError
+	late := t.ticked(f, until)-t.tickedWhileForcedOut(f, until) > cascadeBound
 	if (late || told != never) && !found.holds(ruleChainTold, !late) {
 		answer := fmt.Sprintf("chain %d was never told to rebuild below %v", b.chain.index, b)
 		if told != never {

@@ -72,6 +72,29 @@ var chaosPairs = []pair{
 		s.at(5.5).push(api.Notice{Number: s.latest() + 1, Time: storyTime, Cause: api.CauseRollback, Fault: fault, Chains: []api.Fall{lost}})
 		s.tell(chainA)
 	}},
+	{"a chain that is forced out on a replaced block is told once it is readmitted", []rule{ruleChainTold}, func(s *story, bad bool) {
+		source := s.grow(chainB)
+		a := s.grow(chainA, source.log(0))
+		s.rollBack(a)
+		s.cascade(api.CauseRollback, a)
+		s.at(1).move(a, history.Flap)
+		s.post(a)
+		s.at(2).rollBack(source)
+		s.grow(chainB)
+		s.cascade(api.CauseRollback, source)
+		readmitted := s.at(3).now + 15*history.Second
+		s.out.Write(&history.Abandon{
+			Sent: s.tick(), Acked: s.tick(), Notice: 3, Force: true, ReadmitSent: readmitted, ReadmitAcked: readmitted,
+		})
+		abandoned := api.ChainBlock{ChainID: idOf(chainA), Block: *a.parent.ref()}
+		s.push(api.Notice{Number: 3, Time: storyTime, Cause: api.CauseAbandoned, Fault: abandoned})
+		fault := api.ChainBlock{ChainID: idOf(chainB), Block: *source.ref()}
+		s.at(either(bad, 27.5, 26.5)).push(api.Notice{
+			Number: 4, Time: storyTime, Cause: api.CauseRollback, Fault: fault, Chains: []api.Fall{replacing(a)},
+		})
+		s.tell(chainA)
+		s.event(history.Event{Do: doSlowLink}, 0) // so that recovery is not yet due
+	}},
 	{"an abandoned block is replaced for the sake of a settled rival", []rule{ruleAbandonedRebuild}, func(s *story, bad bool) {
 		a := s.grow(chainA)
 		s.kill(sequencerA, 5)

@@ -71,6 +71,20 @@ func (r *replay) abandon(a *cascade) {
 	r.schedule(a.silentUntil, func() { r.rebranch(a.chain, a) })
 }
 
+// tickedWhileForcedOut returns how long a fall's clock ran, by that moment, while its chain was abandoned by force and
+// its block had already been replaced. Belay follows no such chain back to an old block, and so need not tell it yet:
+// "If it returns, it is told of any of its blocks that consumed what fell."
+func (t *trial) tickedWhileForcedOut(f *fall, until moment) (ticked moment) {
+	for _, a := range t.abandons {
+		forced := a.Force && a.Acked != 0 && a.Chain == f.block.chain.index
+		replaced := slices.ContainsFunc(f.block.named, func(n *notice) bool { return uint64(n.Number) <= a.Notice })
+		if forced && replaced && !t.wasShown(f.block, api.LocalUnsafe, a.Acked) {
+			ticked += t.ticked(f, min(until, orNever(a.ReadmitSent))) - t.ticked(f, min(until, a.Acked))
+		}
+	}
+	return ticked
+}
+
 func orNever(at moment) moment {
 	if at == 0 {
 		return never
