@@ -17,6 +17,19 @@ One had no spare copy among the segments that the holder had. One promoted a rea
 `TestTheLastSoundCopyDoesNotMakeRoomOnTheStrengthOfADamagedObject` failed once. The new backfill had taken the lacking block from the object before the test damaged that, so the object was mended, and the segment could go.
 A pause of 4 s made it fail three times in three, each with a sound object. The test now ends the backfill, and asserts that the block is lacking.
 
-**Left:** with no header to be had, the parent's hash still comes from the object below. By reading, a validator that has one page can count a whole block as audited, so a holder's spoiled page may go on spoiling checks.
-`TestArchive_ReplacingDisksKeepsARetiredChainsLogsThoughAnObjectIsDamaged` and `TestTheAgreedDigestProvesBlocksThatNoParentLinkReaches` may now pass by way of that backfill, and should be tightened likewise.
-Going back to de916af3, crashes during sealing, and faults under load were not tried. A reading of the table, the barrier's trail and the polls found no stale answer.
+## Faults found by reading
+
+Each of these tests was seen to fail without its cure.
+
+| Fault | Cure | Test |
+|---|---|---|
+| With no header to be had, the parent's hash still came from the object below. The false link was stored, and a fork's blocks would be marked final. | Only a header gives it. The backfill waits for one. | `TestWithNoHeaderTheBackfillTakesNoParentFromALowerObject` |
+| An object of another history kept its receipt if it was read back before its heights had marks. | An object that lacks the backfill's next block counts as damaged. | `TestAnObjectThatLacksTheBackfillsNextBlockCountsAsDamaged` |
+| A validator with one sound page counted the whole block as audited, so its holder's spoiled page went on spoiling checks. | Only a block that was compared whole counts, and for ten minutes. | `TestAnAuditOfOnePageDoesNotCountForTheWholeBlock` |
+| The audit ignored pages from the archive. | It compares them too. | `TestASecondReadingIsComparedWithTheArchivesPages` |
+
+**The price:** with no node and no peer, a new disk takes at most one segment from the archive. Checks still read the rest there, a page at a time.
+
+`TestArchive_ReplacingDisksKeepsARetiredChainsLogsThoughAnObjectIsDamaged` and `TestTheAgreedDigestProvesBlocksThatNoParentLinkReaches` now keep the backfill from reaching their blocks.
+
+**Not tried.** Going back to de916af3, crashes during sealing, and faults under load were not tried. A reading of the table, the barrier's trail and the polls found no stale answer.

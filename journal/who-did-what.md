@@ -45,6 +45,10 @@ The price is that an operator who loses that secret must stop the old voters by 
 ## Founding
 
 A mark in the configuration, like etcd's `initial-cluster-state: new`, or an init container that runs `found`, would found again whenever the volumes were emptied. So founding stays a command.
+
+`found` on a stopped voter can go only by that voter's files, so it accepts one that has lost both volumes. That loses nothing which a surviving disk holds.
+A new history needs a report from every voter, each a founder with no log, and a skipped voter counts as no founder. If any voter has a log, the cluster goes on from it
+(`TestFoundersBeginNoSecondClusterWhileOneVoterHasALog`). Only volumes that are all unmounted, with `found` run for every voter, begin a second cluster.
 A pod cannot be stopped for it, so the command asks the running voter, which also sees the others' reports, and refuses if any remembers a cluster.
 
 ## References in a configuration

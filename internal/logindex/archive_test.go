@@ -67,6 +67,11 @@ func startReader(t *testing.T, c config.Archive, blocks []sample) node {
 	return startArchiving(t, c, Options{}, &fakeChain{}, blocks[len(blocks)-1], always(1))
 }
 
+// onlyHeadersOf returns a chain that gives no logs. The backfill needs a header to go from one object to the next.
+func onlyHeadersOf(blocks []sample) *fakeChain {
+	return &fakeChain{blocks: blocks, hangsBelow: uint64(len(blocks))}
+}
+
 // look compares a claim as a check or a digest does.
 func (n node) look(claim message.Claim, asker Asker) Result {
 	hash, _ := n.index.FinalAt(claim.Position)
@@ -144,7 +149,8 @@ func overwrite(t *testing.T, file string, content []byte) {
 func TestAnEmptyValidatorAnswersFromTheArchiveAlone(t *testing.T) {
 	t.Parallel()
 	blocks := past()
-	n := startReader(t, archived(t, Options{}, blocks).Archive, blocks)
+	s3, nodes := archived(t, Options{}, blocks), onlyHeadersOf(blocks[:3*segmentHeights])
+	n := startArchiving(t, s3.Archive, Options{}, nodes, blocks[len(blocks)-1], always(1))
 	n.finds(t, Matches, Public, claimsOf(blocks[:3*segmentHeights])...)
 
 	wrongTime, wrongPlace := blocks[3].claim(40), blocks[3].claim(40)
@@ -417,6 +423,20 @@ func TestASecondReadingCorrectsTheArchive(t *testing.T) {
 	eventually.Holds(t, "the archive and the peer have the right reading", func() bool {
 		return bytes.Equal(contentOf(t, store.Objects()[0]), sound) && other.look(wrong.claim(0), Public) == Matches
 	})
+}
+
+// The archive's last page of a block is not full, and none has a sum.
+func TestASecondReadingIsComparedWithTheArchivesPages(t *testing.T) {
+	t.Parallel()
+	blocks := past()[:segmentHeights+1]
+	n, s := startReader(t, archived(t, Options{}, blocks).Archive, blocks), blocks[3]
+	n.finds(t, Matches, Public, claimsOf(blocks[3:4])...)
+	if got := n.index.Compare(s.Block, s.logHashes()); got != Missing {
+		t.Errorf("the same reading: %v", got)
+	}
+	if got := n.index.Compare(s.Block, s.misread()); got != Differs {
+		t.Errorf("another reading: %v", got)
+	}
 }
 
 // No read of the segment that the flood asks about ever ends. The flood asks for the honest key's page too.

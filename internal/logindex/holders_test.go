@@ -133,10 +133,11 @@ func TestANewDiskFillsFromTheArchiveWithTheBlocksThatTheNodesWouldGive(t *testin
 	t.Parallel()
 	blocks := past()[:3*segmentHeights]
 	blocks[0].Parent, blocks[7].logs = [32]byte{}, 2*leafEntries+3
-	n := startReader(t, archived(t, Options{}, blocks).Archive, blocks)
+	s3 := archived(t, Options{}, blocks)
+	n := startArchiving(t, s3.Archive, Options{}, onlyHeadersOf(blocks), blocks[len(blocks)-1], always(1))
 	eventually.Holds(t, "the backfill ends", func() bool { return n.Progress()[0].Done })
 	for _, s := range blocks {
-		if !n.isFinal(s) || n.index.Differs(s.Block, s.logHashes()) {
+		if !n.isFinal(s) || n.index.Compare(s.Block, s.logHashes()) != Matches {
 			t.Fatalf("block %d is not held as it should be", s.Number)
 		}
 	}

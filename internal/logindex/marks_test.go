@@ -9,6 +9,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/test/eventually"
+	"github.com/meridian-network/belay/test/s3test"
 )
 
 // finalizeIn has a new process write some blocks and their marks. It returns that process's index.
@@ -122,10 +123,15 @@ func TestTheAgreedDigestProvesBlocksThatNoParentLinkReaches(t *testing.T) {
 	file := s3.Objects()[0]
 	sound := contentOf(t, file)
 	overwrite(t, file, nil)
-	n := startOnDisk(t, dir, deadA, s3, blocks[len(blocks)-1])
+	n, last := openOnDisk(t, dir, deadA, s3.Archive), blocks[len(blocks)-1]
+	n.index.horizon.Store(last.Time + 1) // That ends the backfill, which could take the blocks between from their object.
+	n.setFinal(last)
 	awaitContent(t, file, sound)
 	eventually.Holds(t, "the walk ends", func() bool { return n.chain(chainA).markedBelow.Load() > 0 })
 	expectFinal(t, n.index, true, first...)
+	if blocks[segmentHeights+1].in(n.index) {
+		t.Error("the backfill has gone on")
+	}
 }
 
 // The peer has just been upgraded, and has yet to link its marks. No parent link leads the new disk past the segment
@@ -170,17 +176,47 @@ func TestPeersDoNotWaitForEachOtherToLinkBlocksThatNeitherCan(t *testing.T) {
 // An earlier release took the lower object from a drill's index. An object names no parents, but the nodes do.
 func TestTheBackfillIsNotLedOffTheChainByALowerObjectOfAnotherHistory(t *testing.T) {
 	t.Parallel()
+	blocks, s3 := archivedOnAFork(t)
+	n := startArchiving(t, s3.Archive, noBackfill, &fakeChain{blocks: blocks}, blocks[len(blocks)-1], always(1))
+	if got, want := n.lowestOfRun(blocks[300]), blocks[segmentHeights].Block; got != want {
+		t.Errorf("the run ends with %+v, want %+v", got, want)
+	}
+}
+
+// archivedOnAFork returns two segments, and a store whose lower object has a fork's blocks in place of theirs.
+func archivedOnAFork(t *testing.T) ([]sample, *s3test.Server) {
 	blocks := run(chainA, 0, 2*segmentHeights, 1)
 	mixed := append(forkOf(blocks[:segmentHeights]), blocks[segmentHeights:]...)
 	mixed[segmentHeights].Parent = mixed[segmentHeights-1].Hash
-	store := archived(t, Options{}, mixed)
-	n := startArchiving(t, store.Archive, noBackfill, &fakeChain{blocks: blocks}, blocks[len(blocks)-1], always(1))
-	var lowest Block
-	n.runFromArchive(n.chain(chainA), blocks[300].id(), segmentHeights, func(p *packed, _ cost) bool {
+	return blocks, archived(t, Options{}, mixed)
+}
+
+// lowestOfRun returns the last block that the archive gives of a segment, from one block down.
+func (n node) lowestOfRun(top sample) (lowest Block) {
+	n.runFromArchive(n.chain(chainA), top.id(), top.id().segment().first, func(p *packed, _ cost) bool {
 		lowest = p.Block
 		return true
 	})
-	if want := blocks[segmentHeights].Block; lowest != want {
-		t.Errorf("the run ends with %+v, want %+v", lowest, want)
+	return lowest
+}
+
+func TestWithNoHeaderTheBackfillTakesNoParentFromALowerObject(t *testing.T) {
+	t.Parallel()
+	blocks, s3 := archivedOnAFork(t)
+	n := startArchiving(t, s3.Archive, noBackfill, new(fakeChain), blocks[len(blocks)-1], always(1))
+	if got, want := n.lowestOfRun(blocks[300]), blocks[segmentHeights+1].Block; got != want {
+		t.Errorf("the run ends with %+v, want %+v", got, want)
 	}
+}
+
+// It is read back, and gets its receipt, before any of its heights has a mark.
+func TestAnObjectThatLacksTheBackfillsNextBlockCountsAsDamaged(t *testing.T) {
+	t.Parallel()
+	blocks, s3 := archivedOnAFork(t)
+	n, last := openOnDisk(t, t.TempDir(), Options{}, s3.Archive), blocks[len(blocks)-1]
+	n.index.horizon.Store(last.Time + 1) // That ends the backfill, so only the run below meets the object.
+	n.setFinal(last)
+	awaitReceipt(t, s3, true)
+	n.lowestOfRun(blocks[segmentHeights-1])
+	awaitReceipt(t, s3, false)
 }

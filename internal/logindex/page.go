@@ -1,6 +1,7 @@
 package logindex
 
 import (
+	"bytes"
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -98,23 +99,30 @@ func (x *Index) fetchedPageOf(id pageID) *page {
 	return x.fetchedPage(id)
 }
 
-// fetchedPageDiffers reports whether a peer has given a page of a block that these hashes of its logs do not give.
+// fetchedPageDiffers reports whether a page of a block has been fetched that these hashes of its logs do not give.
 func (x *Index) fetchedPageDiffers(b Block, logHashes []common.Hash) bool {
 	var right *packed
 	for number := range uint32(len(logHashes)/pageEntries + 1) {
 		given := x.fetchedPageOf(pageID{b.id(), number})
-		if given == nil || given.digest != (common.Hash{}) {
+		if given == nil {
 			continue
 		}
 		if right == nil || right.salted != given.salted {
 			right = x.format.packAs(given.salted, b, logHashes)
 		}
 		var want page
-		if right.copyPage(number, &want); want.record != given.record || want.entries != given.entries {
+		right.copyPage(number, &want)
+		if !want.saysTheSame(given, number) {
 			return true
 		}
 	}
 	return false
+}
+
+// saysTheSame compares two pages with one number, by what a check reads of them. The archive's have nothing else.
+func (p *page) saysTheSame(other *page, number uint32) bool {
+	end := max(0, len(p.stored(number))-sumBytes)
+	return p.Time == other.Time && p.logs == other.logs && bytes.Equal(p.entries[:end], other.entries[:end])
 }
 
 func (p *packed) copyPage(number uint32, into *page) {

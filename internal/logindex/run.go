@@ -111,6 +111,11 @@ func (f *Filler) runFromArchive(c *chainFiller, top blockID, lowest uint64, keep
 	if !f.inArchive(top.height) {
 		return false
 	}
+	if top.number == id.first { // A walk that waits here for a node must not read the whole object at each try.
+		if _, known := f.parentOfLowest(c, top); !known {
+			return false
+		}
+	}
 	// An object names no parents, but each block in it is the parent of the one before.
 	var child *packed
 	ctx, stop := context.WithCancel(f.ctx)
@@ -133,40 +138,32 @@ func (f *Filler) runFromArchive(c *chainFiller, top blockID, lowest uint64, keep
 		count("read", nil)
 		return found
 	}
+	if err == nil && child == nil { // Parent links have led to the top block, so the object is of another history.
+		err = errDamaged
+	}
 	if count("read", err); unusable(err) && x.archive.digest(id) == digest {
 		c.shelf.reportDamage(id.first)
 	}
 	if err != nil {
 		return found
 	}
-	if child != nil {
-		if parent, known := f.parentOfLowest(c, child.id()); known {
-			keepChildOf(parent)
-		}
+	if parent, known := f.parentOfLowest(c, child.id()); known {
+		keepChildOf(parent)
 	}
 	fetchSeconds.WithLabelValues("run", "archive").Observe(time.Since(began).Seconds())
 	return found
 }
 
 // parentOfLowest returns the parent of an object's lowest block. Only its header proves that: the object below may be
-// of another history, if an earlier release took it from a drill's index. So that is read only if no node has the header.
+// of another history, if an earlier release took it from a drill's index.
 func (f *Filler) parentOfLowest(c *chainFiller, id blockID) (parent common.Hash, known bool) {
 	if id.number == 0 {
 		return parent, true
 	}
-	if !f.index.isUnserved(c.id) {
-		ctx, cancel := context.WithTimeout(f.ctx, fetchTimeout)
-		defer cancel()
-		if header, err := c.header(ctx, id); err == nil {
-			return header.Parent, true
-		}
-	}
-	if below := (height{id.chain, id.number - 1}); f.inArchive(below) {
-		if p, _, err := f.readArchivedPage(pageID{blockID: blockID{height: below}}, digests); err == nil {
-			return p.Hash, true
-		}
-	}
-	return parent, false
+	ctx, cancel := context.WithTimeout(f.ctx, fetchTimeout)
+	defer cancel()
+	header, err := c.header(ctx, id)
+	return header.Parent, err == nil
 }
 
 // runFromChain reads a run's headers together, and then the receipts of small blocks side by side.

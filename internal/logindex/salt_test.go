@@ -42,7 +42,7 @@ func TestABlockThatAnEarlierVersionFingerprintedIsStillRead(t *testing.T) {
 	}
 	inMemoryAndOnDisk(t, func(x *Index) { x.add(p) }, func(t *testing.T, x *Index) {
 		block.expect(t, x, Matches)
-		if x.Differs(block.Block, block.logHashes()) || !x.Differs(block.Block, block.misread()) {
+		if x.Compare(block.Block, block.logHashes()) != Matches || x.Compare(block.Block, block.misread()) != Differs {
 			t.Error("a second reading is not compared with it")
 		}
 	})

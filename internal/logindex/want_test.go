@@ -110,7 +110,7 @@ func TestASecondReadingCorrectsAPeersPageAndItsHolder(t *testing.T) {
 		n.WantLog(s.Hash, s.claim(0).Position, Public)
 		return n.index.Match(s.Hash, s.claim(0)) == Differs
 	})
-	if n.index.Differs(s.Block, s.misread()) || !n.Correct(s.Block, s.logHashes()) {
+	if n.index.Compare(s.Block, s.misread()) != Missing || !n.Correct(s.Block, s.logHashes()) {
 		t.Error("only the right reading should differ from the page")
 	}
 	if n.index.fetchedPageOf(pageID{s.id(), 0}) != nil {

@@ -235,7 +235,8 @@ func replaceDisks(validators []*node) {
 	}
 }
 
-// An object is cut short, and nobody has read it since. The disks lack the segment above it, so no backfill can reach its blocks by chance.
+// An object is cut short, and nobody has read it since. The disks and the archive have lost the segment above it, so no
+// backfill can reach its blocks by chance.
 func TestArchive_ReplacingDisksKeepsARetiredChainsLogsThoughAnObjectIsDamaged(t *testing.T) {
 	n, voters, store, past := archivedPastOf(t, 2)
 	filesOf := func(v *node, segment string) []string {
@@ -264,6 +265,7 @@ func TestArchive_ReplacingDisksKeepsARetiredChainsLogsThoughAnObjectIsDamaged(t 
 			must(t, os.Remove(file))
 		}
 	}
+	must(t, os.Truncate(store.Objects()[1], 0))
 	start(voters...)
 	voters[0].retires(n.A)
 	must(t, os.Truncate(store.Objects()[0], 2000))

@@ -12,6 +12,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -22,8 +23,8 @@ const (
 	auditRest                  = 100
 	minAuditRest, maxAuditRest = 100 * time.Millisecond, time.Minute
 	maxSuspects                = 16
-	// auditedKept is how many blocks are remembered as audited.
-	auditedKept = 4096
+	// So many blocks are remembered as audited, for so long. One may make room, and be fetched again from a faulty peer.
+	auditedKept, auditedFor = 4096, 10 * time.Minute
 	// auditSpan is how far below a chain's head a random block may be.
 	auditSpan = 64
 )
@@ -41,7 +42,7 @@ func (d *Digester) Suspect(chain message.ChainID, b api.Block) {
 
 // keepAuditing reads a sample of the digested blocks again. All validators together spend a hundredth of one's time on it.
 func (d *Digester) keepAuditing(ctx context.Context) {
-	audited := lru.NewBasicLRU[question, struct{}](auditedKept)
+	audited := lru.NewBasicLRU[question, time.Time](auditedKept)
 	for random := time.Tick(auditPace); ; {
 		var q question
 		reading := ctx
@@ -53,12 +54,13 @@ func (d *Digester) keepAuditing(ctx context.Context) {
 		case <-random:
 			q = d.randomBlock()
 		}
-		if q == (question{}) || int(q.Chain) >= len(d.Chains()) || audited.Contains(q) {
+		last, _ := audited.Peek(q)
+		if q == (question{}) || int(q.Chain) >= len(d.Chains()) || time.Since(last) < auditedFor {
 			continue
 		}
 		began := time.Now()
-		if d.audit(reading, q) == nil {
-			audited.Add(q, struct{}{})
+		if sound, _ := d.audit(reading, q); sound {
+			audited.Add(q, began)
 		}
 		workers := time.Duration(max(1, len(d.Health.Workers())))
 		sleep.For(ctx, min(max(minAuditRest, auditRest*workers*time.Since(began)), maxAuditRest))
@@ -80,23 +82,28 @@ func (d *Digester) randomBlock() question {
 
 // audit reads a block again, and holds it against the log index. If those differ,
 // and further readings say the same, it repairs the index on every validator.
-func (d *Digester) audit(ctx context.Context, q question) error {
+//
+// A block is sound only if all of it was compared. If others hold it, the next check may bring another page.
+func (d *Digester) audit(ctx context.Context, q question) (sound bool, _ error) {
 	header, logs, err := d.readAgain(ctx, q, "audit")
+	if err != nil {
+		return false, err
+	}
 	block := indexBlock(d.Replica.Load().Chain(int(q.Chain)), header)
-	if err != nil || !d.Logs.Index.Differs(block, logs.Hashes) {
-		return err
+	if held := d.Logs.Index.Compare(block, logs.Hashes); held != logindex.Differs {
+		return held == logindex.Matches, nil
 	}
 	// The fault may as well be in this reading.
 	sum := readingOf(header, logs, q.Log).Sum
 	readings, err := d.reread(ctx, q, 0)
 	if slices.ContainsFunc(readings, func(r reading) bool { return r.Sum != sum }) {
 		d.alarm(q, "two fresh readings differ")
-		return errors.New("two fresh readings differ")
+		return false, errors.New("two fresh readings differ")
 	}
 	if err == nil && d.Logs.Filler.Correct(block, logs.Hashes) {
 		d.alarm(q, "its fingerprints were wrong, and have been repaired")
 	}
-	return err
+	return false, err
 }
 
 // alarm says that some validator has computed a wrong result from right bytes.

@@ -1,0 +1,77 @@
+package digest
+
+import (
+	"net"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/peer"
+	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/eventually"
+)
+
+// startIndex returns an empty index that serves its peers at an address.
+func startIndex(t *testing.T, peers ...string) (_ *logindex.Index, _ *logindex.Filler, addr string) {
+	transport, err := peer.New("test", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	index, err := logindex.Open(t.TempDir(), logindex.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	filler, mux := logindex.NewFiller(index, transport, func() []string { return peers }), http.NewServeMux()
+	filler.Register(mux)
+	go func() { _ = transport.Serve(t.Context(), listener, mux) }()
+	t.Cleanup(func() { filler.Close(); index.Close() })
+	return index, filler, listener.Addr().String()
+}
+
+// A forged message has the block audited while only a sound page of it is at hand.
+func TestAnAuditOfOnePageDoesNotCountForTheWholeBlock(t *testing.T) {
+	const spoiled, onAnotherPage = 0, 39
+	chain := chaintest.New("A", 1, 1000)
+	b := chain.Add(slices.Repeat([]chaintest.Log{chaintest.Emit("hello")}, onAnotherPage+1)...)
+	d, _ := digesterAlone(t, nil)
+	nodes := ethrpc.New(config.Chain{ID: chain.ID, Nodes: []string{chain.Serve(t).URL}}, d.Logger)
+	t.Cleanup(nodes.Close)
+	d.Chains()[0].RPC = nodes
+
+	header, logs, err := d.readAgain(t.Context(), question{Block: b.Block}, "first")
+	if err != nil {
+		t.Fatal(err)
+	}
+	misread := slices.Clone(logs.Hashes)
+	misread[spoiled][0] ^= 1
+	holdersIndex, holder, addr := startIndex(t)
+	holder.Share(indexBlock(d.Replica.Load().Chain(0), header), misread)
+	index, filler, _ := startIndex(t, addr)
+	filler.AddChain(chain.ID, nodes)
+	d.Logs.Index, d.Logs.Filler = index, filler
+	d.workers.Go(func() { d.keepAuditing(t.Context()) })
+	t.Cleanup(d.workers.Wait)
+
+	checkAndAudit := func(log uint32, want logindex.Result) {
+		claim := b.Message(log).Claim()
+		eventually.Holds(t, "the page comes", func() bool {
+			filler.WantLog(b.Hash, claim.Position, logindex.Public)
+			return index.Match(b.Hash, claim) == want
+		})
+		d.Suspect(chain.ID, b.Block)
+		d.suspects <- question{} // This is taken once the audit has ended.
+		eventually.Holds(t, "the audit ends", func() bool { return len(d.suspects) == 0 })
+	}
+	checkAndAudit(onAnotherPage, logindex.Matches)
+	checkAndAudit(spoiled, logindex.Differs)
+	eventually.Holds(t, "the holder is repaired", func() bool {
+		return holdersIndex.Match(b.Hash, b.Message(spoiled).Claim()) == logindex.Matches
+	})
+}
