@@ -1,6 +1,9 @@
-// A client of the admin listeners, for a program that halts, or that reads who did what.
+// A client of the admin listeners, for a program that acts as an operator, or that reads who did what.
 import { createHmac, randomUUID } from 'node:crypto'
+import type { Hash } from 'viem'
 import { Cluster, type Options } from './cluster.js'
+import { getRoutes, type NamedRoute } from './routes.js'
+import { type Chain, decode, encodeRequest, type Fall, type Level } from './wire.js'
 
 /** One entry in the record of what operators have done. Only the admin listener gives the fields from `by` on. */
 export type Act = {
@@ -21,7 +24,16 @@ export type Act = {
 
 export type Admin = { name: string; role: 'read' | 'halt' | 'operate' | 'admin'; fingerprint: string }
 
-type HaltRequest = { reason: string; by?: string; chainID?: bigint; from?: bigint; to?: bigint }
+type Signature = { by: string; at: string; reason: string }
+
+/** A key, without its secret. It has a chain if it is a sequencer's. */
+export type Key = { name: string; chainID?: bigint; hash: Hash; issued: Signature; revoked?: Signature }
+
+/** What goes into the record of acts. */
+type Attribution = { reason?: string; by?: string }
+type HaltRequest = Attribution & NamedRoute & { reason: string; chainID?: Chain }
+type AbandonRequest = Attribution & { chainID: Chain; force?: boolean; retire?: boolean }
+type VoidRequest = Attribution & { chainID: Chain; hash: Hash }
 
 export async function getActs(cluster: Cluster, before = 0n): Promise<Act[]> {
   const text = JSON.stringify(await cluster.call('belay_acts', [before]))
@@ -35,6 +47,14 @@ export function createBelayAdmin(urls: string[], { secret, ...options }: { secre
   const cluster = new Cluster(urls, { timeoutMs: 10_000, ...options })
   // A token lasts for a minute, so each request gets a new one.
   Object.defineProperty(cluster.headers, 'Authorization', { enumerable: true, get: () => `Bearer ${token(hex)}` })
+
+  /** Asks the first validator, once, for what is not safe to repeat. An abandon first waits for settlement. */
+  async function once(method: string, request: object): Promise<any> {
+    const { result, error } = await cluster.ask(cluster.validators[0], encodeRequest(method, [request]), options.timeoutMs ?? 30_000)
+    if (error) throw error
+    return result
+  }
+
   return {
     /** Begins one halt, and returns its number once it is durable. If it throws, the halt may be in force or not. */
     halt: async (request: HaltRequest) => {
@@ -43,7 +63,33 @@ export function createBelayAdmin(urls: string[], { secret, ...options }: { secre
       return BigInt((await cluster.call(method, [{ ...request, key: randomUUID(), after: 0n }])) as string)
     },
     /** Lifts one halt. */
-    resume: async (request: { halt: bigint; reason?: string; by?: string }): Promise<void> => void (await cluster.call('admin_resume', [request])),
+    resume: async (request: Attribution & { halt: bigint }): Promise<void> => void (await cluster.call('admin_resume', [request])),
+    /** Gives a route its least level, and returns once that is durable. It is refused if somebody gives the route another meanwhile. */
+    setRoute: async (request: Attribution & NamedRoute & { minLevel: Level }): Promise<void> => {
+      const [{ changes = 0n }] = await getRoutes(cluster, request)
+      await cluster.call('admin_setRoute', [{ ...request, after: changes }])
+    },
+    /** Counts a silent chain's unposted blocks as rolled back, and returns the notice's number. It asks the first validator, once. */
+    abandonChain: async (request: AbandonRequest) => BigInt(await once('admin_abandonChain', request)),
+    /** Says what `abandonChain` would undo, and changes nothing. */
+    previewAbandon: async (request: AbandonRequest) => decode<{ chains: Fall[] }>(await once('admin_abandonChain', { ...request, dryRun: true })),
+    /** Ends a forced abandon. It asks the first validator, once. */
+    readmitChain: async (request: Attribution & { chainID: Chain }): Promise<void> => void (await once('admin_readmitChain', request)),
+    /** Makes a block invalid for ever, and returns the notice's number. It asks the first validator, once. */
+    voidBlock: async (request: VoidRequest) => BigInt(await once('admin_voidBlock', request)),
+    /** Says what `voidBlock` would undo, and changes nothing. */
+    previewVoid: async (request: VoidRequest) => decode<{ chains: Fall[] }>(await once('admin_voidBlock', { ...request, dryRun: true })),
+    /** Tells a restored cluster that it has all its chains, and may decide again. It asks the first validator, once. */
+    confirmChains: async (request: Attribution & { votersStopped?: boolean; stillAbandoned?: Chain[] } = {}): Promise<void> =>
+      void (await once('admin_confirmChains', request)),
+    /** Makes a key, which cannot be shown again. It asks the first validator, once. If it throws, revoke any key that has the name. */
+    issueKey: async (request: Attribution & { name: string; chainID?: Chain }) =>
+      decode<{ name: string; chainID?: bigint; key: string }>(await once('admin_issueKey', request)),
+    /** Lists every key that was ever issued. */
+    getKeys: async () => decode<Key[]>(await cluster.call('admin_keys')),
+    /** Ends one of the keys that `getKeys` lists. Its hash keeps a late copy of the call from ending the next key of that name. */
+    revokeKey: async ({ name, hash, reason, by }: Attribution & { name: string; hash: Hash }): Promise<void> =>
+      void (await cluster.call('admin_revokeKey', [{ name, hash, reason, by }])),
     /** Returns a page of acts, newest first. For the next, give the last one's number as `before`. */
     getActs: ({ before }: { before?: bigint } = {}) => getActs(cluster, before),
     /** Lists the credentials that one validator accepts. */

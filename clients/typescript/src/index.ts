@@ -8,24 +8,24 @@ import { Cluster, type Options } from './cluster.js'
 import { type FollowHeads, followHeads } from './heads.js'
 import { announceLost, type Lost } from './lost.js'
 import { type FollowNotices, followNotices, type FollowRebuilds, followRebuilds } from './notices.js'
-import type { BlockQuery, BlockReport, LastKnown, Status } from './reports.js'
-import type { ChainExposure, Route, RouteStatus } from './routes.js'
+import type { BlockQuery, BlockReport, LastKnown, NodeReport, Status } from './reports.js'
+import { type ChainExposure, getRoutes, type NamedRoute, type Route, type RouteStatus } from './routes.js'
 import { beforeSeal, type Declaration, declareLinks, type Draft, gate } from './seal.js'
 import { type ListUndone, listUndone, type TransactionReport, type WaitForLevel, waitForLevel } from './transactions.js'
-import { type Check, decode, type Fall, type Halt, type Notice } from './wire.js'
+import { type Chain, type Check, decode, type Fall, type Halt, type Notice } from './wire.js'
 
-export { type Act, type Admin, createBelayAdmin } from './admin.js'
+export { type Act, type Admin, createBelayAdmin, type Key } from './admin.js'
 export { inboxAddress, toAccessList } from './accesslist.js'
 export { SentBlocks } from './announce.js'
 export { BlockDraft } from './draft.js'
 export { codeOf, codes, toMessage } from './wire.js'
-export type { AnnounceReply, Answer, Block, ChainBlock, Check, Fall, Gate, Halt, Level, Message, Notice, Rebuild } from './wire.js'
+export type { AnnounceReply, Answer, Block, Chain, ChainBlock, Check, Fall, Gate, Halt, Level, Message, Notice, Rebuild } from './wire.js'
 export type { Decision, Declaration, Draft } from './seal.js'
 export type { InvalidReason, RetryReason } from './wire.js'
 export type * from './reports.js'
 export type { Delivery, FoundTransaction, ListUndone, MessageReport, TransactionReport, UndonePage, WaitForLevel } from './transactions.js'
 export type { HeadsUpdate } from './heads.js'
-export type { ChainExposure, FollowHeads, Route, RouteStatus }
+export type { ChainExposure, FollowHeads, NamedRoute, Route, RouteStatus }
 export type { FollowNotices, FollowRebuilds, Lost, Options, Rewind }
 
 /** Belay's actions, for `extend` on any viem client. They go to the validators at `urls`, and not through that client's transport. */
@@ -75,15 +75,17 @@ function actions(cluster: Cluster) {
     getStatus: async () => decode<Status>(await cluster.call('belay_status')),
     /** Returns what one validator last knew, and what is wrong. It needs no quorum, and is only for people. */
     getLastKnown: async () => decode<LastKnown>(await cluster.call('belay_lastKnown')),
+    /** Returns what one validator knows of itself and of each member, with their versions. It needs no quorum. */
+    getNode: async () => decode<NodeReport>(await cluster.call('belay_node')),
     /** Returns the record of halts, with those that have been resumed. */
     getHalts: async () => decode<Halt[]>(await cluster.call('belay_halts')),
     /** Says where a block stands, and why. */
     getBlockReport: async ({ chainID, block }: BlockQuery) => decode<BlockReport>(await cluster.call('belay_block', [chainID, block])),
     /** Says what a rollback of a block would undo. */
-    getExposure: async ({ chainID, number }: { chainID: bigint; number: bigint }) =>
+    getExposure: async ({ chainID, number }: { chainID: Chain; number: bigint }) =>
       decode<{ chains: Fall[] }>(await cluster.call('belay_exposure', [chainID, number])),
     /** Says where a transaction stands, with up to 100 of its messages and their deliveries. */
-    getTransactionReport: async ({ chainID, hash, skip }: { chainID: bigint; hash: Hash; skip?: bigint }) =>
+    getTransactionReport: async ({ chainID, hash, skip }: { chainID: Chain; hash: Hash; skip?: bigint }) =>
       decode<TransactionReport>(await cluster.call('belay_transaction', skip ? [chainID, hash, skip] : [chainID, hash])),
     /**
      * Returns a transaction's report once it has reached a level, or has been undone: its `status` says which. It waits for a
@@ -113,7 +115,7 @@ function actions(cluster: Cluster) {
      */
     followHeads: (following: FollowHeads) => followHeads(cluster, following),
     /** Lists each route that has a setting, and each pair of chains with exposed messages. Given a route, it lists that one alone. */
-    getRoutes: async (only?: Route) => decode<RouteStatus[]>(await cluster.call('belay_routes', only ? [{ from: only.from, to: only.to }] : [])),
+    getRoutes: (only?: NamedRoute) => getRoutes(cluster, only),
     /** Says what each chain's rollback or silence would cost the others now, the costliest first. */
     getExposures: async () => decode<ChainExposure[]>(await cluster.call('belay_exposures', [])),
   }

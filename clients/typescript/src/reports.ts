@@ -1,6 +1,6 @@
 // What Belay says of the network and of single blocks. docs/api.md describes each field.
 import type { Hash } from 'viem'
-import type { Block, ChainBlock, Halt, Level, Notice, Rebuild } from './wire.js'
+import type { Block, Chain, ChainBlock, Halt, Level, Notice, Rebuild } from './wire.js'
 
 export type Standing = 'live' | 'rolled-back' | 'invalid' | 'unknown'
 
@@ -8,7 +8,7 @@ export type Standing = 'live' | 'rolled-back' | 'invalid' | 'unknown'
 export type Waiting = { for: 'receipts' | 'source' | 'posting' | 'finality'; chainID: bigint; number: bigint; namedBy?: ChainBlock }
 
 /** A block by its number or its hash, or the head at a level. */
-export type BlockQuery = { chainID: bigint; block: bigint | Hash | Level }
+export type BlockQuery = { chainID: Chain; block: bigint | Hash | Level }
 
 export type BlockReport = ChainBlock & {
   status: Standing
@@ -76,6 +76,11 @@ export type Status = {
   /** All that is wrong, gravest first. */
   diagnosis?: Trouble[]
 }
+
+export type Member = { name: string; peer: string; rpc?: string; voter: boolean; alive: boolean; applied: bigint; version?: string; slow?: boolean }
+
+/** One validator, and the cluster as it sees it. */
+export type NodeReport = { name: string; cluster: string; version: string; ready: boolean; problem?: string; applied: bigint; leader: string; members: Member[] }
 
 /** The last state that a quorum confirmed, and what is wrong now. Without `asOf`, the status has only its diagnosis. */
 export type LastKnown = { stale: true; asOf?: string; status: Status; halts: Halt[]; notices: Notice[] }

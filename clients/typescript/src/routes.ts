@@ -1,7 +1,10 @@
-import type { Halt, Level } from './wire.js'
+import type { Cluster } from './cluster.js'
+import { type Chain, decode, type Halt, type Level } from './wire.js'
 
 /** The messages from one chain to another. An end that is left out means every chain. */
 export type Route = { from?: bigint; to?: bigint }
+/** A route, as a caller may give it. */
+export type NamedRoute = { from?: Chain; to?: Chain }
 
 export type RouteStatus = Route & {
   /** The level that every message on the route needs: the highest among the settings that include it. */
@@ -15,6 +18,10 @@ export type RouteStatus = Route & {
 
 /** What rests on a chain's `unposted` blocks: so many other chains, their blocks, and the messages that those have consumed. */
 export type ChainExposure = { chainID: bigint; unposted: bigint; dependentChains: bigint; dependentBlocks: bigint; dependentMessages: bigint }
+
+export async function getRoutes(cluster: Cluster, only?: NamedRoute): Promise<RouteStatus[]> {
+  return decode(await cluster.call('belay_routes', only ? [{ from: only.from, to: only.to }] : []))
+}
 
 /** Reports whether a halt covers the messages from one chain to another or, with no source, all messages to it. */
 export function covers(halt: Halt, { from, to }: { from?: bigint; to: bigint }): boolean {

@@ -2,6 +2,8 @@
 import { type Address, concat, type Hash, type Hex, keccak256, RpcRequestError, toHex } from 'viem'
 
 export type Level = 'local-unsafe' | 'cross-unsafe' | 'cross-safe' | 'finalized'
+/** A chain's ID, or the name that the validators give it. */
+export type Chain = bigint | string
 export type Block = { number: bigint; hash: Hash }
 export type ChainBlock = { chainID: bigint; block: Block }
 
@@ -99,7 +101,7 @@ const quantities = new Set([
   ...['number', 'notice', 'sourcesNotice', 'chainID', 'messagesLost', 'blocksUncounted', 'lastAnnouncement'],
   ...['haltNumber', 'from', 'to', 'exposed', 'changes', 'unposted', 'dependentChains', 'dependentBlocks', 'dependentMessages'],
   ...['blockNumber', 'logIndex', 'timestamp', 'logs', 'next', 'unsearched', 'unsearchedChains'],
-  ...['oldestNotice', 'agree', 'lagBlocks', 'holdsUp'],
+  ...['oldestNotice', 'agree', 'lagBlocks', 'holdsUp', 'applied'],
 ])
 
 /** Turns a result into one of the types above. */

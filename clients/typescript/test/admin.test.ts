@@ -2,7 +2,7 @@ import assert from 'node:assert/strict'
 import { createHmac } from 'node:crypto'
 import { test } from 'node:test'
 import { createBelayAdmin } from '../src/index.js'
-import { cluster, says, silent } from './validator.js'
+import { cluster, hash, refuses, says, silent } from './validator.js'
 
 const secret = '0x' + '0c'.repeat(32) + '\n'
 
@@ -14,6 +14,42 @@ test('a halt is signed with the secret, and is the same request at every validat
   assert.deepEqual(second.params, [{ reason: 'a theft', from: '0x385', key: first.params[0].key, after: '0x0' }])
   const [header, claims, signature] = second.authorization!.slice('Bearer '.length).split('.')
   assert.equal(signature, createHmac('sha256', Buffer.alloc(32, 0x0c)).update(header + '.' + claims).digest('base64url'))
+})
+
+test('a route is set only as of the changes that it has had', async (t) => {
+  for (const [changes, after] of [[undefined, '0x0'], ['0x3', '0x3']]) {
+    const { validators, urls } = await cluster(t, ({ method }) => ({ result: method === 'belay_routes' ? [{ changes }] : null }))
+    await createBelayAdmin(urls, { secret }).setRoute({ from: 'alpha', to: 902n, minLevel: 'cross-safe' })
+    assert.deepEqual(validators[0].asked.map(({ method, params }) => [method, ...params]), [
+      ['belay_routes', { from: 'alpha', to: '0x386' }],
+      ['admin_setRoute', { from: 'alpha', to: '0x386', minLevel: 'cross-safe', after }],
+    ])
+  }
+})
+
+test('what is not safe to repeat is asked of the first validator, once', async (t) => {
+  const { validators, urls } = await cluster(t, refuses(-321401), says('0x7'))
+  const admin = createBelayAdmin(urls, { secret })
+  const request = { chainID: 901n, hash: hash(1), name: 'a key', reason: 'a test' }
+  for (const method of ['abandonChain', 'readmitChain', 'voidBlock', 'confirmChains', 'issueKey'] as const) {
+    await assert.rejects(admin[method](request), { code: -321401 })
+    assert.deepEqual(validators.map(({ asked }) => asked.splice(0).map((call) => call.method)), [[`admin_${method}`], []])
+  }
+})
+
+test('a preview is a dry run', async (t) => {
+  const { validators, urls } = await cluster(t, says({ chains: [{ messagesLost: '0x2' }] }))
+  const admin = createBelayAdmin(urls, { secret })
+  assert.equal((await admin.previewVoid({ chainID: 901n, hash: hash(1) })).chains[0].messagesLost, 2n)
+  await admin.previewAbandon({ chainID: 901n })
+  assert.deepEqual(validators[0].asked.map(({ params }) => params[0].dryRun), [true, true])
+})
+
+test('a listed key is revoked by its hash', async (t) => {
+  const { validators, urls } = await cluster(t, says([{ name: 'gateway', hash: hash(1), issued: { by: 'me' } }]))
+  const admin = createBelayAdmin(urls, { secret })
+  await admin.revokeKey((await admin.getKeys())[0])
+  assert.deepEqual(validators[0].asked[1].params, [{ name: 'gateway', hash: hash(1) }])
 })
 
 test('acts have their numbers as bigints', async (t) => {
