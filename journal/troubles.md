@@ -15,6 +15,8 @@ One function makes the list, from any state or from none. The status, `belay_las
 - **The last known state is a method of its own.** A flag on `belay_status` was the obvious way, but programs that act on its heads would not know to look for it. For the same reason
   `belay status --json` prints it under other keys, and still exits 4.
 - **It is the last confirmed state, and not the last applied.** Otherwise it could show a notice while another validator could still say valid for what that undid.
+- **It is saved in `data/last-known`,** every 10 s and when the halts change, so that a validator which starts with no quorum shows it too. Its log does not say what was confirmed.
+  The file is not synced, and nothing else reads it.
 - **The log compares the list once a second.** A trouble is the same while its kind, chain, name and halt are, so words that count seconds write nothing. A missing quorum is written after 5 s.
   Sooner, each start would write one, and the advice would not yet name the voters.
 - **Two alerts catch every kind that has none of its own,** so a new kind cannot go unheard.

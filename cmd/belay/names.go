@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -62,21 +60,11 @@ func findChain(text string, fetch func() ([]api.ChainName, error)) (message.Chai
 	if err != nil {
 		return message.ChainID{}, fmt.Errorf("%q is not a chain ID, and asking for the chains' names failed: %w", text, err)
 	}
-	var found []message.ChainID
-	var labels []string
-	for i, chain := range names {
-		if (text != "" && strings.EqualFold(chain.Name, text)) || (i == 0 && text == "settlement") {
-			found = append(found, chain.ChainID)
-		}
-		labels = append(labels, api.Label(chain.ChainID, chain.Name))
+	id, err := api.FindChain(names, text)
+	if err != nil {
+		return id, misuse("%v", err)
 	}
-	switch len(slices.Compact(found)) {
-	case 0:
-		return message.ChainID{}, misuse("%q is not a chain ID, nor the name of any of %s", text, strings.Join(labels, ", "))
-	case 1:
-		return found[0], nil
-	}
-	return message.ChainID{}, misuse("the chains %v are all named %q; give an ID", found, text)
+	return id, nil
 }
 
 // label shows a chain by its ID and, if that can be learned, its name.

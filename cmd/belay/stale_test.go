@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/notes"
 	"github.com/meridian-network/belay/test/eventually"
 )
 
@@ -43,4 +45,21 @@ func TestALostQuorumIsOneTroubleInTheCommandsTheMetricsAndTheLog(t *testing.T) {
 	logs("Start or reconnect v1 and v2", "kind=no-quorum lasted=")
 	outcome{0, "is lifted"}.eventuallyOf(t, c.at("v0", "resume", halt.String())...)
 	logs("kind=halted halt=" + halt.String() + " lasted=")
+}
+
+func TestAValidatorThatStartsWithNoQuorumShowsWhatItLastKnew(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, load(t, newNetwork(t).shortFile(t)).Network, 3)
+	c.start("v0", "v1", "v2")
+	outcome{0, "All is well."}.eventuallyOf(t, c.at("v0", "status")...)
+	begin(t, c.at("v0", "halt", "--reason", "precious")...)
+	note := notes.Of(load(t, c.path("v0"))).LastKnown()
+	eventually.Holds(t, "the halt is saved", func() bool { return len(notes.Recall[api.LastKnown](note).Halts) > 0 })
+
+	c.kill("v0", "v1", "v2")
+	c.start("v0")
+	for _, words := range []string{"NO QUORUM", "STALE", "LOCAL-UNSAFE"} {
+		outcome{exitRetry, words}.eventuallyOf(t, c.at("v0", "status")...)
+	}
+	outcome{exitRetry, "precious"}.eventuallyOf(t, c.at("v0", "halts")...)
 }

@@ -8,6 +8,7 @@
 //	belay.yaml.memory.archive/   the digests of the archive's objects
 //	data/index/archive/          the same again
 //	data/moves                   when each node last showed a new block
+//	data/last-known              the last state that a quorum confirmed, for people to see while there is none
 //	data/log.counts              release de916af3's second copy of the counts, which is only read
 //
 // This package knows where each is, its version, and how it is written. What a file means is known to its user.
@@ -50,6 +51,9 @@ func (p Place) Chains() File { return p.Memory() + ".chains" }
 
 // Moves has when each node last showed a new block.
 func (p Place) Moves() File { return p.data().File("moves") }
+
+// LastKnown has the last state that a quorum confirmed.
+func (p Place) LastKnown() File { return p.data().File("last-known") }
 
 // Digests returns the folders that each get every note of the archive's digests.
 // The data folder may be lost, and the configuration's may be read-only.

@@ -18,11 +18,13 @@ func (o *Operator) ServeOperations(server *rpc.Server) {
 	server.HandleAdmin("admin_finalizedTime", rpc.WithoutParams(o.finalizedTime))
 	server.HandleAdmin("admin_lostChains", rpc.WithoutParams(o.listLostChains))
 	server.HandleAdmin("admin_found", rpc.WithoutParams(o.found))
-	server.Handle("belay_chains", rpc.WithoutParams(o.ChainNames))
+	server.Handle("belay_chains", rpc.WithoutParams(o.listChains))
 	server.Handle("belay_acts", o.listActs)
 	o.serveKeys(server)
 	server.MountAdmin("GET /backup", http.HandlerFunc(o.serveBackup))
 }
+
+func (o *Operator) listChains(context.Context) ([]api.ChainName, error) { return o.ChainNames(), nil }
 
 // command makes a method that takes one parameter, and returns null. The record of acts reads any second one.
 func command[P any](run func(context.Context, P) error) rpc.Method {

@@ -54,7 +54,7 @@ type Options struct {
 	// Admins lists the credentials that this validator accepts now.
 	Admins func() []api.Admin
 	// ChainNames says what this validator calls each chain.
-	ChainNames func(context.Context) ([]api.ChainName, error)
+	ChainNames func() []api.ChainName
 	// CheckCopied refuses a member that lacks logs which only its peers have.
 	CheckCopied func(context.Context, api.Member) error
 }

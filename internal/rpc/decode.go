@@ -18,25 +18,33 @@ import (
 )
 
 // Params are a call's parameters, which are given by position.
-type Params json.RawMessage
-
-// Decode reads the parameters into targets. The first required of them must be
-// there and not null. An object may have only its target's fields. The error is ready to be returned by a [Method].
-func (p Params) Decode(required int, targets ...any) error {
-	return p.decodeBy(decodeStrictly, required, targets...)
+type Params struct {
+	text json.RawMessage
+	// chains is nil for a check, which takes only IDs.
+	chains *chainReader
 }
 
-func decodeStrictly(value []byte, target any) error {
+// Decode reads the parameters into targets. The first required of them must be
+// there and not null. An object may have only its target's fields. A chain may be given by its name.
+// The error is ready to be returned by a [Method].
+func (p Params) Decode(required int, targets ...any) error {
+	return p.decodeBy(p.decodeStrictly, required, targets...)
+}
+
+func (p Params) decodeStrictly(value []byte, target any) error {
 	if _, raw := target.(*json.RawMessage); raw || value[0] != '{' {
-		return json.Unmarshal(value, target)
+		err := json.Unmarshal(value, target)
+		if mayBeName := isChain(target) && value[0] == '"'; err == nil || !mayBeName {
+			return err
+		}
 	}
-	return decodeObject(value, target)
+	return decodeWith(p.chains.options, value, target)
 }
 
 func (p Params) decodeBy(unmarshal func([]byte, any) error, required int, targets ...any) error {
 	values, fits := []json.RawMessage(nil), true
-	if len(p) > 0 && !bytes.Equal(p, null) {
-		values, fits = elements(p, len(targets))
+	if len(p.text) > 0 && !bytes.Equal(p.text, null) {
+		values, fits = elements(p.text, len(targets))
 	}
 	if !fits || len(values) < required {
 		return malformed("params must be an array: the method takes %d, and needs %d of them", len(targets), required)
@@ -124,7 +132,7 @@ func (x *exchange) decodeCall(text []byte) {
 	dialect := dialectOf(c.Method)
 	if dialect == notACheck {
 		x.calls = append(x.calls, call{id: c.ID, method: c.Method, params: c.Params})
-	} else if err := x.decodeCheck(c.ID, dialect, Params(c.Params)); err != nil {
+	} else if err := x.decodeCheck(c.ID, dialect, Params{text: c.Params}); err != nil {
 		x.calls = append(x.calls, call{id: c.ID, err: x.server.refusal(c.Method, err)})
 	}
 }

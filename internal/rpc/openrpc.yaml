@@ -173,7 +173,7 @@ methods:
         description: Lists this route alone. An end that is left out means every chain.
         schema:
           type: object
-          properties: { from: { $ref: "#/components/schemas/ChainID" }, to: { $ref: "#/components/schemas/ChainID" } }
+          properties: { from: { $ref: "#/components/schemas/ChainIDOrName" }, to: { $ref: "#/components/schemas/ChainIDOrName" } }
     result:
       name: routes
       schema:
@@ -211,8 +211,8 @@ methods:
       - { name: topic, required: true, schema: { enum: [notices, heads] } }
       - name: afterOrChainID
         description: For notices, the cursor, which is the latest notice by default. For heads, the one chain to list.
-        schema: { anyOf: [{ $ref: "#/components/schemas/Quantity" }, { $ref: "#/components/schemas/ChainID" }] }
-      - { name: chainID, description: Leaves every other chain out of each notice., schema: { $ref: "#/components/schemas/ChainID" } }
+        schema: { anyOf: [{ $ref: "#/components/schemas/Quantity" }, { $ref: "#/components/schemas/ChainIDOrName" }] }
+      - { name: chainID, description: Leaves every other chain out of each notice., schema: { $ref: "#/components/schemas/ChainIDOrName" } }
     result: { name: subscription, schema: { type: string } }
     errors: [{ code: -32010, message: the notices after the cursor are no longer all kept }]
   - name: belay_unsubscribe
@@ -255,9 +255,9 @@ methods:
           type: object
           properties:
             reason: { type: string }
-            chainID: { $ref: "#/components/schemas/ChainID" }
-            from: { $ref: "#/components/schemas/ChainID" }
-            to: { $ref: "#/components/schemas/ChainID" }
+            chainID: { $ref: "#/components/schemas/ChainIDOrName" }
+            from: { $ref: "#/components/schemas/ChainIDOrName" }
+            to: { $ref: "#/components/schemas/ChainIDOrName" }
             by: { type: string }
             key: { type: string }
             after: { $ref: "#/components/schemas/Quantity" }
@@ -273,9 +273,9 @@ methods:
           type: object
           properties:
             reason: { type: string }
-            chainID: { $ref: "#/components/schemas/ChainID" }
-            from: { $ref: "#/components/schemas/ChainID" }
-            to: { $ref: "#/components/schemas/ChainID" }
+            chainID: { $ref: "#/components/schemas/ChainIDOrName" }
+            from: { $ref: "#/components/schemas/ChainIDOrName" }
+            to: { $ref: "#/components/schemas/ChainIDOrName" }
             by: { type: string }
             key: { type: string }
             after: { $ref: "#/components/schemas/Quantity" }
@@ -306,8 +306,8 @@ methods:
           type: object
           required: [minLevel]
           properties:
-            from: { $ref: "#/components/schemas/ChainID" }
-            to: { $ref: "#/components/schemas/ChainID" }
+            from: { $ref: "#/components/schemas/ChainIDOrName" }
+            to: { $ref: "#/components/schemas/ChainIDOrName" }
             minLevel: { $ref: "#/components/schemas/Level" }
             reason: { type: string }
             by: { type: string }
@@ -324,7 +324,7 @@ methods:
           type: object
           required: [chainID]
           properties:
-            chainID: { $ref: "#/components/schemas/ChainID" }
+            chainID: { $ref: "#/components/schemas/ChainIDOrName" }
             reason: { type: string }
             by: { type: string }
             retire: { type: boolean, description: stop following the chain for good }
@@ -344,7 +344,7 @@ methods:
           type: object
           required: [chainID]
           properties:
-            chainID: { $ref: "#/components/schemas/ChainID" }
+            chainID: { $ref: "#/components/schemas/ChainIDOrName" }
             reason: { type: string }
             by: { type: string }
     result: { $ref: "#/components/contentDescriptors/nothing" }
@@ -359,7 +359,7 @@ methods:
           type: object
           required: [chainID, hash]
           properties:
-            chainID: { $ref: "#/components/schemas/ChainID" }
+            chainID: { $ref: "#/components/schemas/ChainIDOrName" }
             hash: { $ref: "#/components/schemas/Hash" }
             reason: { type: string }
             by: { type: string }
@@ -374,7 +374,7 @@ methods:
         schema:
           type: object
           properties:
-            stillAbandoned: { type: array, items: { $ref: "#/components/schemas/ChainID" }, description: "every chain that is abandoned, and is to stay so; retired ones need no naming" }
+            stillAbandoned: { type: array, items: { $ref: "#/components/schemas/ChainIDOrName" }, description: "every chain that is abandoned, and is to stay so; retired ones need no naming" }
             votersStopped: { type: boolean, description: "the operator's word that every voter which was given up has stopped, in place of a takeover on settlement" }
             reason: { type: string }
             by: { type: string }
@@ -656,7 +656,7 @@ methods:
 components:
   contentDescriptors:
     attribution: { name: attribution, schema: { type: object, properties: { by: { type: string }, reason: { type: string } } } }
-    chainID: { name: chainID, required: true, schema: { $ref: "#/components/schemas/ChainID" } }
+    chainID: { name: chainID, required: true, schema: { $ref: "#/components/schemas/ChainIDOrName" } }
     keyRequest:
       name: request
       required: true
@@ -665,7 +665,7 @@ components:
         required: [name]
         properties:
           name: { type: string }
-          chainID: { $ref: "#/components/schemas/ChainID" }
+          chainID: { $ref: "#/components/schemas/ChainIDOrName" }
           by: { type: string }
           reason: { type: string }
           hash: { $ref: "#/components/schemas/Hash" }
@@ -673,6 +673,7 @@ components:
   schemas:
     Quantity: { type: string, pattern: "^0x(0|[1-9a-fA-F][0-9a-fA-F]{0,15})$" }
     ChainID: { type: string, pattern: "^(0x[0-9a-fA-F]{1,64}|[0-9]+)$" }
+    ChainIDOrName: { type: string, minLength: 1, description: "A chain's ID, or the name that belay_chains gives it." }
     Hash: { type: string, pattern: "^0x[0-9a-fA-F]{64}$" }
     Level: { enum: [local-unsafe, cross-unsafe, cross-safe, finalized] }
     Cause: { enum: [rollback, invalid-message, cycle, settlement-conflict, settlement-reorg, abandoned, voided] }

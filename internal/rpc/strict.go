@@ -12,22 +12,29 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/jsonerror"
-	"github.com/meridian-network/belay/message"
 )
 
 // A field that is ignored changes what a call does: without its dryRun a void is real, and without its chainID a halt
 // stops every chain. So an object may have only the fields that its method knows, each once, and in the right case.
-var strictly = json.JoinOptions(
-	json.RejectUnknownMembers(true),
-	jsontext.AllowInvalidUTF8(true), // A stray byte in its reason must not hold up a halt.
-	json.WithUnmarshalers(json.JoinUnmarshalers(
-		json.UnmarshalFromFunc(wholeBlock), json.UnmarshalFromFunc(namedChain),
-	)),
-)
+func strictly(chains *chainReader) json.Options {
+	return json.JoinOptions(
+		json.RejectUnknownMembers(true),
+		jsontext.AllowInvalidUTF8(true), // A stray byte in its reason must not hold up a halt.
+		json.WithUnmarshalers(json.JoinUnmarshalers(
+			json.UnmarshalFromFunc(wholeBlock), json.UnmarshalFromFunc(chains.read),
+		)),
+	)
+}
 
-// decodeObject reads an object strictly. Its error names the field at fault.
-func decodeObject(text []byte, target any) error {
-	err := json.Unmarshal(text, target, strictly)
+// onlyIDs is for what may list thousands of chains, as each name takes a search.
+var onlyIDs = newChainReader(nil)
+
+// decodeObject reads an object strictly, and takes no chain's name.
+func decodeObject(text []byte, target any) error { return decodeWith(onlyIDs.options, text, target) }
+
+// decodeWith's error names the field at fault.
+func decodeWith(options json.Options, text []byte, target any) error {
+	err := json.Unmarshal(text, target, options)
 	if wrong, ok := errors.AsType[*jsontext.SyntacticError](err); ok && errors.Is(err, jsontext.ErrDuplicateName) {
 		return fmt.Errorf("field %.100q is given twice", fieldAt(wrong.JSONPointer))
 	}
@@ -61,21 +68,6 @@ func wholeBlock(decoder *jsontext.Decoder, block *api.Block) error {
 		return errors.New("a block needs a number and a hash")
 	}
 	*block = api.Block{Number: uint64(*fields.Number), Hash: *fields.Hash}
-	return nil
-}
-
-// namedChain refuses the chain ID 0, which a method would take for a field that was left out.
-func namedChain(decoder *jsontext.Decoder, chain *message.ChainID) error {
-	var text *string
-	if err := json.UnmarshalDecode(decoder, &text); err != nil || text == nil {
-		return err
-	}
-	if err := chain.UnmarshalText([]byte(*text)); err != nil {
-		return err
-	}
-	if *chain == (message.ChainID{}) {
-		return errors.New("no chain has the ID 0")
-	}
 	return nil
 }
 

@@ -1,7 +1,6 @@
 package validator
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/meridian-network/belay/api"
@@ -33,7 +32,7 @@ func (v *Validator) reportSetup() {
 }
 
 // chainNames serves belay_chains. A name is only this validator's own, so it needs no quorum.
-func (v *Validator) chainNames(context.Context) ([]api.ChainName, error) {
+func (v *Validator) chainNames() []api.ChainName {
 	configured := v.current.Load().Network
 	names := configured.Names()
 	if agreed := v.replica.Load().Network(); agreed != nil {
@@ -43,5 +42,5 @@ func (v *Validator) chainNames(context.Context) ([]api.ChainName, error) {
 			}
 		}
 	}
-	return names, nil
+	return names
 }
