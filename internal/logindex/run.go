@@ -141,7 +141,12 @@ func (f *Filler) runFromArchive(c *chainFiller, top blockID, lowest uint64, keep
 	if err == nil && child == nil { // Parent links have led to the top block, so the object is of another history.
 		err = errDamaged
 	}
-	if count("read", err); unusable(err) && x.archive.digest(id) == digest {
+	count("read", err)
+	switch {
+	case x.archive.digest(id) != digest: // It has been corrected meanwhile.
+	case errors.Is(err, errDamaged): // The backfill reads it only once, perhaps before the bucket has been listed.
+		c.shelf.distrust(id.first)
+	case unusable(err):
 		c.shelf.reportDamage(id.first)
 	}
 	if err != nil {

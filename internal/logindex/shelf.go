@@ -61,7 +61,7 @@ func (s *shelf) reportDamage(first uint64) {
 	}
 }
 
-// distrust is reportDamage for an object with a receipt, which counts even before the bucket has been listed.
+// distrust is reportDamage for an object that is known to exist. It counts even before the bucket has been listed.
 func (s *shelf) distrust(first uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
