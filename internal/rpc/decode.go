@@ -19,10 +19,12 @@ import (
 
 // Params are a call's parameters, which are given by position.
 type Params struct {
-	text json.RawMessage
-	// chains is nil for a check, which takes only IDs.
+	text   json.RawMessage
 	chains *chainReader
 }
+
+// ParamsOf returns parameters that may give a chain only by its ID.
+func ParamsOf(text []byte) Params { return Params{text, onlyIDs} }
 
 // Decode reads the parameters into targets. The first required of them must be
 // there and not null. An object may have only its target's fields. A chain may be given by its name.
@@ -132,7 +134,7 @@ func (x *exchange) decodeCall(text []byte) {
 	dialect := dialectOf(c.Method)
 	if dialect == notACheck {
 		x.calls = append(x.calls, call{id: c.ID, method: c.Method, params: c.Params})
-	} else if err := x.decodeCheck(c.ID, dialect, Params{text: c.Params}); err != nil {
+	} else if err := x.decodeCheck(c.ID, dialect, ParamsOf(c.Params)); err != nil {
 		x.calls = append(x.calls, call{id: c.ID, err: x.server.refusal(c.Method, err)})
 	}
 }
