@@ -24,7 +24,7 @@ Each of these tests was seen to fail without its cure.
 | Fault | Cure | Test |
 |---|---|---|
 | With no header to be had, the parent's hash still came from the object below. The false link was stored, and a fork's blocks would be marked final. | Only a header gives it. The backfill waits for one. | `TestWithNoHeaderTheBackfillTakesNoParentFromALowerObject` |
-| An object of another history kept its receipt if it was read back before its heights had marks. | An object that lacks the backfill's next block counts as damaged. | `TestAnObjectThatLacksTheBackfillsNextBlockCountsAsDamaged` |
+| An object of another history kept its receipt if it was read back before its heights had marks. | An object that lacks the backfill's next block counts as damaged. | `TestAnObjectThatLacksTheBackfillsNextBlockCountsAsDamaged`, `TestTheBackfillReportsADamagedObjectBeforeTheBucketIsListed` |
 | A validator with one sound page counted the whole block as audited, so its holder's spoiled page went on spoiling checks. | Only a block that was compared whole counts, and for ten minutes. | `TestAnAuditOfOnePageDoesNotCountForTheWholeBlock` |
 | The audit ignored pages from the archive. | It compares them too. | `TestASecondReadingIsComparedWithTheArchivesPages` |
 

@@ -29,6 +29,15 @@ One in 32 is taken in any case, or a load that is too great even to refuse would
 
 **JSON misses the aim.** Such a batch is 85 KB, and reading it and writing the refusal take about a seventh of an answer's time. JSON on a WebSocket is not shed, as a refusal there needs each call's ID.
 
+**Refusing single calls was tried, and lost.** The benchmark was given one check in each POST, on 1,024 connections. Three rough runs of each, at e58e006a:
+
+| Single calls | Answered | Within 50 ms |
+|---|---|---|
+| **wait for their turn** | 69 to 80 | under 1 |
+| are refused like long ones | 10 to 15 | under 1 |
+
+In a profile of the batches, writing took more time than reading: 1.1 s against 0.7. So a cheaper way to skip a refused body was not built.
+
 **A wrong guess:** that a short read shows an empty socket. On a starved machine a million checks in a row were then never refused. A reader that has been behind now peeks for more, since emptying a full socket lets the sender's backlog in.
 
 **Not built:** charging refusals to a class of their own. It would raise the figure, but only by giving the public more than `public_cores`.

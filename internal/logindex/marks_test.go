@@ -220,3 +220,18 @@ func TestAnObjectThatLacksTheBackfillsNextBlockCountsAsDamaged(t *testing.T) {
 	n.lowestOfRun(blocks[segmentHeights-1])
 	awaitReceipt(t, s3, false)
 }
+
+func TestTheBackfillReportsADamagedObjectBeforeTheBucketIsListed(t *testing.T) {
+	t.Parallel()
+	blocks, s3 := archivedOnAFork(t)
+	unlisted := through(t, s3, func(r *http.Request) {
+		if r.URL.Query().Has("prefix") {
+			<-t.Context().Done()
+		}
+	})
+	n := startArchiving(t, unlisted, noBackfill, new(fakeChain), blocks[len(blocks)-1], always(1))
+	n.lowestOfRun(blocks[segmentHeights-1])
+	if damaged := n.chain(chainA).shelf.relist(nil, 0); !damaged[0] {
+		t.Error("the report was dropped")
+	}
+}
