@@ -127,7 +127,7 @@ func TestTransfer_UndoneTransactionsOutliveTheirNodesAndRestarts(t *testing.T) {
 }
 
 func TestTransfer_AForgeryInALargeBlockIsNamedAfterItsNodeDropsIt(t *testing.T) {
-	n, voters := threeVoters(t)
+	n, voters := threeVoters(heavy(t))
 	logs := append(slices.Repeat([]chaintest.Log{hello}, 2100), consume(forged(n.A.Add(hello).Message(0))))
 	forger := n.B.Add(logs...)
 	voters[0].shows("invalid", forger)
