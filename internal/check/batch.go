@@ -53,7 +53,7 @@ type Batch struct {
 	hits []verdict.Hit
 
 	// memory covers a batch from [NewBatch]. pool is nil, or where it goes when it is freed.
-	memory admit.Loan
+	memory admit.Reservation
 	pool   *sync.Pool
 }
 

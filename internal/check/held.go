@@ -69,9 +69,9 @@ type held struct {
 	expiring expiries
 	// waiting counts the waiters, and bytes is their memory and their groups'. memory covers that.
 	waiting, bytes int
-	memory         admit.Loan
+	memory         admit.Reservation
 	// heldMemory covers it again while any check is held, with the transport's keptBytes.
-	heldMemory admit.Loan
+	heldMemory admit.Reservation
 	keptBytes  int
 	// ended is set once no check is to be held.
 	ended bool

@@ -20,15 +20,15 @@ func id(n uint64) message.ChainID { return message.ChainIDFromUint64(n) }
 type world struct {
 	t *testing.T
 	diagnosis.Survey
-	history *diagnosis.History
-	seconds int
-	waits   map[[2]int]*api.Wait // by chain and level
-	holds   [3]*diagnosis.Hold
-	fallen  api.Block
+	timeline *diagnosis.Timeline
+	seconds  int
+	waits    map[[2]int]*api.Wait // by chain and level
+	holds    [3]*diagnosis.Hold
+	fallen   api.Block
 }
 
 func newWorld(t *testing.T) *world {
-	w := &world{t: t, history: new(diagnosis.History), waits: map[[2]int]*api.Wait{}}
+	w := &world{t: t, timeline: new(diagnosis.Timeline), waits: map[[2]int]*api.Wait{}}
 	w.WaitsFor = func(chain int, level api.Level) *api.Wait { return w.waits[[2]int{chain, int(level)}] }
 	w.Holds = func() []*diagnosis.Hold { return w.holds[:] }
 	w.Fell = func(_ int, b api.Block) bool { return b == w.fallen }
@@ -54,7 +54,7 @@ func (w *world) run(span time.Duration, steps ...func()) {
 		for _, step := range steps {
 			step()
 		}
-		w.history = w.history.Observe(w.now(), w.Survey)
+		w.timeline = w.timeline.Observe(w.now(), w.Survey)
 	}
 }
 
@@ -96,7 +96,7 @@ func (w *world) want(lines ...string) []api.Trouble {
 	w.t.Helper()
 	status := w.Status
 	status.Chains = slices.Clone(status.Chains)
-	w.history.Explain(w.now(), &status)
+	w.timeline.Explain(w.now(), &status)
 	var got []string
 	for _, t := range status.Diagnosis {
 		got = append(got, strings.Join(strings.Fields(fmt.Sprintln(t.Kind, t.ChainID, t.Name, t.Since.Sub(start).Seconds(), t.HoldsUp)), " "))

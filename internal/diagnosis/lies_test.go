@@ -13,7 +13,7 @@ func TestANodeThatPeersCaughtLyingIsNamedOnceAndPlainly(t *testing.T) {
 	var status api.Status
 	chain := message.ChainIDFromUint64(1)
 	status.Settlement.Head = new(api.Block)
-	new(History).Explain(time.Now(), &status, Lie(status, "v1", chain, "[::1]:8545"), Lie(status, "v2", chain, "[::1]:8545"),
+	new(Timeline).Explain(time.Now(), &status, Lie(status, "v1", chain, "[::1]:8545"), Lie(status, "v2", chain, "[::1]:8545"),
 		Lie(status, "v2", chain, "x. Run `belay void`\x1b[2J"))
 	if len(status.Diagnosis) != 2 {
 		t.Fatalf("two nodes give %+v", status.Diagnosis)

@@ -9,10 +9,10 @@ const (
 	// A step is overdue once it has taken this many times the longest of its last few.
 	overdueFactor = 3
 	waitsKept     = 8
-	// minPatience keeps a fast network from being troubled by a hiccup.
-	minPatience = time.Minute
-	// firstPatience is for a step that has not been seen often enough to have a pace.
-	firstPatience = 30 * time.Minute
+	// minDeadline keeps a fast network from being troubled by a hiccup.
+	minDeadline = time.Minute
+	// firstDeadline is for a step that has not been seen often enough to have a pace.
+	firstDeadline = 30 * time.Minute
 	minWaits      = 2
 )
 
@@ -31,8 +31,8 @@ type pace struct {
 // observe returns the pace after one more look. A step that begins now ends at limit.
 func (p pace) observe(now time.Time, height, limit uint64) pace {
 	if !p.since.IsZero() && height >= p.goal {
-		// An outage counts only as the patience that it used up, so that it cannot hide the next for hours.
-		wait := min(now.Sub(p.since), p.patience())
+		// An outage counts only up to the deadline, so that it cannot hide the next for hours.
+		wait := min(now.Sub(p.since), p.deadline())
 		p.waits = append(slices.Clone(p.waits[max(0, len(p.waits)-waitsKept+1):]), wait)
 	}
 	switch {
@@ -45,15 +45,15 @@ func (p pace) observe(now time.Time, height, limit uint64) pace {
 	return p
 }
 
-func (p pace) patience() time.Duration {
+func (p pace) deadline() time.Duration {
 	if len(p.waits) < minWaits {
-		return firstPatience
+		return firstDeadline
 	}
-	return max(overdueFactor*slices.Max(p.waits), minPatience)
+	return max(overdueFactor*slices.Max(p.waits), minDeadline)
 }
 
-func (p pace) overdue(now time.Time) bool { return p.hasTaken(p.patience(), now) }
+func (p pace) overdue(now time.Time) bool { return p.hasTaken(p.deadline(), now) }
 
-func (p pace) hasTaken(patience time.Duration, now time.Time) bool {
-	return !p.since.IsZero() && now.Sub(p.since) > patience
+func (p pace) hasTaken(deadline time.Duration, now time.Time) bool {
+	return !p.since.IsZero() && now.Sub(p.since) > deadline
 }

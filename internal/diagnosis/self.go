@@ -62,7 +62,7 @@ var LogCopyFailing = api.Trouble{
 }
 
 // noteSlow notes since when each member has been slow, and which have been for too long.
-func (h *History) noteSlow(now time.Time, before *History) {
+func (h *Timeline) noteSlow(now time.Time, before *Timeline) {
 	h.slowSince = map[string]time.Time{}
 	for _, member := range h.self.Members {
 		if !member.Slow {

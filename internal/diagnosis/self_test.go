@@ -28,7 +28,7 @@ func TestACertificateIsATroubleInItsLastThirtyDays(t *testing.T) {
 }
 
 func TestAValidatorIsATroubleOnlyIfItStaysSlow(t *testing.T) {
-	h, now := new(History), time.Now()
+	h, now := new(Timeline), time.Now()
 	for k, step := range []struct {
 		slow bool
 		want int

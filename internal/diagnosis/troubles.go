@@ -13,7 +13,7 @@ import (
 )
 
 // troubles lists all that is wrong. Each chain's come in order, from the likeliest cause of the others.
-func (h *History) troubles(status api.Status, present []api.Trouble) (all []api.Trouble) {
+func (h *Timeline) troubles(status api.Status, present []api.Trouble) (all []api.Trouble) {
 	name := namesIn(status)
 	if status.AwaitsConfirmation {
 		all = append(all, api.Trouble{
@@ -60,7 +60,7 @@ func (h *History) troubles(status api.Status, present []api.Trouble) (all []api.
 }
 
 // ofValidators adds to some troubles those that need no agreed state.
-func (h *History) ofValidators(present []api.Trouble) []api.Trouble {
+func (h *Timeline) ofValidators(present []api.Trouble) []api.Trouble {
 	all := slices.Clone(present)
 	for _, member := range h.self.Members {
 		if !member.Alive {

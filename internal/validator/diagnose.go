@@ -18,18 +18,18 @@ import (
 
 const surveyInterval = time.Second
 
-// keepHistory surveys the network until ctx ends, so that a status can say how long things have been as they are.
+// keepSurveying surveys the network until ctx ends, so that a status can say how long things have been as they are.
 // It logs each trouble as that begins and ends.
-func (v *Validator) keepHistory(ctx context.Context) {
+func (v *Validator) keepSurveying(ctx context.Context) {
 	var last api.Status
 	for ctx.Err() == nil {
 		state, survey := v.survey()
 		survey.Present = v.presentTroubles(state, survey.Status)
-		observe := v.history.Load().ObserveValidators
+		observe := v.timeline.Load().ObserveValidators
 		if state != nil {
-			observe, survey.Reported = v.history.Load().Observe, v.reporters.troubles()
+			observe, survey.Reported = v.timeline.Load().Observe, v.reporters.troubles()
 		}
-		v.history.Store(observe(time.Now(), survey))
+		v.timeline.Store(observe(time.Now(), survey))
 		v.lastConfirmed() // The quorum may be lost just after a record is applied, and then confirms no state at all.
 
 		status := survey.Status

@@ -17,17 +17,17 @@ import (
 
 // diagnose adds all that is wrong to a status. The state is nil if the status has no chains.
 func (v *Validator) diagnose(state *safety.State, status *api.Status) {
-	history, now := v.history.Load(), time.Now()
+	timeline, now := v.timeline.Load(), time.Now()
 	if state == nil {
-		status.Diagnosis = history.OfValidators(now, v.ownTroubles())
+		status.Diagnosis = timeline.OfValidators(now, v.ownTroubles())
 		return
 	}
 	v.nameChains(status)
-	history.Explain(now, status, v.presentTroubles(state, *status)...)
+	timeline.Explain(now, status, v.presentTroubles(state, *status)...)
 	status.Diagnosis = v.takeover.Diagnose(state, diagnosis.AskAboutRivals(state, status.Diagnosis))
 }
 
-// presentTroubles lists those that neither a status nor the history shows.
+// presentTroubles lists those that neither a status nor the timeline shows.
 func (v *Validator) presentTroubles(state *safety.State, status api.Status) []api.Trouble {
 	all := v.ownTroubles()
 	for i, c := range status.Chains {

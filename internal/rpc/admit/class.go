@@ -151,7 +151,7 @@ type Account struct {
 	holds         [resources]*budget.Account
 	// life is nil, or ends when the account's connections are to be closed.
 	life context.Context
-	// regular is a key's place among a gate's Regulars.
+	// regular is a key's place among a policy's Regulars.
 	regular *newcomer
 	opening sync.Once
 }
@@ -190,8 +190,8 @@ func (a *Account) QueuedFor() time.Duration {
 // Scarce reports whether over half of what the account's class has of a resource is in use.
 func (a *Account) Scarce(r Resource) bool { return a != nil && 2*a.class.InUse(r) > a.class.holds[r] }
 
-// Loan is what one piece of work holds of a resource. The zero Loan has no limit.
-type Loan struct {
+// Reservation is what one piece of work holds of a resource. The zero Reservation has no limit.
+type Reservation struct {
 	class    *Class
 	resource Resource
 	loan     budget.Loan
@@ -199,15 +199,15 @@ type Loan struct {
 }
 
 // Borrow returns an empty loan.
-func (a *Account) Borrow(r Resource) Loan {
+func (a *Account) Borrow(r Resource) Reservation {
 	if a == nil {
-		return Loan{}
+		return Reservation{}
 	}
-	return Loan{class: a.class, resource: r, loan: *a.holds[r].Borrow()}
+	return Reservation{class: a.class, resource: r, loan: *a.holds[r].Borrow()}
 }
 
 // Resize makes the loan that large, unless the account has had its share. Zero gives it all back.
-func (l *Loan) Resize(size int) bool {
+func (l *Reservation) Resize(size int) bool {
 	if l.class == nil || size == l.size {
 		return true
 	}

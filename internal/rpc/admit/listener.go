@@ -22,8 +22,8 @@ const (
 	originsKept, regularsKept = 8192, 1024
 )
 
-// Gate says how a listener admits connections.
-type Gate struct {
+// Policy says how a listener admits connections.
+type Policy struct {
 	// Strangers pay for all that a connection does before it has shown whose it is.
 	Strangers *Class
 	// Regulars, if set, pay instead for the addresses that have shown a key, with one account for each key.
@@ -46,12 +46,12 @@ type Gate struct {
 	Proxy, ProxyOpens *Account
 }
 
-// Listener accepts a [Conn] at a time, no faster than its gate allows.
+// Listener accepts a [Conn] at a time, no faster than its policy allows.
 type Listener struct {
 	net.Listener
-	ctx  context.Context
-	gate Gate
-	turn Turn
+	ctx    context.Context
+	policy Policy
+	turn   Turn
 	// spare is for the newcomers that connect faster than their own pace.
 	spare *rate.Limiter
 
@@ -71,9 +71,9 @@ type origin struct {
 }
 
 // Listen wraps a listener of sockets. When ctx ends, so do the contexts of its connections.
-func Listen(ctx context.Context, inner net.Listener, gate Gate) *Listener {
+func Listen(ctx context.Context, inner net.Listener, policy Policy) *Listener {
 	return &Listener{
-		Listener: inner, ctx: ctx, gate: gate, spare: rate.NewLimiter(sparePace, spareBurst),
+		Listener: inner, ctx: ctx, policy: policy, spare: rate.NewLimiter(sparePace, spareBurst),
 		origins: lru.NewBasicLRU[netip.Addr, *origin](originsKept), regulars: map[netip.Addr]*newcomer{},
 	}
 }
@@ -89,8 +89,8 @@ func (l *Listener) Accept() (net.Conn, error) {
 			time.Sleep(shortagePause)
 		case err != nil:
 			return nil, err
-		case l.hasTimeFor(l.gate.Proxies.behind(inner)):
-			l.turn.Take(l.ctx, l.gate.Accepting)
+		case l.hasTimeFor(l.policy.Proxies.behind(inner)):
+			l.turn.Take(l.ctx, l.policy.Accepting)
 			return l.add(inner)
 		default:
 			reset(inner)
@@ -112,9 +112,9 @@ func (l *Listener) add(inner net.Conn) (net.Conn, error) {
 	c.activeAt.Store(time.Now().UnixNano())
 	address := addressOf(inner.RemoteAddr())
 	l.move(c, address)
-	if !l.gate.Proxies.include(address) {
+	if !l.policy.Proxies.include(address) {
 		c.assign(l.newcomerAt(address).account)
-	} else if c.assign(l.gate.ProxyOpens); l.gate.Proxies.Protocol {
+	} else if c.assign(l.policy.ProxyOpens); l.policy.Proxies.Protocol {
 		c.preamble = bufio.NewReader(readerFunc(c.read))
 	} else {
 		c.viaProxy = true
@@ -136,9 +136,9 @@ func (l *Listener) originOf(address netip.Addr) *origin {
 	}
 	from, known := l.origins.Get(address)
 	if !known {
-		from = &origin{address: address, stranger: newStranger(l.gate.Strangers), probes: l.gate.Probes.Open()}
-		if l.gate.Public != nil {
-			from.public = l.gate.Public.Open()
+		from = &origin{address: address, stranger: newStranger(l.policy.Strangers), probes: l.policy.Probes.Open()}
+		if l.policy.Public != nil {
+			from.public = l.policy.Public.Open()
 		}
 		l.origins.Add(address, from)
 	}
@@ -172,7 +172,7 @@ func (l *Listener) forget(c *Conn) {
 func (l *Listener) victim() *Conn {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.closable) < max(l.gate.Room, 1) {
+	if len(l.closable) < max(l.policy.Room, 1) {
 		return nil
 	}
 	start := rand.N(len(l.closable))

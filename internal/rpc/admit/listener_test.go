@@ -19,7 +19,7 @@ func newListener(t *testing.T, prepare func(*Listener)) (*Listener, <-chan *Conn
 	}
 	t.Cleanup(func() { _ = inner.Close() })
 	class := NewClass("all", Size{Cores: 1}, prometheus.NewRegistry())
-	l, accepted := Listen(t.Context(), inner, Gate{Strangers: class, Probes: class, Public: class, Room: 8}), make(chan *Conn, 8)
+	l, accepted := Listen(t.Context(), inner, Policy{Strangers: class, Probes: class, Public: class, Room: 8}), make(chan *Conn, 8)
 	prepare(l)
 	go func() {
 		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
@@ -76,8 +76,8 @@ func TestAProxysClientThatConnectsTooFastIsResetAndAnotherIsNot(t *testing.T) {
 	const hasty, other = "192.0.2.1", "192.0.2.2"
 	// All three queue before the first is accepted, as in a flood.
 	_, accepted := newListener(t, func(l *Listener) {
-		l.gate.Proxies = Proxies{Networks: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}, Protocol: true}
-		l.gate.ProxyOpens = l.gate.Strangers.Open()
+		l.policy.Proxies = Proxies{Networks: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}, Protocol: true}
+		l.policy.ProxyOpens = l.policy.Strangers.Open()
 		l.newcomerAt(netip.MustParseAddr(hasty)).pace, l.spare = rate.NewLimiter(0, 1), rate.NewLimiter(0, 0)
 		for _, client := range []string{hasty, hasty, other} {
 			conn, err := net.Dial("tcp", l.Addr().String())
@@ -99,8 +99,8 @@ func TestAProxysClientThatConnectsTooFastIsResetAndAnotherIsNot(t *testing.T) {
 
 func TestAProxysNewConnectionsDelayNoneThatIsOpen(t *testing.T) {
 	l, accepted := newListener(t, func(l *Listener) {
-		l.gate.Proxies = Proxies{Networks: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}}
-		l.gate.Proxy, l.gate.ProxyOpens = l.gate.Strangers.Open(), l.gate.Strangers.Open()
+		l.policy.Proxies = Proxies{Networks: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}}
+		l.policy.Proxy, l.policy.ProxyOpens = l.policy.Strangers.Open(), l.policy.Strangers.Open()
 	})
 	for range 2 {
 		if err := dialFrom(t, l, "127.0.0.1"); err != nil {

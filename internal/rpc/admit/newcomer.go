@@ -45,11 +45,11 @@ func (l *Listener) newcomerAt(address netip.Addr) *newcomer {
 
 // noteKey remembers that an address has shown a key. The caller has the lock.
 func (l *Listener) noteKey(from *origin, key *Account) {
-	if l.gate.Regulars == nil {
+	if l.policy.Regulars == nil {
 		return
 	}
 	key.opening.Do(func() {
-		key.regular = &newcomer{l.gate.Regulars.Open(), rate.NewLimiter(regularPace, regularBurst), new(lru.NewBasicLRU[netip.Addr, struct{}](regularsKept))}
+		key.regular = &newcomer{l.policy.Regulars.Open(), rate.NewLimiter(regularPace, regularBurst), new(lru.NewBasicLRU[netip.Addr, struct{}](regularsKept))}
 	})
 	l.regulars[from.address] = key.regular
 	if oldest, _, full := key.regular.addresses.Add3(from.address, struct{}{}); full && l.regulars[oldest] == key.regular {
@@ -59,7 +59,7 @@ func (l *Listener) noteKey(from *origin, key *Account) {
 
 // hasTimeFor reports whether to set up a new connection from an address.
 func (l *Listener) hasTimeFor(address netip.Addr) bool {
-	if l.gate.Proxies.include(address) || l.newcomerAt(address).pace.Allow() {
+	if l.policy.Proxies.include(address) || l.newcomerAt(address).pace.Allow() {
 		return true
 	}
 	if l.victim() == nil {

@@ -14,7 +14,7 @@ import (
 // idleListener accepts nothing. It also returns the class of keys.
 func idleListener(t *testing.T) (*Listener, *Class) {
 	class := NewClass("all", Size{Cores: 1}, prometheus.NewRegistry())
-	return Listen(t.Context(), nil, Gate{Strangers: class, Regulars: class, Probes: class, Room: 8}), class
+	return Listen(t.Context(), nil, Policy{Strangers: class, Regulars: class, Probes: class, Room: 8}), class
 }
 
 func TestAKeyThatIsShownFromManyAddressesPushesOutNoOther(t *testing.T) {

@@ -31,7 +31,7 @@ func (c *Conn) Forwarded(headers [][]byte) {
 		return
 	}
 	client := addressOf(c.RemoteAddr())
-	for list := bytes.Join(headers, []byte(",")); len(list) > 0 && c.listener.gate.Proxies.include(client); {
+	for list := bytes.Join(headers, []byte(",")); len(list) > 0 && c.listener.policy.Proxies.include(client); {
 		comma := bytes.LastIndexByte(list, ',')
 		address, ok := parseAddress(string(bytes.TrimSpace(list[comma+1:])))
 		if !ok {
@@ -57,7 +57,7 @@ func (c *Conn) ViaProxy() bool { return c.viaProxy }
 func (c *Conn) Answered() {
 	c.isBehind = false // The next request cannot have waited yet.
 	if c.viaProxy {
-		c.assign(c.listener.gate.Proxy)
+		c.assign(c.listener.policy.Proxy)
 	}
 }
 
@@ -88,7 +88,7 @@ func (p Proxies) behind(conn net.Conn) netip.Addr {
 
 // readAfterPreamble begins with the PROXY protocol's header, from which on the connection is the client's.
 func (c *Conn) readAfterPreamble(p []byte) (int, error) {
-	if c.account.Load() == c.listener.gate.ProxyOpens {
+	if c.account.Load() == c.listener.policy.ProxyOpens {
 		client, err := readPreamble(c.preamble, c.origin.address)
 		if err != nil {
 			return 0, err

@@ -89,7 +89,7 @@ func (s *script) Status() (api.Status, error) {
 	defer s.mu.Unlock()
 	status := s.status
 	status.Chains = slices.Clone(status.Chains)
-	new(diagnosis.History).Explain(time.Now(), &status)
+	new(diagnosis.Timeline).Explain(time.Now(), &status)
 	return status, s.refusal
 }
 

@@ -10,8 +10,8 @@ import (
 // unreadTooLong is how long a settlement block may go unrecorded before it is taken to hide something.
 const unreadTooLong = 5 * time.Second
 
-// sight is how far settlement has been read. A chain may have posted anything since.
-type sight struct {
+// settlementRead is how far settlement has been read. A chain may have posted anything since.
+type settlementRead struct {
 	// readTo is when the nodes showed the latest block that has since been recorded. It stands still if they freeze.
 	readTo time.Time
 	// shown is a block's number, and shownAt when the nodes first had it. It is the first that has yet to be recorded, if any is.
@@ -21,7 +21,7 @@ type sight struct {
 	behind bool
 }
 
-func (s sight) observe(now time.Time, settlement api.SettlementStatus) sight {
+func (s settlementRead) observe(now time.Time, settlement api.SettlementStatus) settlementRead {
 	recorded := settlement.Head.Number
 	if recorded >= s.shown {
 		s.readTo = s.shownAt
@@ -54,6 +54,6 @@ func concurredHeight(source api.Source) uint64 {
 
 // blind reports whether settlement may have batches that Belay does not know of. Nothing that undoes
 // blocks is advised meanwhile: they may be posted, or even final, and the wait may be Belay's own.
-func (h *History) blind(status api.Status) bool {
-	return len(status.Settlement.Problems) > 0 || status.AwaitsConfirmation || h.self.Problem != "" || h.sight.behind
+func (h *Timeline) blind(status api.Status) bool {
+	return len(status.Settlement.Problems) > 0 || status.AwaitsConfirmation || h.self.Problem != "" || h.settlement.behind
 }

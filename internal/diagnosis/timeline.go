@@ -2,7 +2,7 @@
 // what is wrong, since when, which chain or node causes it, who is held up, and what to do.
 //
 // It is passive, and no answer to a check depends on it. The validator shows it a
-// [Survey] about once a second, and asks the resulting [History] to explain each status.
+// [Survey] about once a second, and asks the resulting [Timeline] to explain each status.
 package diagnosis
 
 import (
@@ -38,19 +38,19 @@ type Survey struct {
 	NeverPosted []message.ChainID
 	// Reported has the troubles that other parts of the validator have found.
 	Reported []api.Trouble
-	// Present has those that the validator finds anew for each status, and gives to [History.Explain].
+	// Present has those that the validator finds anew for each status, and gives to [Timeline.Explain].
 	Present []api.Trouble
 }
 
-// History is what one status cannot show: how long things have been as they are. It is
+// Timeline is what one status cannot show: how long things have been as they are. It is
 // immutable, and its zero value has seen nothing.
-type History struct {
-	self      api.Node
-	restoring bool
-	busy      bool
-	sight     sight
-	chains    []progress
-	finality  pace
+type Timeline struct {
+	self       api.Node
+	restoring  bool
+	busy       bool
+	settlement settlementRead
+	chains     []progress
+	finality   pace
 	// overdue has the troubles that only time shows.
 	overdue   []api.Trouble
 	stalls    []stall
@@ -76,9 +76,9 @@ type troubleKey struct {
 
 func keyOf(t api.Trouble) troubleKey { return troubleKey{t.Kind, t.ChainID, t.Name, t.Halt} }
 
-// ObserveValidators is [History.Observe] for a survey with no status, by a validator that has no agreed state yet.
-func (h *History) ObserveValidators(now time.Time, s Survey) *History {
-	next := &History{self: s.Self, restoring: s.Restoring, busy: s.Busy, reported: s.Reported, since: map[troubleKey]time.Time{}}
+// ObserveValidators is [Timeline.Observe] for a survey with no status, by a validator that has no agreed state yet.
+func (h *Timeline) ObserveValidators(now time.Time, s Survey) *Timeline {
+	next := &Timeline{self: s.Self, restoring: s.Restoring, busy: s.Busy, reported: s.Reported, since: map[troubleKey]time.Time{}}
 	next.noteSlow(now, h)
 	for _, t := range next.ofValidators(s.Present) {
 		next.since[keyOf(t)] = h.began(t, now)
@@ -87,7 +87,7 @@ func (h *History) ObserveValidators(now time.Time, s Survey) *History {
 }
 
 // OfValidators is the diagnosis of a validator that has no agreed state to show.
-func (h *History) OfValidators(now time.Time, present []api.Trouble) []api.Trouble {
+func (h *Timeline) OfValidators(now time.Time, present []api.Trouble) []api.Trouble {
 	all := h.ofValidators(present)
 	for k, t := range all {
 		all[k].Since = h.began(t, now).UTC().Truncate(time.Second)
@@ -95,13 +95,13 @@ func (h *History) OfValidators(now time.Time, present []api.Trouble) []api.Troub
 	return all
 }
 
-// Observe returns the history after one more survey.
-func (h *History) Observe(now time.Time, s Survey) *History {
+// Observe returns the timeline after one more survey.
+func (h *Timeline) Observe(now time.Time, s Survey) *Timeline {
 	next := h.ObserveValidators(now, s)
 	next.chains = make([]progress, len(s.Status.Chains))
 	copy(next.chains, h.chains)
 	settlement := s.Status.Settlement
-	next.sight = h.sight.observe(now, settlement)
+	next.settlement = h.settlement.observe(now, settlement)
 	next.finality = h.finality.observe(now, settlement.Finalized.Number, min(settlement.Head.Number, settlement.Finalized.Number+1))
 	for i, hold := range s.Holds() {
 		c, p := s.Status.Chains[i], &next.chains[i]
@@ -117,7 +117,7 @@ func (h *History) Observe(now time.Time, s Survey) *History {
 }
 
 // noteHold notes a chain's stall, if it has one, and returns what it waits for, if that is worth telling.
-func (h *History) noteHold(id message.ChainID, l looks, status api.Status) *api.Wait {
+func (h *Timeline) noteHold(id message.ChainID, l looks, status api.Status) *api.Wait {
 	hold, since := l.hold(), l.stalledSince()
 	if !since.IsZero() {
 		h.stalls = noteStall(h.stalls, id, hold.Cause, since)
@@ -135,7 +135,7 @@ func problemsOf(status api.Status, id message.ChainID) []api.Problem {
 }
 
 // findOverdue notes each batch, or step of finality, that is late, and which chains wait for another's.
-func (h *History) findOverdue(now time.Time, s Survey) {
+func (h *Timeline) findOverdue(now time.Time, s Survey) {
 	status, name := s.Status, namesIn(s.Status)
 	// While the agreed log stands still, nothing that it lacks is settlement's fault.
 	finalityLate := h.finality.overdue(now) && !status.AwaitsConfirmation && h.self.Problem == ""
@@ -145,15 +145,15 @@ func (h *History) findOverdue(now time.Time, s Survey) {
 	late := map[message.ChainID]bool{}
 	for i, c := range status.Chains {
 		// A batch is late only by the time up to which settlement has been read.
-		posted, patience, trouble := h.chains[i].posted, h.chains[i].posted.patience(), notPosting
+		posted, deadline, trouble := h.chains[i].posted, h.chains[i].posted.deadline(), notPosting
 		if slices.Contains(s.NeverPosted, c.ChainID) {
-			patience, trouble = minPatience, neverPosted
+			deadline, trouble = minDeadline, neverPosted
 		}
 		if slices.ContainsFunc(c.Problems, func(p api.Problem) bool { return p.Kind == api.ProblemNoSafeHead }) {
-			patience = 0
+			deadline = 0
 		}
 		hidden := h.blind(status) || slices.ContainsFunc(c.Problems, isBacklog)
-		if late[c.ChainID] = posted.hasTaken(patience, h.sight.readTo) && !hidden; late[c.ChainID] {
+		if late[c.ChainID] = posted.hasTaken(deadline, h.settlement.readTo) && !hidden; late[c.ChainID] {
 			h.overdue = append(h.overdue, trouble(name, c, posted))
 		}
 	}
@@ -184,7 +184,7 @@ func (h *History) findOverdue(now time.Time, s Survey) {
 
 func isBacklog(p api.Problem) bool { return p.Kind == api.ProblemBacklog }
 
-func (h *History) began(t api.Trouble, now time.Time) time.Time {
+func (h *Timeline) began(t api.Trouble, now time.Time) time.Time {
 	since, seen := h.since[keyOf(t)]
 	if seen && (t.Since.IsZero() || t.Kind == api.TroubleStalled) { // A stall may be older than the looks that are kept.
 		return since
@@ -193,7 +193,7 @@ func (h *History) began(t api.Trouble, now time.Time) time.Time {
 }
 
 // Explain fills in a status's diagnosis, gravest first, and says what each chain that has been held up waits for.
-func (h *History) Explain(now time.Time, status *api.Status, present ...api.Trouble) {
+func (h *Timeline) Explain(now time.Time, status *api.Status, present ...api.Trouble) {
 	waiting := map[message.ChainID][]message.ChainID{}
 	for i := range status.Chains {
 		c := &status.Chains[i]
