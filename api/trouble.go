@@ -42,6 +42,8 @@ const (
 	TroubleIgnoresHalt TroubleKind = "ignores-halt"
 	// TroubleValidatorSlow: the other validators have done that one's share for over a minute.
 	TroubleValidatorSlow TroubleKind = "validator-slow"
+	// TroubleSlowCommits: there is a quorum, but records take seconds to be agreed, as on a stalled disk.
+	TroubleSlowCommits TroubleKind = "slow-commits"
 	// TroubleTransfersBehind: the record of transfers lags, passes over blocks, or cannot be written.
 	TroubleTransfersBehind TroubleKind = "transfers-behind"
 	// TroubleListedInVain: the validator's configuration lists a voter that is none.

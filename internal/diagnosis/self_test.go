@@ -41,3 +41,24 @@ func TestAValidatorIsATroubleOnlyIfItStaysSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerThatWasHeardSinceTheLastSurveyIsNotDown(t *testing.T) {
+	now, then := time.Now(), api.Node{Members: []api.Member{{Name: "v1"}, {Name: "v2"}}}
+	h := new(Timeline).ObserveValidators(now, Survey{Self: then})
+	got := h.HeardSince([]api.Member{{Name: "v1", Alive: true}, {Name: "v2"}}).OfValidators(now, nil)
+	if len(got) != 1 || got[0].Name != "v2" {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestSlowCommitsAreATroubleOnlyIfTheyLastAndThereIsAQuorum(t *testing.T) {
+	slow := Survey{CommitsSlowly: true}
+	noQuorum := Survey{CommitsSlowly: true, Present: []api.Trouble{{Kind: api.TroubleNoQuorum}}}
+	h := new(Timeline)
+	for k, survey := range []Survey{slow, slow, {}, noQuorum, noQuorum, noQuorum, slow, slow, slow, {}} {
+		h = h.ObserveValidators(time.Now(), survey)
+		if got := h.OfValidators(time.Now(), nil); (len(got) == 1) != (k == 8) {
+			t.Errorf("survey %d gives %v", k, got)
+		}
+	}
+}

@@ -55,5 +55,6 @@ func concurredHeight(source api.Source) uint64 {
 // blind reports whether settlement may have batches that Belay does not know of. Nothing that undoes
 // blocks is advised meanwhile: they may be posted, or even final, and the wait may be Belay's own.
 func (h *Timeline) blind(status api.Status) bool {
-	return len(status.Settlement.Problems) > 0 || status.AwaitsConfirmation || h.self.Problem != "" || h.settlement.behind
+	logStandsStill := status.AwaitsConfirmation || h.self.Problem != "" || h.CommitsSlowly()
+	return logStandsStill || len(status.Settlement.Problems) > 0 || h.settlement.behind
 }

@@ -28,6 +28,8 @@ type Survey struct {
 	Restoring bool
 	// Busy is set while the validator is offered more than it can do, and so may be slow to read blocks.
 	Busy bool
+	// CommitsSlowly is set while the validator's records take seconds to be agreed.
+	CommitsSlowly bool
 	// WaitsFor says what keeps the head of the chain with an index from rising at a level, if anything.
 	WaitsFor func(chain int, level api.Level) *api.Wait
 	// Holds has what [Trace] finds for each chain. It is only called for a survey that is observed.
@@ -57,6 +59,8 @@ type Timeline struct {
 	reported  []api.Trouble
 	since     map[troubleKey]time.Time
 	slowSince map[string]time.Time
+	// slowSurveys counts the last surveys in a row that found commits slow.
+	slowSurveys int
 }
 
 // progress follows one chain.
@@ -80,10 +84,21 @@ func keyOf(t api.Trouble) troubleKey { return troubleKey{t.Kind, t.ChainID, t.Na
 func (h *Timeline) ObserveValidators(now time.Time, s Survey) *Timeline {
 	next := &Timeline{self: s.Self, restoring: s.Restoring, busy: s.Busy, reported: s.Reported, since: map[troubleKey]time.Time{}}
 	next.noteSlow(now, h)
+	next.noteCommits(s, h)
 	for _, t := range next.ofValidators(s.Present) {
 		next.since[keyOf(t)] = h.began(t, now)
 	}
 	return next
+}
+
+// HeardSince takes the members as they are now, and returns the timeline without those that are alive.
+// The last survey may be a second old, and a peer that has been heard since must not be called down.
+func (h *Timeline) HeardSince(members []api.Member) *Timeline {
+	now := *h
+	now.self.Members = slices.DeleteFunc(slices.Clone(h.self.Members), func(then api.Member) bool {
+		return slices.ContainsFunc(members, func(m api.Member) bool { return m.Name == then.Name && m.Alive })
+	})
+	return &now
 }
 
 // OfValidators is the diagnosis of a validator that has no agreed state to show.
@@ -221,7 +236,7 @@ func (h *Timeline) Explain(now time.Time, status *api.Status, present ...api.Tro
 
 func gravity(t api.Trouble) int {
 	switch {
-	case t.Kind == api.TroubleNoQuorum:
+	case t.Kind == api.TroubleNoQuorum, t.Kind == api.TroubleSlowCommits:
 		return math.MaxInt32
 	case t.Kind == api.TroubleHalted, t.Kind == api.TroubleIgnoresHalt:
 		return math.MaxInt32 - 1

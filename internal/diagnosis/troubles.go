@@ -151,11 +151,12 @@ func Excuse(source api.Source, movedOn bool) api.Source {
 }
 
 var problemAdvice = map[api.ProblemKind]string{
-	api.ProblemSilent:       "repair its nodes, which `belay doctor` tests, or `belay nodes replace CHAIN OLD URL`",
-	api.ProblemNoAgreement:  "compare their heads in `belay nodes`, and repair or replace those that are wrong",
-	api.ProblemUnrecordable: "see the validator's log, and ask the chain's operator about its newest blocks",
-	api.ProblemUnreadable:   "`belay doctor` shows which nodes serve receipts. Add one with `belay nodes add CHAIN URL`, or to any other chain whose block is named here",
-	api.ProblemOversize:     "raise tuning.max_block_logs and limits.memory_mb on every validator, or have the chain drop that block",
+	api.ProblemSilent:      "repair its nodes, which `belay doctor` tests, or `belay nodes replace CHAIN OLD URL`",
+	api.ProblemNoAgreement: "compare their heads in `belay nodes`, and repair or replace those that are wrong",
+	api.ProblemUnrecordable: "see the validator's log, and ask the chain's operator about its newest blocks. " +
+		"If too many are unposted, it is followed again as it posts them",
+	api.ProblemUnreadable: "`belay doctor` shows which nodes serve receipts. Add one with `belay nodes add CHAIN URL`, or to any other chain whose block is named here",
+	api.ProblemOversize:   "raise tuning.max_block_logs and limits.memory_mb on every validator, or have the chain drop that block",
 	api.ProblemAwaitsSettlement: "see that settlement makes blocks, and that its nodes serve their receipts, which `belay doctor` tests. " +
 		"Until then Belay cannot see whether the block is posted",
 	api.ProblemAwaitsNextBlock: "wait for that block. If the chain will build none, " +

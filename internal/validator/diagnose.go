@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/ingest/watch"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
 )
 
 const surveyInterval = time.Second
@@ -22,12 +24,14 @@ const surveyInterval = time.Second
 // It logs each trouble as that begins and ends.
 func (v *Validator) keepSurveying(ctx context.Context) {
 	var last api.Status
+	var followingSince time.Time
 	for ctx.Err() == nil {
 		state, survey := v.survey()
 		survey.Present = v.presentTroubles(state, survey.Status)
 		observe := v.timeline.Load().ObserveValidators
 		if state != nil {
 			observe, survey.Reported = v.timeline.Load().Observe, v.reporters.troubles()
+			followingSince = cmp.Or(followingSince, time.Now())
 		}
 		v.timeline.Store(observe(time.Now(), survey))
 		v.lastConfirmed() // The quorum may be lost just after a record is applied, and then confirms no state at all.
@@ -35,6 +39,9 @@ func (v *Validator) keepSurveying(ctx context.Context) {
 		status := survey.Status
 		v.diagnose(state, &status)
 		status.Diagnosis = slices.DeleteFunc(status.Diagnosis, mayBeAFailover)
+		if time.Since(followingSince) < verdict.FirstContact {
+			status.Diagnosis = slices.DeleteFunc(status.Diagnosis, mayAwaitAFirstReply)
+		}
 		v.logTroubles(ctx, last, status)
 		last = status
 		sleep.For(ctx, surveyInterval)
@@ -46,6 +53,13 @@ func (v *Validator) keepSurveying(ctx context.Context) {
 func mayBeAFailover(t api.Trouble) bool {
 	const failoverTime = 5 * time.Second
 	return (t.Kind == api.TroubleNoQuorum || t.Kind == api.TroubleValidatorDown) && time.Since(t.Since) < failoverTime
+}
+
+// mayAwaitAFirstReply keeps a healthy node out of the log, if it has had no time to answer since the validator started.
+func mayAwaitAFirstReply(t api.Trouble) bool {
+	return slices.Contains([]api.TroubleKind{
+		api.TroubleKind(api.ProblemSilent), api.TroubleKind(api.ProblemNoSafeHead), api.TroubleKind(api.NodeUnreachable),
+	}, t.Kind)
 }
 
 // survey returns what this validator knows, without asking a quorum. It is for people and metrics, and promises nothing.
@@ -80,7 +94,8 @@ func (v *Validator) surveyOf(state *safety.State) (survey diagnosis.Survey) {
 		})
 	}
 	survey.Self, survey.Busy = v.Node(), v.health.Overloaded != nil && v.health.Overloaded()
-	f.describeSources(state, &status, status.AwaitsConfirmation || !survey.Self.Ready)
+	survey.CommitsSlowly = v.replica.CommitsSlowly()
+	f.describeSources(state, &status, v.logStandsStill(status) || !survey.Self.Ready)
 	v.nameChains(&status)
 	survey.Status, survey.WaitsFor = status, state.WaitsFor
 	survey.Fell = func(chain int, b api.Block) bool {

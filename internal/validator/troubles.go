@@ -17,7 +17,7 @@ import (
 
 // diagnose adds all that is wrong to a status. The state is nil if the status has no chains.
 func (v *Validator) diagnose(state *safety.State, status *api.Status) {
-	timeline, now := v.timeline.Load(), time.Now()
+	timeline, now := v.timeline.Load().HeardSince(v.members()), time.Now()
 	if state == nil {
 		status.Diagnosis = timeline.OfValidators(now, v.ownTroubles())
 		return

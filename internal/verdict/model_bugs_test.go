@@ -153,7 +153,7 @@ func (v *validator) explainSettlementsWord(s *stint, w wait) {
 		s.explain(bugSettlementHangs, MaxLag+mustLast+3*pollPace)
 	}
 	if s.settlement = reachesSettlement(v); !reached && v.anyValidator((*validator).justWoke) {
-		s.explain(bugRestart, firstContact+mustLast+3*pollPace)
+		s.explain(bugRestart, FirstContact+mustLast+3*pollPace)
 	}
 	source, agreed := v.sources[ofSettlement], AgreedSettlement(v.state)
 	readable := source.count(func(n *node) bool { return n.fault != dead && n.head.Block() == agreed.At(agreed.Top) }) >= source.config.Agree
@@ -170,7 +170,7 @@ func (v *validator) timeFromScratch(w wait) time.Duration {
 	case w.low != nil, w.unbuilt > 0:
 		return cascadeTime
 	case !v.anyValidator(reachesSettlement):
-		return firstContact + unreachedLasts + timeToConclude
+		return FirstContact + unreachedLasts + timeToConclude
 	}
 	return timeToConclude
 }

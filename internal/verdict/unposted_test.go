@@ -94,7 +94,7 @@ func TestAPauseIsNoPartOfAnOutage(t *testing.T) {
 	s.head, s.settlementHead = s.rival(3), nil
 	s.givesNothing(MaxLag/4, "at first")
 	s.now = s.now.Add(time.Minute)
-	s.givesNothing(firstContact+unreachedLasts, "just after a pause")
+	s.givesNothing(FirstContact+unreachedLasts, "just after a pause")
 	s.gives(tick)
 }
 

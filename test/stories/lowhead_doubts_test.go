@@ -61,6 +61,7 @@ func TestLowHead_ALowerHeadThatNobodySawFallIsOnlyADoubtUntilTheChainBuilds(t *t
 	v.start().withholds(a1.Message(0), b1.Message(0))
 	v.outlasts(11*time.Second, b1)
 	v.explains(api.ProblemInDoubt, "may be a restart")
+	v.explains(api.ProblemNoAgreement, "stay there for 8 s with no break")
 	n.A.Add()
 	v.says(b1.Message(0), "invalid invalid-block")
 	v.told("rollback A1: A0 B0")

@@ -17,3 +17,7 @@ const Variable = "BELAY_CRASH_AT"
 // default, as it spoils data. A test sets it to show that one validator's misreading makes no sound block invalid. See
 // "One flipped bit" in journal/bugs-found.md.
 const FlipVariable = "BELAY_FLIP_AT"
+
+// StallVariable names a file. While that exists, the voter's writes to the agreed log hang. It is unset by default, as
+// it stops the cluster. A test sets it to see what the status says of a stalled disk. See journal/a-stalled-log.md.
+const StallVariable = "BELAY_STALL_WHILE"

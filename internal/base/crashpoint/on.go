@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 var (
@@ -50,3 +51,15 @@ func Flip(name string, bytes []byte) {
 }
 
 var flipsDone atomic.Int64
+
+var stallFile = os.Getenv(StallVariable)
+
+// Stall marks a write that a slow disk could hold up. It waits for as long as the file of [StallVariable] exists.
+func Stall() {
+	for stallFile != "" {
+		if _, err := os.Stat(stallFile); err != nil {
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
