@@ -19,6 +19,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 ## The gate: when a block falls
 
 - [One gate](gate.md): the evidence for all that cannot be taken back.
+- [A gate that can be read](readable-gate.md): its names and manner, and the size of the product.
 - [Read, or unreached](read-or-unreached.md): why no wait ends in a guess, the timers that are left, and where Belay is late instead.
 - [Doubts](doubts.md): what only looks like a rollback, and why the gate waits.
 - [Falls that wait for nothing](quick-falls.md): the sequencer's word, the agent's, the fence, and the warning.
