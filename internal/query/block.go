@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -17,7 +16,6 @@ import (
 	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -216,7 +214,8 @@ func (q *inquiry) explain(i int, b api.Block) (api.BlockReport, error) {
 		return api.BlockReport{}, quorum.ErrCatchingUp
 	}
 	// An announcement keeps out every block on top of its first, up to some height. Those that the chain has built since have not been rolled back.
-	if report.Standing == api.RolledBack && report.Cause == api.CauseRollback && c.UndoneBy(b) == 0 && mayBeOn(q.Readings.Nodes(i), b) {
+	goneWithNoNotice := report.Standing == api.RolledBack && report.Cause == api.CauseRollback && c.UndoneBy(b) == 0
+	if goneWithNoNotice && !q.HasLeft(i, b) {
 		return api.BlockReport{}, &api.Error{Code: api.CodeRetry, Message: "that block is on top of one that was announced as dropped, and the chain may have gone back to that"}
 	}
 	if q.State.ReturnsUnjudged(i, b) {
@@ -247,10 +246,6 @@ var errReturnsUnjudged = &api.Error{
 var errJudgedAfresh = &api.Error{
 	Code:    api.CodeRetry,
 	Message: "that block, or one below it, is being judged afresh; `belay status` says what it waits for",
-}
-
-func mayBeOn(nodes *verdict.Nodes, b api.Block) bool {
-	return !nodes.HaveLeft(b, time.Now()) || nodes.Stands(b, verdict.Lately(time.Now()))
 }
 
 // explainFinal reports on a block below the finalized head. Without a hash, that is the final one.

@@ -30,6 +30,12 @@ func (n *Nodes) HaveLeft(b api.Block, now time.Time) bool {
 	return n.deciding(n.Agree).Concur(Lately(now), func(r *Reading) bool { return !r.Has(b) })
 }
 
+// LackedSince reports whether those nodes, or any Agree, were asked since a time and lacked a block.
+func (n *Nodes) LackedSince(b api.Block, since time.Time) bool {
+	w, lacks := Window{Since: since}, func(r *Reading) bool { return !r.Has(b) }
+	return n.deciding(n.Agree).Concur(w, lacks) || n.evenFrozen().Concur(w, lacks)
+}
+
 // sequencerMayHold returns the highest agreed block that the sequencer's node cannot yet have stayed below for 8 s.
 func (n *Nodes) sequencerMayHold(agreed Agreed, now time.Time) uint64 {
 	if !n.Sequencer {
