@@ -179,18 +179,52 @@ func TestABootstrapThatTooFewMayJoinBeginsAgain(t *testing.T) {
 	}
 }
 
+// twoBootstraps returns a voter that leads an earlier bootstrap, and one that has agreed to a later one, whose leader
+// is now cut off.
+func (w *world) twoBootstraps() (skipped, agreed *validator) {
+	skipped, rest := w.skipABootstrapper()
+	leads := func(v *validator) bool { return v.engine.Status().Role == protocol.Leading }
+	w.await("another has bootstrapped", func() bool { return slices.ContainsFunc(rest, leads) })
+	later := slices.IndexFunc(rest, leads)
+	clear(w.cut)
+	for _, v := range w.validators {
+		w.cutBetween(rest[later], v)
+	}
+	return skipped, rest[1-later]
+}
+
+// Either of these two rules would hide the lack of the other, so messages go only one way.
+func TestSkipKeepsAVoterFromJoiningTheEarlierOfTwoBootstraps(t *testing.T) {
+	t.Parallel()
+	w, _ := serving(t, 3, 0)
+	skipped, rest := w.skipABootstrapper()
+	hasAgreed := func(v *validator) bool {
+		report := v.engine.Status().Report
+		return report != nil && report.Granted.Term > skipped.engine.Status().Term
+	}
+	w.await("a voter has agreed to a later bootstrap", func() bool { return slices.ContainsFunc(rest, hasAgreed) })
+	agreed := rest[slices.IndexFunc(rest, hasAgreed)]
+	w.cutBetween(rest[0], rest[1])
+	delete(w.cut, [2]string{skipped.name, agreed.name})
+	earlier := skipped.engine.Status().Generation
+	if w.runUntil(5*time.Second, func() bool { return agreed.engine.Status().Generation == earlier }) {
+		w.fail("the voter has begun to join it")
+	}
+}
+
+func TestSkipEndsTheEarlierOfTwoBootstraps(t *testing.T) {
+	t.Parallel()
+	w, _ := serving(t, 3, 0)
+	skipped, agreed := w.twoBootstraps()
+	w.cut[[2]string{skipped.name, agreed.name}] = true
+	w.await("its leader has stopped", func() bool { return skipped.engine.Status().Role != protocol.Leading })
+}
+
 func TestSkipLetsOnlyTheLaterOfTwoBootstrapsFinish(t *testing.T) {
 	t.Parallel()
 	w, all := serving(t, 3, 0)
-	skipped, rest := w.skipABootstrapper()
+	skipped, _ := w.twoBootstraps()
 	earlier := skipped.engine.Status().Generation
-	leads := func(v *validator) bool { return v.engine.Status().Role == protocol.Leading }
-	w.await("another has bootstrapped", func() bool { return slices.ContainsFunc(rest, leads) })
-	later := rest[slices.IndexFunc(rest, leads)]
-	clear(w.cut)
-	for _, v := range all {
-		w.cutBetween(later, v)
-	}
 	if w.run(5 * time.Second); skipped.engine.Status().Membership.History.Name == earlier {
 		w.fail("the earlier bootstrap has finished")
 	}
