@@ -52,7 +52,18 @@ func Observe(c safety.Chain, nodes *Nodes, postedStand bool, w Window) (o safety
 		o.Young = nodes.young(w)
 	}
 	if postedStand {
-		o.Through = max(o.Through, lastingOf(c))
+		o.Through = max(o.Through, nodes.lastingUnlessReplaced(c, w))
 	}
 	return o
+}
+
+// lastingUnlessReplaced is [lastingOf], less the blocks that a rival is about to un-post. An abandoned derived chain's
+// posted blocks need no node to show them, but they stop standing if its nodes show others.
+func (n *Nodes) lastingUnlessReplaced(c safety.Chain, w Window) uint64 {
+	lasting := lastingOf(c)
+	if lasting == c.Firm() {
+		return lasting
+	}
+	replaced := n.rivalFrom(AgreedChain(c), w, func(*Reading, api.Block) bool { return true })
+	return min(lasting, max(c.Firm()+1, replaced)-1)
 }

@@ -39,6 +39,19 @@ func TestDerived_AForcedAbandonKeepsSafeBlocksThatAreYetToBeCredited(t *testing.
 	v.shows("cross-unsafe", b1)
 }
 
+func TestDerived_ARivalUnpostsABlockOfAChainThatIsAbandonedByForce(t *testing.T) {
+	n, v, _ := derived(t, 1)
+	a1, b1 := n.pair()
+	n.derive(a1)
+	v.shows("cross-safe", a1)
+	v.shows("cross-unsafe", b1)
+	must(t, v.abandonByForce(n.A))
+
+	replace(a1)
+	v.shows("rolled-back", a1)
+	v.shows("invalid", b1)
+}
+
 // A's nodes had derived A2 from a block of settlement that was replaced before Belay's nodes had it.
 func TestDerived_AnAbandonPostsNothingThatTheNodesHaveTakenBack(t *testing.T) {
 	n, v, a2, b1 := uncredited(t)
