@@ -140,6 +140,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [New seeds, after the doubts](seeds-after-the-doubts.md): what the simulation found, and three questions about the gate.
 - [Software that we did not write](real-software.md): what go-ethereum and viem turned up.
 - [Following the documents](following-the-documents.md): a new user's walk through routes, transfers, credentials and recovery.
+- [Following the rewritten documents](following-the-rewritten-documents.md): a second walk, from the README to an upgrade and back.
 
 ## Runs and bugs
 

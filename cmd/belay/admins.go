@@ -62,15 +62,20 @@ Its secret is in admin-NAME.hex, beside the configuration. If there is no such f
 			c.Admins = append(c.Admins, admin)
 			return nil
 		})
-		file := filepath.Join(filepath.Dir(cfg.Path), admin.SecretFile)
-		if err == nil && absent(file) {
-			err = provision.WriteSecret(file)
-		}
 		if err != nil {
 			return err
 		}
-		return say(cmd, "%s has the role %s here. Its holder gives a copy of %s to --jwt-secret.\n"+
-			"Copy that file beside each other voter's configuration, and run this there too.", admin.Name, admin.Role, file)
+		file := filepath.Join(filepath.Dir(cfg.Path), admin.SecretFile)
+		added := fmt.Sprintf("%s has the role %s here", admin.Name, admin.Role)
+		if !absent(file) {
+			return say(cmd, "%s, with the secret that was already in %s.", added, file)
+		}
+		if err := provision.WriteSecret(file); err != nil {
+			return err
+		}
+		return say(cmd, "%s, with a NEW secret. Its holder gives a copy of %s to --jwt-secret.\n"+
+			"Copy that file beside each other voter's configuration, and then run this there too.\n"+
+			"If another voter has this credential already, copy its file over this one instead.", added, file)
 	})
 }
 

@@ -45,6 +45,18 @@ func TestThePersonOnCallCanOnlyHaltAndSecretsRotateWithNoRestart(t *testing.T) {
 	}
 }
 
+func TestAddingACredentialSaysWhetherItsSecretIsNew(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, load(t, newNetwork(t).shortFile(t)).Network, 3)
+	add := []string{"admins", "add", "on-call", "--role", "halt"}
+	outcome{0, "with a NEW secret"}.of(t, c.at("v0", add...)...)
+
+	secret, err := os.ReadFile(c.file("v0", "admin-on-call.hex"))
+	must(t, err)
+	must(t, os.WriteFile(c.file("v1", "admin-on-call.hex"), secret, 0o600))
+	outcome{0, "with the secret that was already in"}.of(t, c.at("v1", add...)...)
+}
+
 func TestASecretThatWasRotatedDoesNotComeBackWithANewVoter(t *testing.T) {
 	c := newCluster(t, load(t, newNetwork(t).shortFile(t)).Network, 1)
 	outcome{0, "has a new secret"}.of(t, c.at("v0", "admins", "rotate", "admin")...)

@@ -104,7 +104,8 @@ func TestAnOperatorFollowsACascadeOnOneValidator(t *testing.T) {
 	halt := begunBy(t, halting)
 	outcome{exitRetry, "retry: halted"}.eventuallyOf(t, byTransaction...)
 	outcome{exitAttention, "HALTED: Halt " + halt.String()}.eventuallyOf(t, with("status")...)
-	outcome{exitFailed, "no halt " + (halt + 1).String()}.of(t, with("resume", (halt+1).String())...)
+	unknown := (halt + 1).String()
+	outcome{exitFailed, "there is no halt " + unknown + "; `belay halts`"}.of(t, with("resume", unknown)...)
 	outcome{0, "Halt " + halt.String() + " is lifted"}.of(t, with("resume", halt.String(), "--reason", "over", "--by", "bob")...)
 	outcome{0, `by bob: "over"`}.eventuallyOf(t, with("halts")...)
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/user"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/spf13/cobra"
@@ -56,7 +57,7 @@ func resumeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := notYetLifted(ctx, admin, number); err != nil {
+		if err := checkInForce(ctx, admin, number); err != nil {
 			return err
 		}
 		if err := admin.Resume(ctx, api.ResumeRequest{Halt: hexutil.Uint64(number), Reason: *reason, By: *by}); err != nil {
@@ -68,14 +69,18 @@ func resumeCommand() *cobra.Command {
 	})
 }
 
-// notYetLifted fails for a halt that is over. To the cluster that is a repeat, but an operator has more likely given the wrong number.
-func notYetLifted(ctx context.Context, admin *client.Admin, number uint64) error {
+// checkInForce fails for a halt that is unknown or over. To the cluster the latter is a repeat,
+// but an operator has more likely given the wrong number.
+func checkInForce(ctx context.Context, admin *client.Admin, number uint64) error {
 	var halts []api.Halt
-	_ = admin.Call(ctx, &halts, "belay_halts") // If the cluster cannot be asked, the resume says so.
-	for _, halt := range halts {
-		if uint64(halt.Number) == number && halt.Resumed != nil {
-			return fmt.Errorf("halt %d was lifted at %s, so this would do nothing; `belay halts` shows those in force", number, actText(*halt.Resumed))
-		}
+	listed := admin.Call(ctx, &halts, "belay_halts") == nil // If the cluster cannot be asked, the resume says so.
+	k := slices.IndexFunc(halts, func(halt api.Halt) bool { return uint64(halt.Number) == number })
+	switch {
+	case listed && k < 0:
+		return fmt.Errorf("there is no halt %d; `belay halts` shows those in force", number)
+	case listed && halts[k].Resumed != nil:
+		return fmt.Errorf("halt %d was lifted at %s, so this would do nothing; `belay halts` shows those in force",
+			number, actText(*halts[k].Resumed))
 	}
 	return nil
 }

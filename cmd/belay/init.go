@@ -71,9 +71,7 @@ one from a second copy. Keep the rest, ca-key.pem above all, for later members.`
 		"the Engine API beside a chain's agent, as `ID=URL`, so that it can act for a stock sequencer")
 	flags.Lookup("agent").DefValue, flags.Lookup("engine").DefValue = "", ""
 	flags.StringVar(&f.cluster, "cluster", "", "the cluster's `NAME` (default: a random one)")
-	for _, name := range []string{"settlement", "chain"} {
-		_ = cmd.MarkFlagRequired(name)
-	}
+	_ = cmd.MarkFlagRequired("settlement")
 	cmd.AddCommand(initMemberCommand(), initAgentCommand(), initKubernetesCommand())
 	return cmd
 }
@@ -81,6 +79,9 @@ one from a second copy. Keep the rest, ca-key.pem above all, for later members.`
 func (f *initFlags) run(cmd *cobra.Command, dir string) error {
 	if !slices.Contains([]int{1, 3, 5}, len(f.voters)) {
 		return misuse("give 1, 3 or 5 voters, not %d; further validators are readers", len(f.voters))
+	}
+	if len(f.chains)+len(f.sequencers) == 0 {
+		return misuse("give each chain's nodes, with --chain or --sequencer")
 	}
 	if f.cluster == "" {
 		f.cluster = "belay-" + strings.ToLower(rand.Text()[:8])

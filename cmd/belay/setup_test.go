@@ -44,6 +44,17 @@ func TestInitGroupsNodesByChain(t *testing.T) {
 	}
 }
 
+func TestInitTakesChainsWhoseOnlyNodesAreTheirSequencers(t *testing.T) {
+	n, dir := newNetwork(t), filepath.Join(t.TempDir(), "cluster")
+	args := []string{"init", dir, "--settlement", n.settlement.endpoint.URL, "--inbox", chaintest.BatchInbox.Hex()}
+	outcome{exitUsage, "with --chain or --sequencer"}.of(t, args...)
+	outcome{0, "is ready"}.of(t, append(args, "--sequencer", n.a.endpoint.URL)...)
+	chains := load(t, provision.ConfigPath(dir, "validator-0")).Network.Chains
+	if len(chains) != 1 || chains[0].Sequencer != n.a.endpoint.URL {
+		t.Errorf("got %+v", chains)
+	}
+}
+
 func TestInitMeasuresTheBlockTimesThatItIsNotGiven(t *testing.T) {
 	n := newNetwork(t)
 	for i := range uint64(10) {

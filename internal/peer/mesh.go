@@ -57,6 +57,8 @@ type Mesh struct {
 	transport *Transport
 	name      string
 	handlers  [channels]atomic.Pointer[Handler]
+	// refuser is a peer whose last answer was that this validator has been removed, or nil.
+	refuser atomic.Pointer[target]
 
 	mu      sync.RWMutex
 	links   map[string]*link
@@ -123,6 +125,14 @@ func (m *Mesh) Refuse(names []string) {
 	}
 }
 
+// RefusedBy names a peer that refuses this validator as removed from the cluster, or is empty.
+func (m *Mesh) RefusedBy() string {
+	if t := m.refuser.Load(); t != nil {
+		return t.name
+	}
+	return ""
+}
+
 // Close ends every stream, and returns once no handler is running.
 func (m *Mesh) Close() {
 	m.mu.Lock()
@@ -137,14 +147,22 @@ func (m *Mesh) Close() {
 func (m *Mesh) keepDialing(ctx context.Context, t target) {
 	path := meshPath + "?" + url.Values{"from": {m.name}, "to": {t.name}}.Encode()
 	warning := rate.Sometimes{Interval: time.Minute}
+	forgetRefusal := func() { m.refuser.CompareAndSwap(&t, nil) }
+	defer forgetRefusal()
 	for ok := true; ok; ok = sleep.For(ctx, redialPause) {
 		if l := m.link(t.name); l != nil {
+			forgetRefusal()
 			sleep.Unless(ctx, time.Hour, l.closed)
 			continue
 		}
 		dialing, cancel := context.WithTimeout(ctx, streamTimeout)
 		conn, err := m.transport.Dial(dialing, t.name, t.address, path)
 		cancel()
+		if errors.Is(err, errRemoved) {
+			m.refuser.Store(&t)
+		} else {
+			forgetRefusal()
+		}
 		if err == nil {
 			m.adopt(t.name, m.name, conn)
 		} else if ctx.Err() == nil && !isNetworkFault(err) {

@@ -66,6 +66,10 @@ func TestMember_ADeadVoterIsShutOutThoughItsReplacementFailsHalfway(t *testing.T
 		}
 		return strings.Contains(dead.said.String(), "has been removed from the cluster")
 	})
+	waitFor(t, "the old voter to give that as its problem, and advise no recovery", func() bool {
+		node, err := dead.client.Node(t.Context())
+		return err == nil && strings.Contains(node.Problem, "has been removed") && !strings.Contains(node.Problem, "recover")
+	})
 }
 
 // Nothing fails here. The command is merely given to the voter that is to go, which is a voter as the documents ask.

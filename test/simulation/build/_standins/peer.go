@@ -34,6 +34,8 @@ func (m *Mesh) Connect(map[string]string) {}
 
 func (m *Mesh) Refuse([]string) {}
 
+func (m *Mesh) RefusedBy() string { return "" }
+
 func (m *Mesh) Close() {}
 
 func (t *Transport) Serve(context.Context, net.Listener, http.Handler) error { return nil }
