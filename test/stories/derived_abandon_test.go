@@ -52,6 +52,22 @@ func TestDerived_ARivalUnpostsABlockOfAChainThatIsAbandonedByForce(t *testing.T)
 	v.shows("invalid", b1)
 }
 
+func TestDerived_AForcedAbandonCallsNoLogInvalidThatHasSinceBecomeSafe(t *testing.T) {
+	n, v, _ := derived(t, 1)
+	a1, c1 := n.A.Add(hello), n.C.Add(hello)
+	v.shows("cross-unsafe", a1, c1)
+	must(t, v.abandonByForce(n.A))
+	v.shows("rolled-back", a1)
+	n.A.MakeSafe(a1)
+
+	// Once a later abandon is old enough to make a log invalid, so is A's.
+	v.abandonsDead(n.C)
+	v.says(c1.Message(0), "invalid rolled-back")
+	if got := v.ask(checkOf(a1.Message(0), api.LocalUnsafe)); !strings.HasPrefix(got, "retry") {
+		t.Errorf("the safe block's log gets %s", got)
+	}
+}
+
 // A's nodes had derived A2 from a block of settlement that was replaced before Belay's nodes had it.
 func TestDerived_AnAbandonPostsNothingThatTheNodesHaveTakenBack(t *testing.T) {
 	n, v, a2, b1 := uncredited(t)
