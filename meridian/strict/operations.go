@@ -308,9 +308,17 @@ var furtherScenes = []scene{
 
 func tryContradiction(o *operator) {
 	o.warmUp()
-	var rival *built
+	var left, rival *built
+	o.do(func() { left = o.S.final.below(1) })
+	// Two blocks can become final at once. To leave one that Belay never saw as final is only a reorganization.
+	o.insist(ruleContradiction, "Belay sees that the block is final", func() error {
+		if s := o.status(0); s == nil || s.Settlement.Finalized == nil || s.Settlement.Finalized.Number < left.Number {
+			return errors.New("it has not")
+		}
+		return nil
+	})
 	o.do(func() {
-		for rival = o.S.final.below(2); rival.Number <= o.S.head.Number+10; {
+		for rival = left.below(1); rival.Number <= o.S.head.Number+10; {
 			rival = o.build(o.S, rival, nil)
 		}
 	})
