@@ -9,12 +9,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/meridian-network/belay/internal/base/hugepage"
 	"github.com/meridian-network/belay/meridian/internal/feed"
 	"github.com/meridian-network/belay/meridian/internal/traffic"
 )
 
 // garbagePercent is GOGC. A check leaves a kilobyte of garbage, and little stays live.
 const garbagePercent = 300
+
+// heapBytesPerCheck is how large the heap grows after a rollback, for each check a second.
+const heapBytesPerCheck = 16 << 10
 
 // process is what the entry points in one process share. Each has its own clients, schedule and history.
 type process struct {
@@ -40,6 +44,7 @@ func RunProcess(ctx context.Context, all ...Options) error {
 		}
 	}
 	debug.SetGCPercent(garbagePercent)
+	hugepage.ForHeap(int64(perSecond) * heapBytesPerCheck)
 	return (&process{cores: newCoreLimit(perSecond)}).run(ctx, all)
 }
 
