@@ -103,14 +103,16 @@ type topics struct {
 	// ofChain has the same events, from those of noChain on. unvouched has those of that kind, and some that have ended.
 	ofChain   [][]*topicEvent
 	unvouched []*topicEvent
+	// unfound counts the checks that have joined an open event, and lack a log.
+	unfound int
 }
 
 type topicEvent struct {
 	Event
 	topic
-	// place is its place among its chain's.
-	place int
-	life  *time.Timer
+	// place is its place among its chain's. unfound is its part of [topics.unfound].
+	place, unfound int
+	life           *time.Timer
 }
 
 // join returns the event of a topic, for a check that was decided on some state.
@@ -120,15 +122,44 @@ func (all *topics) join(t topic, decidedOn *safety.State) *Event {
 	if latest := all.latestState(); latest != decidedOn && t.changed(decidedOn, latest) {
 		return &alreadyHappened
 	}
-	if e := all.open[t]; e != nil {
-		return &e.Event
+	e := all.open[t]
+	if e == nil {
+		e = all.begin(t, all.lifeOf(t, decidedOn))
 	}
-	return &all.begin(t).Event
+	if !t.found {
+		e.unfound++
+		all.unfound++
+	}
+	return &e.Event
+}
+
+// lifeOf returns how long a topic's checks wait if its block does not change. While digesting is behind, most checks
+// are held, and to decide them all at lookPace would take the time that it needs to catch up. So they then wait longer
+// the more there are, but no longer than their chain is behind. See journal/target-on-machines.md.
+func (all *topics) lifeOf(t topic, state *safety.State) time.Duration {
+	switch {
+	case t.found:
+		return foundPace
+	case t.chain == noChain:
+		return lookPace
+	}
+	return max(lookPace, min(pausePerCheck*time.Duration(all.unfound), lagOf(state.Chain(t.chain))))
+}
+
+// lagOf returns how much newer a chain's head is than its oldest unmatched block, up to foundPace.
+func lagOf(c safety.Chain) time.Duration {
+	head := c.Height(api.LocalUnsafe)
+	if c.Matched() >= head {
+		return 0
+	}
+	oldest, newest := c.At(c.Matched()+1).Time, c.At(head).Time
+	seconds := min(newest-min(newest, oldest), uint64(foundPace/time.Second))
+	return time.Duration(seconds) * time.Second
 }
 
 var alreadyHappened = Event{happened: true}
 
-func (all *topics) begin(t topic) *topicEvent {
+func (all *topics) begin(t topic, life time.Duration) *topicEvent {
 	if all.open == nil {
 		all.open = map[topic]*topicEvent{}
 	}
@@ -136,10 +167,7 @@ func (all *topics) begin(t topic) *topicEvent {
 		all.ofChain = append(all.ofChain, nil)
 	}
 	list := &all.ofChain[t.chain-noChain]
-	e, life := &topicEvent{topic: t, place: len(*list)}, lookPace
-	if t.found {
-		life = foundPace
-	}
+	e := &topicEvent{topic: t, place: len(*list)}
 	all.open[t], *list = e, append(*list, e)
 	e.life = time.AfterFunc(life, func() { all.lockAndEnd(e) })
 	if t.unvouched {
@@ -163,6 +191,7 @@ func (all *topics) end(e *topicEvent) {
 		return
 	}
 	delete(all.open, e.topic)
+	all.unfound -= e.unfound
 	list := &all.ofChain[e.chain-noChain]
 	(*list)[len(*list)-1].place = e.place
 	*list = swapOut(*list, e.place)

@@ -116,6 +116,29 @@ func TestAHeldCheckIsWokenByItsOwnBlockAndNoOther(t *testing.T) {
 	})
 }
 
+func TestManyHeldChecksWaitLongerOnlyForAChainWhoseDigestingIsBehind(t *testing.T) {
+	withHolding(t, func(h *holding) {
+		for lagOf(h.state.Chain(0)) < foundPace {
+			h.change(func() { h.publish(0) })
+		}
+		join := func(chain int, number uint64) *Event {
+			return h.topics.join(topic{chain: chain, number: number, level: api.CrossUnsafe}, h.state)
+		}
+		for range 4 * lookPace / pausePerCheck {
+			join(0, 1)
+		}
+		behind, upToDate := join(0, 2), join(1, 1)
+		time.Sleep(lookPace)
+		h.woken("at the usual pace", true, upToDate)
+		h.woken("while so many are held", false, behind)
+		time.Sleep(3 * lookPace)
+		h.woken("after a pause for each", true, behind)
+		alone := join(0, 2)
+		time.Sleep(lookPace)
+		h.woken("once few are held", true, alone)
+	})
+}
+
 func TestACheckThatWasDecidedOnAnOlderStateMissesNoChange(t *testing.T) {
 	withHolding(t, func(h *holding) {
 		decidedOn := h.state

@@ -22,12 +22,19 @@ func (b *block) overtakable() bool {
 // fellOvertaken makes one overtaken block invalid, and reports whether there was any.
 func (t *step) fellOvertaken() bool {
 	overtakable := func(u *trie) bool { return u.overtakable }
+	anyLost := false
+	for i := range t.chains {
+		anyLost = anyLost || t.mayHaveLostBlocks(i)
+	}
 	for i := range t.chains {
 		c := &t.chains[i]
+		if !anyLost && t.keptItsBlocks(i) {
+			continue // Otherwise each record would take longer the further digesting is behind.
+		}
 		tooDeep := c.live() - min(c.live(), overtakenDepth)
 		n, more := c.unmatched.find(max(c.Posted, tooDeep), c.live(), overtakable)
 		for ; more; n, more = c.unmatched.find(n, c.live(), overtakable) {
-			if lost, found := t.overtakenLink(i, c.at(n)); found {
+			if lost, found := t.overtakenLink(i, c.at(n), anyLost); found {
 				t.invalidate(map[int]uint64{i: n}, t.chains[lost.Chain].fateOfConsumer(lost.Block))
 				return true
 			}
@@ -37,19 +44,38 @@ func (t *step) fellOvertaken() bool {
 }
 
 // overtakenLink looks only at what this record may have changed, since the last record left no block overtaken.
-func (t *step) overtakenLink(i int, b *block) (lost Link, found bool) {
+func (t *step) overtakenLink(i int, b *block, anyLost bool) (lost Link, found bool) {
 	if len(b.Unsure) == 0 {
 		return Link{}, false
 	}
 	was := &t.before.chains[i]
 	lookedAtBefore := b.Number > was.Posted && b.Number <= was.live() && was.at(b.Number) == b
+	if lookedAtBefore && !anyLost {
+		return Link{}, false
+	}
 	for _, u := range b.Unsure {
-		source, before := &t.chains[u.Chain], &t.before.chains[u.Chain]
-		gainedInvalid := source.branch != before.branch && source.top() > source.live()
-		sourceLostNothing := source.Revision == before.Revision && source.gone == before.gone && !gainedInvalid
-		if (!lookedAtBefore || !sourceLostNothing) && t.overtaken(u) {
+		if (!lookedAtBefore || t.mayHaveLostBlocks(int(u.Chain))) && t.overtaken(u) {
 			return u.Link, true
 		}
 	}
 	return Link{}, false
+}
+
+// mayHaveLostBlocks reports whether this record may have rolled back a block of chain i, or made one invalid.
+func (t *step) mayHaveLostBlocks(i int) bool {
+	if i >= len(t.before.chains) {
+		return false
+	}
+	c, was := &t.chains[i], &t.before.chains[i]
+	gainedInvalid := c.branch != was.branch && c.top() > c.live()
+	return c.Revision != was.Revision || c.gone != was.gone || gainedInvalid
+}
+
+// keptItsBlocks reports whether chain i has the same live, unposted blocks as before this record.
+func (t *step) keptItsBlocks(i int) bool {
+	if i >= len(t.before.chains) {
+		return false
+	}
+	c, was := &t.chains[i], &t.before.chains[i]
+	return c.branch == was.branch && c.Posted == was.Posted && c.live() == was.live()
 }

@@ -118,6 +118,33 @@ func TestOneLateBlockAmongManyCostsNoValidatorItsShare(t *testing.T) {
 	r.wantSlow("after all of one validator's were", 1)
 }
 
+func TestASlowValidatorTakesItsShareBackWhenTheOthersCannotCarryIt(t *testing.T) {
+	r := newRace(t, 3, 120)
+	r.blockLogs, r.takes[1] = largeLogs, 5*time.Second
+	r.rounds(1)
+	r.wantSlow("after it was overtaken", 1)
+	r.rounds(2)
+	r.wantSlow("while the others keep up", 1)
+
+	r.takes = slices.Repeat([]time.Duration{6 * beat}, 3)
+	for chain := range r.chains {
+		r.publish(chain, 5) // as after a deep rollback
+	}
+	for range (overloadedAfter + 4*beat) / beat {
+		r.step()
+	}
+	r.wantSlow("once the others are overloaded")
+}
+
+func TestManyChainsCatchUpThoughEachLargeBlockTakesAQuarterOfASecond(t *testing.T) {
+	r := newRace(t, 3, 120)
+	r.blockLogs, r.takes = largeLogs, slices.Repeat([]time.Duration{5 * beat}, 3)
+	r.rounds(1)
+	if worst := r.rounds(3); worst > 1500*time.Millisecond {
+		t.Errorf("blocks that come every 2 s took %v", worst)
+	}
+}
+
 func TestSlowValidatorsAllAlikeRepeatNothing(t *testing.T) {
 	r := newRace(t, 3, 24)
 	r.takes, r.reads = slices.Repeat([]time.Duration{1500 * time.Millisecond}, 3), 0
@@ -127,7 +154,7 @@ func TestSlowValidatorsAllAlikeRepeatNothing(t *testing.T) {
 	r.wantSlow("when all are alike")
 }
 
-// Each validator has 40 large blocks at once, and room for four. Every read is quick, but the last ends late.
+// Each validator has 40 large blocks at once, and room for twelve. Every read is quick, but the last ends late.
 func TestValidatorsThatAllQueueTheirBlocksRepeatNothing(t *testing.T) {
 	r := newRace(t, 3, 120)
 	r.blockLogs, r.takes = largeLogs, []time.Duration{4 * beat, 5 * beat, 5 * beat}
