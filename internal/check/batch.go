@@ -49,7 +49,7 @@ type Batch struct {
 	// Answers has one for each question. So does Events, which is nil unless a retry is worth deciding again.
 	Answers []api.Answer
 	Events  []*Event
-	// hits is a [Checker]'s room for one for each claim.
+	// hits is empty, unless a [Checker] has looked for the logs. It then has one for each claim.
 	hits []verdict.Hit
 
 	// memory covers a batch from [NewBatch]. pool is nil, or where it goes when it is freed.
@@ -113,6 +113,18 @@ func (b *Batch) Free() {
 		clear(b.Questions)
 		b.Questions, b.Claims = b.Questions[:0], b.Claims[:0]
 		b.pool.Put(b)
+	}
+}
+
+// hitsByQuestion yields the place of each question, and its part of the hits.
+func (b *Batch) hitsByQuestion(yield func(int, []verdict.Hit) bool) {
+	rest := b.hits
+	for k := range b.Questions {
+		count := min(len(rest), len(b.Questions[k].Claims))
+		if !yield(k, rest[:count]) {
+			return
+		}
+		rest = rest[count:]
 	}
 }
 

@@ -5,8 +5,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/rpc/admit"
+	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -24,8 +27,11 @@ const (
 // waiter is a check that waits for an event.
 type waiter struct {
 	Question
-	// only is room for the claims of most checks.
-	only [1]message.Claim
+	// foundIn is as in [verdict.Table.Find].
+	foundIn []common.Hash
+	// These are room for the claims of most checks.
+	only        [1]message.Claim
+	onlyFoundIn [1]common.Hash
 	// last is the retry that the check is held with. It is zero until then, while the check waits for nodes.
 	last  api.Answer
 	until time.Time
@@ -40,6 +46,15 @@ var (
 	// A waiter is pointed to from its group, whose slice may be half empty, and from its expiry.
 	waiterBytes = sizeOf[waiter]() + (2+placesPerCheck)*sizeOf[*waiter]()
 )
+
+// remember notes where the check's logs were found. It is given no hits if they were not looked for.
+func (w *waiter) remember(hits []verdict.Hit) {
+	for k := range hits {
+		if hits[k].Found {
+			w.foundIn[k] = hits[k].Block.Hash
+		}
+	}
+}
 
 func bytesToKeep(q *Question) int { return waiterBytes + max(0, len(q.Claims)-1)*claimBytes }
 
@@ -102,7 +117,7 @@ func (h *held) repay() {
 }
 
 // admit makes a waiter of a check that has just had its first retry.
-func (q *Queue) admit(question *Question, arrived time.Time, answer *api.Answer, event *Event) {
+func (q *Queue) admit(question *Question, hits []verdict.Hit, arrived time.Time, answer *api.Answer, event *Event) {
 	if !q.memory.Resize(inSteps(q.allBytes() + bytesToKeep(question) + event.groupBytes())) {
 		if event.round != nil {
 			answer = &overloaded
@@ -113,6 +128,8 @@ func (q *Queue) admit(question *Question, arrived time.Time, answer *api.Answer,
 	w := waiters.Get().(*waiter)
 	w.Question, w.until = *question, arrived.Add(question.Wait)
 	w.Claims = append(w.only[:0], question.Claims...)
+	w.waiter, w.foundIn = w, append(w.onlyFoundIn[:0], make([]common.Hash, len(w.Claims))...)
+	w.remember(hits)
 	q.waiting, q.bytes = q.waiting+1, q.bytes+bytesToKeep(question)
 	q.settle(w, arrived, answer, event)
 }
@@ -197,7 +214,8 @@ func (q *Queue) decideAgain(ctx context.Context, g *group) {
 	q.dropIfEmpty(g)
 	b.Round = *g.round
 	q.decide(ctx, b)
-	for k := range b.Questions {
+	for k, hits := range b.hitsByQuestion {
+		taken[k].remember(hits)
 		q.settle(taken[k], b.Round.Arrived, &b.Answers[k], b.Events[k])
 	}
 	clear(b.Questions)

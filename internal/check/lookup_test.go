@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
@@ -103,6 +104,9 @@ func (w *walk) step() {
 		w.silent = map[int]bool{w.IntN(2*len(w.heads)) - 1: true}
 	case draw < 93:
 		w.post(w.IntN(3) == 0, w.Perm(len(w.heads))[w.IntN(2):]...)
+		c := w.state.Chain(i)
+		final := c.At(c.Height(api.Finalized))
+		w.logs.Index.MarkFinal(c.ID(), final.Number, final.Hash)
 	case draw < 95:
 		w.try(&safety.Rewind{Chain: uint32(i), First: head, Last: head})
 	case draw < 96:
@@ -138,11 +142,13 @@ func (w *walk) question() Question {
 }
 
 // One table lives through a whole walk. Questions arrive out of order, and some are decided on the state before.
+// Some are decided again at later steps, as held checks are.
 func TestTheTableChangesNoAnswer(t *testing.T) {
 	seen := map[string]int{}
 	for seed := range uint64(6) {
 		w := newWalk(t, seed)
 		var tables verdict.Tables
+		var held []Question
 		for step := range 1000 {
 			before := w.state
 			w.step()
@@ -154,8 +160,13 @@ func TestTheTableChangesNoAnswer(t *testing.T) {
 			for k := range questions {
 				questions[k] = w.question()
 			}
+			questions = append(questions, held[max(0, len(held)-20):]...)
 			quick := blank
 			hits := quick.lookUp(&tables, questions, nil)
+			first := &waiter{Question: questions[0], foundIn: make([]common.Hash, len(questions[0].Claims))}
+			first.waiter = first
+			first.remember(hits[:len(first.Claims)])
+			held = append(held, first.Question)
 			for _, q := range questions {
 				plain := blank
 				quick.Wanted = nil

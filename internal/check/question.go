@@ -8,6 +8,8 @@ package check
 import (
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
 )
@@ -28,6 +30,17 @@ type Question struct {
 	// Posted asks for the OP Stack's local-safe: each claim's own block must also be posted.
 	Posted   bool
 	GiveBack GiveBack
+
+	// waiter is set once the check waits.
+	waiter *waiter
+}
+
+// lastFoundIn returns the hash of the block in which an earlier decision found a claim's log, or zero.
+func (q *Question) lastFoundIn(claim int) common.Hash {
+	if q.waiter == nil {
+		return common.Hash{}
+	}
+	return q.waiter.foundIn[claim]
 }
 
 // mayBeHeld reports whether a retry is worth an event.

@@ -118,9 +118,11 @@ func TestAHeldCheckIsWokenByItsOwnBlockAndNoOther(t *testing.T) {
 
 func TestManyHeldChecksWaitLongerOnlyForAChainWhoseDigestingIsBehind(t *testing.T) {
 	withHolding(t, func(h *holding) {
-		for lagOf(h.state.Chain(0)) < foundPace {
-			h.change(func() { h.publish(0) })
-		}
+		h.change(func() {
+			h.publish(0)
+			h.now = h.now.Add(foundPace)
+			h.publish(0)
+		})
 		join := func(chain int, number uint64) *Event {
 			return h.topics.join(topic{chain: chain, number: number, level: api.CrossUnsafe}, h.state)
 		}

@@ -123,7 +123,7 @@ func TestABlockThatIsOnlyInMemoryIsWrittenOnceItFalls(t *testing.T) {
 	t.Parallel()
 	block := newSample(chainA, 1, 0, 1)
 	n := startNodeWith(t, t.TempDir(), withFallen(block), new(fakeChain), func(f *Filler) {
-		f.index.memory.blocks.Store(block.id(), f.index.format.pack(block.Block, block.logHashes())) // in no queue, as after a failed write
+		f.index.memory.blocks.put(f.index.format.pack(block.Block, block.logHashes())) // in no queue, as after a failed write
 	})
 	eventually.Holds(t, "the copying ends", func() bool { return !n.Uncopied(chainA) })
 	expectOnDisk(t, n.index, true, block)

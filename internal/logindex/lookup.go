@@ -13,34 +13,141 @@ const MaxLookups = 64
 // Lookups compares many claims with blocks that are in memory, or in the kernel's cache of an open segment. It never
 // waits. The zero Lookups is ready for use, and must not be copied afterwards.
 //
-// An entry is seldom in the processor's cache, and fetching it takes longer than all the rest. So the entries are
-// fetched in a loop that does nothing else, in which the processor waits for many at once.
+// What a lookup touches is seldom in the processor's cache, and fetching it takes longer than all the rest. So each
+// step has a loop of its own, in which the processor waits for many lookups at once.
 type Lookups struct {
-	count   int
-	matches [MaxLookups]*bool
-	places  [MaxLookups]*entry
-	stored  [MaxLookups]entry
-	inputs  [MaxLookups]hashing.Keyed
-	cached  cachedRead
+	count  int
+	all    [MaxLookups]lookup
+	inputs [MaxLookups]hashing.Keyed
+	cached cachedRead
+}
+
+// lookup is one claim, and what has been found of its block so far.
+type lookup struct {
+	claim           *message.Claim
+	hash            *common.Hash
+	matches, atHand *bool
+	// final is set if the hash is to be found too.
+	final bool
+
+	bucket  *tableNode
+	segment *segment
+	slot    *slot
+	// in is the block. place is nil unless that has a log at the claim's position, and stored is what is there.
+	in     *record
+	place  *entry
+	stored entry
 }
 
 // Add has the next [Lookups.Match] set matches, to whether [Index.Match] gives Matches with no wait.
-// It reports whether the block is in memory, or its page was read.
-func (l *Lookups) Add(x *Index, hash *common.Hash, claim *message.Claim, matches *bool) (atHand bool) {
-	*matches = false
-	var in *record
-	p := x.memory.find(&claim.ChainID, claim.BlockNumber, hash)
-	if p == nil {
-		in, l.places[l.count] = l.cached.read(x.disk, hash, claim, &l.stored[l.count]), &l.stored[l.count]
-	} else if p.covers(claim.Position) {
-		in, l.places[l.count] = &p.record, p.placeOf(claim.LogIndex)
+// It sets atHand to whether the block is in memory, or its page was read.
+func (l *Lookups) Add(hash *common.Hash, claim *message.Claim, matches, atHand *bool) {
+	*matches, *atHand = false, false
+	l.all[l.count] = lookup{claim: claim, hash: hash, matches: matches, atHand: atHand}
+	l.count++
+}
+
+// AddFinal is [Lookups.Add] for the block that [Index.Final] gives. If the claim matches, hash is set to that block's.
+func (l *Lookups) AddFinal(hash *common.Hash, claim *message.Claim, matches, atHand *bool) {
+	l.Add(hash, claim, matches, atHand)
+	l.all[l.count-1].final = true
+}
+
+// Match makes the lookups that have been added, and forgets them.
+func (l *Lookups) Match(x *Index) {
+	all := l.all[:l.count]
+	if missed := findInMemory(&x.memory.blocks, all); missed > 0 {
+		findRecords(x.disk, all)
+		l.readEntries(x, all)
 	}
-	if in != nil {
-		l.matches[l.count] = matches
-		x.format.fillInput(&l.inputs[l.count], in, &claim.Checksum)
-		l.count++
+	for k := range all {
+		if one := &all[k]; one.place != nil {
+			one.stored = *one.place
+		}
 	}
-	return p != nil || in != nil
+	l.compare(&x.format, all)
+	clear(all)
+	l.count = 0
+}
+
+func findInMemory(blocks *blockTable, all []lookup) (missed int) {
+	for k := range all {
+		if one := &all[k]; !one.final {
+			one.bucket = blocks.bucket(one.claim.BlockNumber, one.hash).Load()
+		}
+	}
+	for k := range all {
+		one := &all[k]
+		if p := one.bucket.find(&one.claim.ChainID, one.claim.BlockNumber, one.hash); p != nil {
+			one.takeFrom(p)
+		} else {
+			missed++
+		}
+	}
+	return missed
+}
+
+func (one *lookup) takeFrom(p *packed) {
+	one.in, *one.atHand = &p.record, true
+	if p.covers(one.claim.Position) {
+		one.place = p.placeOf(one.claim.LogIndex)
+	}
+}
+
+// findRecords looks in the open segments for the blocks that are not in memory.
+func findRecords(d *disk, all []lookup) {
+	for k := range all {
+		if one := &all[k]; one.in == nil {
+			one.segment = d.loaded(pageOf(one.claim.Position).segment())
+		}
+	}
+	for k := range all {
+		if one := &all[k]; one.segment != nil {
+			one.slot = one.segment.slots[one.claim.BlockNumber%segmentHeights].Load()
+		}
+	}
+	var records [MaxLookups][]*record
+	for k := range all {
+		if at := all[k].slot; at != nil {
+			records[k] = at.blocks
+		}
+	}
+	for k := range all {
+		one, known := &all[k], len(records[k]) > 0
+		if known && one.final {
+			*one.hash, known = d.finalBy(one.segment.mark(one.claim.BlockNumber))
+		}
+		if known {
+			one.in = withHash(records[k], *one.hash)
+		}
+	}
+}
+
+// readEntries follows [findRecords].
+func (l *Lookups) readEntries(x *Index, all []lookup) {
+	for k := range all {
+		one := &all[k]
+		onDisk := one.in != nil && !*one.atHand && one.in.covers(one.claim.Position)
+		if onDisk && l.cached.read(x.disk, one) {
+			one.place, *one.atHand = &one.stored, true
+		}
+	}
+}
+
+func (l *Lookups) compare(f *format, all []lookup) {
+	inputs := l.inputs[:0]
+	for k := range all {
+		if one := &all[k]; one.place != nil {
+			inputs = inputs[:len(inputs)+1]
+			f.fillInput(&inputs[len(inputs)-1], one.in, &one.claim.Checksum)
+		}
+	}
+	hashing.SumKeyed(inputs)
+	for k := range all {
+		if one := &all[k]; one.place != nil {
+			*one.matches, inputs = one.stored.equal((*entry)(inputs[0][:])), inputs[1:]
+		}
+	}
 }
 
 // cachedRead reads pages from the kernel's cache. It keeps what a read needs, so that none allocates.
@@ -52,37 +159,16 @@ type cachedRead struct {
 	fill   func(file uintptr)
 }
 
-// read gets the entry of a claim's log. It returns the block's record, or nil if it cannot have the entry at once.
-func (c *cachedRead) read(d *disk, hash *common.Hash, claim *message.Claim, into *entry) *record {
-	id := pageOf(claim.Position)
-	s := d.loaded(id.segment())
-	if s == nil {
-		return nil
-	}
-	r := s.block(id.number, *hash)
-	if r == nil || !r.covers(claim.Position) {
-		return nil
-	}
+// read stores the entry of a lookup's log. It reports false if it cannot have that at once.
+func (c *cachedRead) read(d *disk, one *lookup) bool {
 	if c.fill == nil {
 		c.fill = func(file uintptr) { c.filled = readIfCached(file, c.data, c.offset) }
 	}
-	c.data, c.offset = c.page.prepare(r, id.page)
-	if s.raw.Control(c.fill) != nil || !c.filled || !d.format.isSound(&r.Block, id.page, c.data) {
-		return nil
+	number := one.claim.LogIndex / pageEntries
+	c.data, c.offset = c.page.prepare(one.in, number)
+	if one.segment.raw.Control(c.fill) != nil || !c.filled || !d.format.isSound(&one.in.Block, number, c.data) {
+		return false
 	}
-	*into = entryIn(c.data, claim.LogIndex)
-	return r
-}
-
-// Match makes the lookups that have been added, and forgets them.
-func (l *Lookups) Match() {
-	for k, place := range l.places[:l.count] {
-		l.stored[k] = *place
-	}
-	hashing.SumKeyed(l.inputs[:l.count])
-	for k := range l.count {
-		*l.matches[k] = l.stored[k].equal((*entry)(l.inputs[k][:]))
-		l.matches[k], l.places[k] = nil, nil
-	}
-	l.count = 0
+	one.stored = entryIn(c.data, one.claim.LogIndex)
+	return true
 }
