@@ -37,7 +37,7 @@ func TestLookupsThatNeverWaitAgreeWithMatchAndOpenNothing(t *testing.T) {
 	rival.Hash[7]++
 	rival.Time++
 	x.put(rival.Block, rival.logHashes())
-	if err := x.save(t.Context(), rival.id()); err != nil {
+	if err := x.flush(); err != nil {
 		t.Fatal(err)
 	}
 	if findsFinal(s) != cached || findsFinal(rival) || !finds(rival, rival.claim(40)) {
