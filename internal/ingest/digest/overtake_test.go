@@ -136,6 +136,18 @@ func TestASlowValidatorTakesItsShareBackWhenTheOthersCannotCarryIt(t *testing.T)
 	r.wantSlow("once the others are overloaded")
 }
 
+func TestAValidatorRecoversThoughTheOthersHashAheadAndOneOfItsShadowsIsLate(t *testing.T) {
+	r := newRace(t, 3, 120)
+	r.takes[1] = 5 * time.Second
+	r.rounds(1)
+	r.wantSlow("after it was overtaken", 1)
+
+	r.takes = []time.Duration{beat, 6 * beat, beat}
+	r.hangs = func(t *task) bool { return t.chain < 3 && t.part == shadowing && r.now.Sub(t.began) < time.Second }
+	r.rounds(int((restFor+shadowFor)/(2*time.Second)) + 1)
+	r.wantSlow("once it is in good time again")
+}
+
 func TestManyChainsCatchUpThoughEachLargeBlockTakesAQuarterOfASecond(t *testing.T) {
 	r := newRace(t, 3, 120)
 	r.blockLogs, r.takes = largeLogs, slices.Repeat([]time.Duration{5 * beat}, 3)

@@ -70,7 +70,11 @@ func (r *run) sampleUsage(ctx context.Context) {
 	for sleep.For(ctx, sampleEvery) {
 		_ = os.Chtimes(r.path(pulseFile), time.Time{}, time.Now()) // a stale pulse only lengthens a recorded outage
 		for name, u := range r.usage() {
-			r.record.Write(&history.Usage{At: history.Now(), Node: string(name), CPUSeconds: u.CPU.Seconds(), MemoryBytes: u.ResidentBytes})
+			process := string(name)
+			if r.Hosts != nil && (name == history.SharedProcess || name == history.SharedEntries) {
+				process += "-on-" + r.Host // Each machine has one.
+			}
+			r.record.Write(&history.Usage{At: history.Now(), Node: process, CPUSeconds: u.CPU.Seconds(), MemoryBytes: u.ResidentBytes})
 		}
 	}
 }
