@@ -153,7 +153,7 @@ guard 'Table: a row serves another state' verdict/table.go ' || !kept.chain.Same
 guard 'Table: a block stands whatever the nodes say next' verdict/table.go 's.nodes != nodes || ' '' internal/check TheTable
 guard 'Table: a block stands for any time' verdict/table.go ' || arrived.After(s.until)' '' internal/check TheTable
 guard 'Table: the allowance counts from the first question' verdict/table.go 's.until.Add(-BlockAllowance)' 'arrived.Add(-BlockAllowance)' internal/check TheTable
-guard 'Table: any checksum matches' logindex/lookup.go '*l.matches[k] = ' '*l.matches[k] = true || ' internal/check TheTable
+guard 'Table: any checksum matches' logindex/lookup.go '*one.matches, inputs = ' '*one.matches, inputs = true || ' internal/check TheTable
 guard 'Table: an observation outlives a reply' check/heard.go 'o.nodes == nodes && ' 'o.nodes != nil && ' internal/check KeptObservations
 guard 'Table: an observation outlives its chain' check/heard.go ' && o.chain.Same(state.Chain(i))' '' internal/check KeptObservations
 guard 'Table: an observation outlives its span' check/heard.go '!end.After(o.until)' '!end.IsZero()' internal/check KeptObservations

@@ -55,6 +55,9 @@ func (l *Lookups) AddFinal(hash *common.Hash, claim *message.Claim, matches, atH
 
 // Match makes the lookups that have been added, and forgets them.
 func (l *Lookups) Match(x *Index) {
+	if l.count == 0 {
+		return
+	}
 	all := l.all[:l.count]
 	if missed := findInMemory(&x.memory.blocks, all); missed > 0 {
 		findRecords(x.disk, all)
