@@ -53,13 +53,15 @@ func (r *run) place() error {
 		}
 	}
 	r.nodes = map[workload.Node]*node{}
-	chains, entries := r.newNode(history.SharedProcess), r.newNode(history.SharedEntries)
+	shared := map[workload.Node]*node{}
 	for _, name := range r.Workload.Nodes() {
 		n := r.newNode(name)
-		if r.mayShare(name) && name.ServesBlocks() {
-			n.runsIn = chains
-		} else if r.mayShare(name) {
-			n.runsIn = entries
+		if r.mayShare(name) {
+			process := sharedProcessOf(name)
+			if shared[process] == nil {
+				shared[process] = r.newNode(process)
+			}
+			n.runsIn = shared[process]
 		}
 		ip, err := r.settle(n)
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/meridian-network/belay/meridian/internal/entry"
+	"github.com/meridian-network/belay/meridian/internal/history"
 	"github.com/meridian-network/belay/meridian/internal/workload"
 )
 
@@ -21,6 +22,21 @@ func (o *Options) mayShare(name workload.Node) bool {
 	named := slices.ContainsFunc(w.Events, func(e workload.Event) bool { return e.Names(name) })
 	isBusyEntry := name.Role() == workload.RoleEntry && entry.IsHeavy(w)
 	return (name.ServesBlocks() || isBusyEntry) && !anyMayBeHarmed && !everyLinkIsHarmed && !named
+}
+
+// chainsPerProcess bounds a process's open files. Each chain has some tens: its records, and connections to and from
+// every validator.
+const chainsPerProcess = 120
+
+// sharedProcessOf names the process of a node that may share one: "entries", or "chains", "chains-1" and so on.
+func sharedProcessOf(name workload.Node) workload.Node {
+	if !name.ServesBlocks() {
+		return history.SharedEntries
+	}
+	if group := name.Primary().Index() / chainsPerProcess; group > 0 {
+		return workload.Node(fmt.Sprint(history.SharedProcess, "-", group))
+	}
+	return history.SharedProcess
 }
 
 // owner returns the node that has this one's process: itself, or the shared one.

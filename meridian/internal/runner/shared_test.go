@@ -2,6 +2,8 @@ package runner
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/meridian-network/belay/meridian/internal/workload"
@@ -54,5 +56,22 @@ func TestAHeavyLoadsEntryPointsShareAProcessUnlessAFaultNamesThem(t *testing.T) 
 	}
 	if got := fmt.Sprint(commands); got != "[entries entry]" {
 		t.Errorf("the processes are %s", got)
+	}
+}
+
+func TestManyChainsAreSpreadOverProcessesWithTheirReplicas(t *testing.T) {
+	w, err := workload.Parse([]byte("{network: {chains: 121, nodes: {per_chain: 2}}, cluster: {voters: 1}}"))
+	check(t, err)
+	r := &run{Options: Options{Workload: w}}
+	check(t, r.place())
+	check(t, r.stop())
+	var got []string
+	for _, n := range r.processes(append(w.ChainNodes(), w.Replicas()...)) {
+		args := r.roleArgs(n)
+		members := strings.Split(args[slices.Index(args, "--nodes")+1], ",")
+		got = append(got, fmt.Sprintf("%s runs %s with %d", n.name, args[0], len(members)))
+	}
+	if want := []string{"chains runs chains with 241", "chains-1 runs chains with 2"}; !slices.Equal(got, want) {
+		t.Errorf("the processes are %q", got)
 	}
 }
