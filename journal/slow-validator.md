@@ -106,6 +106,12 @@ What it does not show:
 **It broke `no-retry-for-a-slow-validator` 25 times.** The first came at 98.8 s, 3.8 s after the last rollback. Both healthy validators said retry, `below-level`, of block 48 of chain 0. The cause was not traced.
 The check p99 was 17.5 ms while the link was slow, and 8.7 ms otherwise. Of all checks, 99.1% were answered within 1 s, and 93.6% in the worst 10 s. Cascades took 1.2 s, and the freshness p99 was 1.3 s.
 
+f62500d0 then ran it once with 4 cores a validator, on 20 cores of a quiet machine. **It was valid, with no violation.** The check p99 was 10.5 ms while the link was slow, and the freshness p99 0.8 s.
+The lighter `one-slow-link-forgery.yaml` and `one-slow-each-way.yaml` held too.
+
+So the likely cause is a lack of cores. The last rollback is five blocks deep, and every chain consumes from every other. Up to 10 s of traffic, or about a million logs, is then built again at once,
+and the two healthy validators must read it within a second, beside the new blocks. The promise holds only while the others can carry the load. No profile of that second was taken.
+
 ## Limits
 
 - A block that takes a healthy validator over 670 ms to fetch is overtaken more than a second late, until the slow validator has lost one race. The alternative asks a slow node for every such block twice.
