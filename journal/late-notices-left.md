@@ -44,3 +44,6 @@ A new run of that seed did not repeat it, so `TestADoomedBlockMayReturnUntilANot
 In simulated seed 1000000000128, a derived chain returned to a block and posted it, and settlement dropped that batch 0.3 s later. The judge had forgotten that it was posted. That is mended.
 
 Seed 1000000001071, with `-only 'abandon|dies|dark|silent|restart|reorg'`, still fails. An abandoned derived chain's only node is down as its batch lands. The judge counts those blocks as posted, though no node has called them safe.
+
+That was the judge's fault, and is mended. A derived chain's block is posted only if its nodes call it safe. So the simulation gives an abandoned one no new batch. But one reorganization in six brings its old batches back, and those counted again.
+The seed itself passes at four commits that were tried, so its build is lost. With every reorganization made to bring its batches back, seed 1000000001010 failed in the same way, and passes with `postedAgain`.

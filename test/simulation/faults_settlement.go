@@ -208,7 +208,7 @@ func (w *world) reorganizeTo(to *block) bool {
 	b, again := to, w.oneIn(6)
 	var batches [][]*block
 	for _, old := range s.head.above(to) {
-		b, batches = w.newBlock(s, b), append(batches, old.batches...)
+		b, batches = w.newBlock(s, b), append(batches, w.postedAgain(old)...)
 	}
 	if again {
 		b.batches = batches
