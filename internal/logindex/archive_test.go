@@ -173,6 +173,9 @@ func TestAnEmptyValidatorAnswersFromTheArchiveAlone(t *testing.T) {
 	if p := n.Progress()[0]; p.Number != 0 || p.Since != blocks[0].Time {
 		t.Errorf("progress %+v", p)
 	}
+
+	// Only the backfill needs those headers.
+	startReader(t, s3.Archive, blocks).finds(t, Matches, Public, claimsOf(blocks[:3*segmentHeights])...)
 }
 
 func TestALookupIsOneSmallReadAndWakesThoseWhoWait(t *testing.T) {
