@@ -154,3 +154,4 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [The tests that were replaced](tests-replaced.md), and [the reviews of them](tests-reviewed.md).
 - [Reviewing the judges](reviewing-the-judges.md): which allowances the contract bears out, and the wrong answer that one hid.
 - [Reviewing the tests again](reviewing-the-tests-again.md): what changed in the judges and the simulator as routes, transfers and the target came.
+- [The last reading of the judges](last-reading-of-judges.md): each change since de916af3 that allows more, and the sentence that allows it.
