@@ -7,7 +7,7 @@ import (
 	"github.com/meridian-network/belay/internal/safety"
 )
 
-// The digest was made before the consumer fell, and links to a source that a rival has since replaced.
+// The digest was made before the consumer fell, and links to a source that has since been voided and replaced.
 func TestALateDigestDoesNotInvalidateABlockThatIsJudgedAfresh(t *testing.T) {
 	h := &harness{world: world{byName: map[string]*block{}}, t: t, state: new(safety.State)}
 	settlement, from, to := h.build(settlementChain, nil, 0), h.build(0, nil, 0), h.build(1, nil, 0)
@@ -24,7 +24,7 @@ func TestALateDigestDoesNotInvalidateABlockThatIsJudgedAfresh(t *testing.T) {
 	show(source)
 	show(consumer)
 	digest := &safety.Digest{Chain: 1, Block: consumer.ref(), Parent: to.ref().Hash, Time: 1, Links: linksTo(source)}
-	s = mustApply(t, s, digest, &safety.Fall{Settlement: s.Basis(0).Settlement, First: source.ref(), Newest: s.Newest()})
+	s = mustApply(t, s, digest, &safety.Void{ChainID: idOf(0), Hash: source.ref().Hash})
 	show(rival)
 	s = mustApply(t, s, &safety.Afresh{Chain: 1, Revision: s.Chain(1).Revision(), Block: consumer.ref()})
 	if !s.Chain(1).IsLive(consumer.ref()) {
