@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 )
@@ -34,6 +35,36 @@ func TestNoLogIsAbsentFromABlockThatHasJustReplacedOneThatWasNeverAgreed(t *test
 			t.Errorf("%s: a forgery gets retry", name)
 		}
 		if s.poll(MaxLag, y, y, y); !absent() {
+			t.Errorf("%s: the log is not absent once settlement can no longer trail", name)
+		}
+	}
+}
+
+// As above, but X comes and goes while the nodes show nothing new.
+func TestNoLogIsAbsentFromABlockThatHasJustEndedAGapInWhatTheNodesShowed(t *testing.T) {
+	const blockTime, gap = time.Second, 3 * time.Second
+	for name, pass := range map[string]func(s *scene, head *treeBlock){
+		"the nodes were stuck": func(s *scene, head *treeBlock) {
+			s.nodes.BlockTime = blockTime
+			s.eachShows(gap, head, head, head)
+		},
+		"they were unheard": func(s *scene, _ *treeBlock) { s.now = s.now.Add(gap) },
+	} {
+		s := newSceneOfThree(t, 2)
+		pass(s, s.blocks[2])
+		y := s.child(s.blocks[2], s.now)
+		s.poll(tick, y, y, y)
+		s.othersReport(y)
+		absentAfter := func(wait time.Duration) bool {
+			s.poll(wait, y, y, y)
+			chain, w := s.state.Chain(0), Window{Since: s.now, Now: s.now, ForAnswer: true}
+			f := Finding{Outcome: Absent, Block: chain.At(3), Reason: api.ReasonNoSuchLog}
+			return f.Confirmed(chain, &s.nodes, quietSettlement(s.state, s.now), w)
+		}
+		if absentAfter(tick) {
+			t.Errorf("%s: the log is absent at once", name)
+		}
+		if !absentAfter(MaxLag) {
 			t.Errorf("%s: the log is not absent once settlement can no longer trail", name)
 		}
 	}
