@@ -154,8 +154,8 @@ func (w *world) awaitsIdleSource(b *block) (awaits bool) {
 func (w *world) hasShownRivalSince(b *block, at time.Duration) bool {
 	return slices.ContainsFunc(w.blocks, func(other *block) bool {
 		isRival := other.chain == b.chain && other.Number == b.Number && other != b
-		// Going back to a block that a notice had rolled back is only a doubt.
-		wasDropped := other.undone() && other.undoneAt < at
+		// Going back to a block that a notice had rolled back is only a doubt. An invalid one stays on the branch.
+		wasDropped := other.undone() && !other.invalid && other.undoneAt < at
 		return isRival && other.leftAt >= at && !wasDropped
 	})
 }
