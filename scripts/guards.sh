@@ -158,7 +158,7 @@ guard 'Table: an observation outlives a reply' check/heard.go 'o.nodes == nodes 
 guard 'Table: an observation outlives its chain' check/heard.go ' && o.chain.Same(state.Chain(i))' '' internal/check KeptObservations
 guard 'Table: an observation outlives its span' check/heard.go '!end.After(o.until)' '!end.IsZero()' internal/check KeptObservations
 guard 'Cross-safe ignores settlement' check/evidence.go 'e.SettlementStands() || e.restsOnWhatStands(b)' 'true' test/stories SilentSettlementStops
-guard 'A posted block proves a log absent before it is sound' verdict/proof.go 'min(lastingOf(c), c.Height(api.CrossUnsafe))' 'c.Posted()' test/stories MayBeInvalidProves
+guard 'A posted block proves a log absent before it is sound' verdict/proof.go 'min(nodes.lastingForAbsence(c, now), c.Height(api.CrossUnsafe))' 'c.Posted()' test/stories MayBeInvalidProves
 guard 'A check may execute on an unknown chain' check/evidence.go 'destination, known = e.State.IndexOf(on)' 'destination, _ = e.State.IndexOf(on)' test/stories OnAnUnknownChain
 guard "A check ignores its route's level" check/evidence.go 'max(q.MinLevel, e.demands.From(i))' 'q.MinLevel' test/stories HighestMatchingLevel
 

@@ -266,7 +266,7 @@ func (v Chain) Derived() bool { return v.c.derived }
 
 // Firm returns the highest block that the chain cannot roll back by building a rival.
 func (v Chain) Firm() uint64 {
-	if v.c.derived && !v.Retired() {
+	if v.c.derived {
 		return v.c.final()
 	}
 	return v.c.Posted

@@ -52,6 +52,34 @@ func TestDerived_ARivalUnpostsABlockOfAChainThatIsAbandonedByForce(t *testing.T)
 	v.shows("invalid", b1)
 }
 
+func TestDerived_ARivalUnpostsABlockOfARetiredChain(t *testing.T) {
+	n, v, _ := derived(t, 1)
+	a1, b1 := n.pair()
+	n.derive(a1)
+	v.shows("cross-safe", a1)
+	v.shows("cross-unsafe", b1)
+	must(t, v.retireByForce(n.A))
+
+	replace(a1)
+	v.shows("rolled-back", a1)
+	v.shows("invalid", b1)
+}
+
+func TestDerived_AChainMayReturnFromAnAbandonWithARivalOfACreditedBlock(t *testing.T) {
+	n, v, _ := derived(t, 1)
+	a1 := n.A.Add(hello)
+	n.derive(a1)
+	v.shows("cross-safe", a1)
+	v.abandonsDead(n.A)
+
+	rival := n.A.Move(a1.Parent.Child(hello, hello))
+	n.derive(rival)
+	n.keepProducing(n.A, 500*time.Millisecond)
+	v.endpoints[n.A].Heal()
+	waitFor(t, "the rival to be seen", func() bool { return v.standing(a1) != "cross-safe" })
+	v.shows("cross-unsafe", n.B.Add(consume(rival.Message(1))))
+}
+
 func TestDerived_AForcedAbandonCallsNoLogInvalidThatHasSinceBecomeSafe(t *testing.T) {
 	n, v, _ := derived(t, 1)
 	a1, c1 := n.A.Add(hello), n.C.Add(hello)
