@@ -287,6 +287,10 @@ func (v Chain) StillSafe() uint64 { return v.c.stillSafe() }
 // WantsGoal reports whether the chain waits for a [SafeGoal].
 func (v Chain) WantsGoal() bool { return v.c.Behind && v.c.Derivation.Goal == unknownGoal }
 
+// MayBeRevived reports whether the block at a height is not live only by a backup's word, which a [SafeGoal] may
+// overturn. The lost log may have judged it afresh.
+func (v Chain) MayBeRevived(number uint64) bool { return v.WantsGoal() && number > v.c.live() }
+
 // BelowGoal reports whether a restored derived chain has yet to be as final as it may have been.
 func (v Chain) BelowGoal() bool { return v.c.belowGoal() }
 

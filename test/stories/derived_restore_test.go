@@ -36,6 +36,31 @@ func TestDerived_WhatWasJudgedAfreshAndFinalizedSinceABackupStandsAfterARestore(
 	v.neverShowsLess(again, b1, c1)
 }
 
+// The backup holds B1 invalid. Until B's nodes say how far it is safe, nobody knows that it has stood since.
+func TestDerived_ADeclaredLinkToABackupsInvalidBlockWaitsForItsChainsSafeHead(t *testing.T) {
+	n, v := alone(t, func(v *node) { v.follows(v.B).Derived = true })
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	v.shows("cross-unsafe", n.A.Move(a1.Parent.Child(hello)))
+	v.shows("invalid", b1)
+	restore := v.backUp()
+
+	n.B.MakeSafe(nil)
+	restore()
+	v.confirm()
+	v.endpoints[n.B].Hold(chaintest.Receipts) // With B2's logs, C1 would be judged by its message alone.
+	b2 := n.B.Add(hello)
+	c1 := n.C.Add(consume(b2.Message(0)))
+	v.shows("invalid", b2)
+	v.shows("needs source B2", c1)
+	v.declares(c1, b2)
+	v.keeps("needs source B2", c1)
+
+	v.endpoints[n.B].Heal()
+	n.B.MakeSafe(b1)
+	v.shows("cross-unsafe", c1)
+}
+
 // The lost log finalized A1 and its consumer. Only A's nodes knew that A1 was posted, and they are gone.
 func TestDerived_RetiringADeadChainAfterARestoreUndoesNoConsumer(t *testing.T) {
 	for name, hasA1 := range map[string]bool{"the backup has the source": true, "the backup lacks it": false} {

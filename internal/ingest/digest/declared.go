@@ -169,6 +169,9 @@ func (m *matching) had(c safety.Chain, fallen api.Block, scan *fallenScan) bool 
 // refuteDeclared needs the same proof as the refutation of a late consumer's message. No log is read for it, so none is read again.
 func (m *matching) refuteDeclared(state *safety.State, link safety.Link) *safety.Refutation {
 	source, c := int(link.Chain), state.Chain(int(link.Chain))
+	if c.MayBeRevived(link.Block.Number) {
+		return nil
+	}
 	refutation := &safety.Refutation{
 		Chain: uint32(m.chain), Block: m.header.Block(), Reason: api.ReasonInvalidBlock, Source: c.ID(), Lost: link.Block,
 		Messages: uint64(m.messages), Parent: m.header.Parent, Declared: true,
