@@ -19,6 +19,9 @@ const (
 	minAgentWait = 100 * time.Millisecond
 	// All chains publish at once, so the more there are, the later the last of their agents is heard.
 	agentWaitPerChain, maxAgentWait = 5 * time.Millisecond, 600 * time.Millisecond
+	// If many agents are late at once, the link is probably full, and the nodes' replies are five times as long.
+	// So the nodes are asked beside only maxBesideAgents of them. Any other gets up to crowdedAgentWait more.
+	maxBesideAgents, crowdedAgentWait = 2, 2 * time.Second
 	// agentGrace is how much longer a late agent gets, once the nodes have failed.
 	agentGrace = 500 * time.Millisecond
 	// An agent that has failed maxAgentMisses blocks in a row, which the nodes served, is not asked for avoidAgent.
@@ -28,6 +31,23 @@ const (
 
 func (l *Limits) agentWait() time.Duration {
 	return min(max(minAgentWait, time.Duration(l.chains.Load())*agentWaitPerChain), maxAgentWait)
+}
+
+// awaitTurnBesideAgent waits until the nodes may be asked for a block whose agent is late or has failed.
+func (l *Limits) awaitTurnBesideAgent(ctx context.Context, agentFailed <-chan struct{}) (end func()) {
+	select {
+	case <-agentFailed: // It needs no turn, and so takes none that is free.
+		return func() {}
+	default:
+	}
+	select {
+	case l.besideAgents <- struct{}{}:
+		return func() { <-l.besideAgents }
+	case <-agentFailed:
+	case <-time.After(crowdedAgentWait):
+	case <-ctx.Done():
+	}
+	return func() {}
 }
 
 // agentConduct is how a chain's agent has served receipts.
@@ -59,11 +79,18 @@ func (c AgentFirst) Logs(ctx context.Context, header Header) (*Logs, error) {
 	racing, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	var agentErr, nodesErr error
+	agentFailed := make(chan struct{})
 	alone := c.agentConduct.receiptsTime.patience(c.limits.agentWait())
 	logs, err := hedge.First(racing, 2, alone, func(ctx context.Context, k int, wait func(time.Duration)) (logs *Logs, _ error) {
 		if k == 0 {
-			logs, agentErr = c.logsFrom(ctx, agent, header, alone, wait)
+			if logs, agentErr = c.logsFrom(ctx, agent, header, alone, wait); agentErr != nil {
+				close(agentFailed)
+			}
 			return logs, agentErr
+		}
+		defer c.limits.awaitTurnBesideAgent(ctx, agentFailed)()
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
 		}
 		if logs, nodesErr = c.Chain.Logs(ctx, header); nodesErr != nil {
 			time.AfterFunc(agentGrace, giveUp)

@@ -9,6 +9,8 @@ import (
 	"reflect"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/meridian-network/belay/internal/agentlink"
 	"github.com/meridian-network/belay/internal/config"
@@ -87,6 +89,28 @@ func TestAnAgentGetsLongerOnlyWhileManyChainsAreRead(t *testing.T) {
 	if wait := limits.agentWait(); wait != minAgentWait {
 		t.Errorf("with 12 chains it gets %v", wait)
 	}
+}
+
+func TestTheNodesAreAskedBesideOnlyAFewLateAgentsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits, failed := NewLimits(config.Tuning{}, config.Limits{}.NodeBytes()), make(chan struct{})
+		close(failed)
+		var ends []func()
+		waits := func(who string, want time.Duration, agentFailed <-chan struct{}) {
+			began := time.Now()
+			ends = append(ends, limits.awaitTurnBesideAgent(t.Context(), agentFailed))
+			if got := time.Since(began); got != want {
+				t.Errorf("the block of %s waited %v, and not %v", who, got, want)
+			}
+		}
+		for range maxBesideAgents {
+			waits("a late agent", 0, nil)
+			waits("one that has failed", 0, failed)
+		}
+		waits("one late agent too many", crowdedAgentWait, nil)
+		ends[0]()
+		waits("a late agent, once another's has come,", 0, nil)
+	})
 }
 
 func TestTheNodesStandInForABadAgent(t *testing.T) {

@@ -31,6 +31,8 @@ type Limits struct {
 	clientReads, clientReadBytes int
 	// flows counts the large replies that are arriving, and so share the validator's link.
 	flows atomic.Int64
+	// besideAgents has a token for each block that the nodes are asked for while its agent may yet serve it.
+	besideAgents chan struct{}
 	// chains counts those that are being read.
 	chains atomic.Int64
 	// spooledBytes is what all spools together take of the disk.
@@ -53,6 +55,7 @@ func (c *Chain) keyOf(block common.Hash) blockKey { return blockKey{c.Nodes().Co
 // NewLimits returns the limits that a configuration asks for.
 func NewLimits(t config.Tuning, replyBytes int64) *Limits {
 	return &Limits{
+		besideAgents:    make(chan struct{}, maxBesideAgents),
 		lists:           newHashLists(),
 		receipts:        lru.NewCache[receiptKey, Receipt](cachedReceipts),
 		freeDisk:        freeBytesBeside,
