@@ -42,6 +42,26 @@ func (r *race) rounds(count int) (worst time.Duration) {
 	return worst
 }
 
+// roundsOnTime is rounds, but no round waits for the one before it.
+func (r *race) roundsOnTime(count int) (worst time.Duration) {
+	published := map[uint64]time.Time{}
+	for range count {
+		for chain := range r.chains {
+			r.publish(chain, 1)
+		}
+		published[r.state.Chain(0).Top()] = r.now
+		for range 2 * time.Second / beat {
+			r.step()
+			for chain := range r.chains {
+				if at, waits := published[r.state.Chain(chain).Matched()+1]; waits {
+					worst = max(worst, r.now.Sub(at))
+				}
+			}
+		}
+	}
+	return worst
+}
+
 func (r *race) digested() bool {
 	for chain := range r.chains {
 		if c := r.state.Chain(chain); c.Matched() < c.Top() {
@@ -120,10 +140,15 @@ func TestOneLateBlockAmongManyCostsNoValidatorItsShare(t *testing.T) {
 
 func TestASlowValidatorTakesItsShareBackWhenTheOthersCannotCarryIt(t *testing.T) {
 	r := newRace(t, 3, 120)
-	r.blockLogs, r.takes[1] = largeLogs, 5*time.Second
+	r.blockLogs = largeLogs
+	r.hangs = func(t *task) bool { // Half of one validator's fetches take 5 s.
+		picked := slices.Contains(r.validators[1].queues[t.chain].tasks, t) && t.chain%2 == 0
+		return picked && r.now.Sub(t.began) < 5*time.Second
+	}
 	r.rounds(1)
 	r.wantSlow("after it was overtaken", 1)
 	r.rounds(2)
+	r.hangs = nil
 	r.wantSlow("while the others keep up", 1)
 
 	r.takes = slices.Repeat([]time.Duration{6 * beat}, 3)
@@ -134,6 +159,22 @@ func TestASlowValidatorTakesItsShareBackWhenTheOthersCannotCarryIt(t *testing.T)
 		r.step()
 	}
 	r.wantSlow("once the others are overloaded")
+}
+
+func TestAVerySlowValidatorDelaysABacklogNoMoreThanADeadOne(t *testing.T) {
+	catchUp := func(takes ...time.Duration) time.Duration {
+		r := newRace(t, len(takes), 60)
+		r.blockLogs, r.takes = largeLogs, takes
+		r.rounds(3)
+		for chain := range r.chains {
+			r.publish(chain, 3)
+		}
+		return r.roundsOnTime(8)
+	}
+	dead, slow := catchUp(6*beat, 6*beat), catchUp(6*beat, 5*time.Second, 6*beat)
+	if slow > dead+time.Second {
+		t.Errorf("a block waited %v beside a slow validator, and %v without it", slow, dead)
+	}
 }
 
 func TestAValidatorRecoversThoughTheOthersHashAheadAndOneOfItsShadowsIsLate(t *testing.T) {
