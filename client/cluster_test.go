@@ -33,6 +33,8 @@ type validator struct {
 
 	mu      sync.Mutex
 	batches []int
+	// holdsNone stands for a validator that has no memory left for held checks.
+	holdsNone atomic.Bool
 }
 
 func (v *validator) pause(t testing.TB) (resume func()) {
@@ -66,6 +68,9 @@ func (v *validator) Check(ctx context.Context, b *check.Batch) {
 			b.Answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonNoQuorum}
 		} else if v.unsureOfOdd.Load() && q.Claims[0].LogIndex%2 == 1 {
 			b.Answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonNotIndexed}
+		}
+		if v.holdsNone.Load() {
+			b.Events[i] = nil
 		}
 		if b.Events[i] != nil {
 			v.events.Store(b.Events[i], nil)

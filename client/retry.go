@@ -10,7 +10,7 @@ const (
 	maxRetries, retriesPerSecond = 1 << 14, 2000
 	// reservedRetries are kept for checks on their first pass over the validators.
 	reservedRetries = 2 * maxBatchChecks
-	// retryReward is what a retry earns if it is the first to get a sure reply. It is more than the retry cost, so
+	// retryReward is what a retry earns if it is the first to be answered or held. It is more than the retry cost, so
 	// the checks that waited through a fault are sent at a rate that doubles with each round trip.
 	retryReward = 2
 

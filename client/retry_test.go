@@ -14,11 +14,32 @@ import (
 
 var carriers = map[string]client.Options{"stream": {}, "JSON": {JSON: true}}
 
+// mostAttempts is what the retry budget allows for so many checks, since some time.
+func mostAttempts(checks int64, began time.Time) int64 {
+	// These are the documented figures. Batches that are under way together may overdraw a little.
+	const saved, perSecond, overdraft = 16_384, 2000, 2048
+	// A slow machine adds hedges, which have an allowance of their own.
+	hedges := 32*256 + checks/2
+	return 2*checks + saved + overdraft + hedges + int64(perSecond*time.Since(began).Seconds())
+}
+
+func TestChecksThatNoValidatorCanHoldAreNotMultiplied(t *testing.T) {
+	const checks = 10_000
+	cluster, began := startCluster(t, 1), time.Now()
+	cluster.validators[0].holdsNone.Store(true)
+	var attempts atomic.Int64
+	belay, check := cluster.connect(t, client.Options{Observe: func(client.Attempt) { attempts.Add(1) }}), waitingFor(200)
+	check.WaitMS = 2000
+	_, _ = belay.CheckAll(t.Context(), slices.Repeat([]api.Check{check}, checks))
+	if made, most := attempts.Load(), mostAttempts(checks, began); made == 0 || made > most {
+		t.Errorf("%d attempts were made, and %d are allowed", made, most)
+	}
+}
+
 func TestAnOutageDoesNotMultiplyChecksAndLosesNone(t *testing.T) {
 	for name, options := range carriers {
 		t.Run(name, func(t *testing.T) {
-			// These are the documented figures. Batches that are under way together may overdraw a little.
-			const checks, saved, perSecond, overdraft = 10_000, 16_384, 2000, 2048
+			const checks = 10_000
 			cluster, began := startCluster(t, 3), time.Now()
 			for _, v := range cluster.validators {
 				v.cutOff.Store(true)
@@ -28,9 +49,7 @@ func TestAnOutageDoesNotMultiplyChecksAndLosesNone(t *testing.T) {
 			belay, brief, patient := cluster.connect(t, options), checkOf(0), waitingFor(85)
 			brief.WaitMS = 500
 			_, _ = belay.CheckAll(t.Context(), slices.Repeat([]api.Check{brief}, checks))
-			// A slow machine adds hedges, which have an allowance of their own.
-			const hedges = 32*256 + checks/2
-			most := 2*checks + saved + overdraft + hedges + int64(perSecond*time.Since(began).Seconds())
+			most := mostAttempts(checks, began)
 			if t.Log(attempts.Load(), "attempts"); attempts.Load() > most {
 				t.Errorf("want %d at most", most)
 			}

@@ -90,7 +90,9 @@ func (s *stream) deliver(reports []report) {
 	for i := range reports {
 		r := &reports[i]
 		c.observe(s.to, r.call, r.sent, received, r.outcome)
-		if r.endedPass && r.call.repeated.Load() {
+		// A validator with no room to hold a check says retry at once. To reward that would let such checks repeat without limit.
+		notHeld := r.released && r.answer.Verdict == api.Retry
+		if r.endedPass && r.call.repeated.Load() && !notHeld {
 			won++
 		}
 		if r.released {

@@ -57,6 +57,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 ## Checks, clients and floods
 
 - [The target on one machine](target.md): why it collapsed, what each change gave, and what is left.
+- [The target on separate machines](target-on-machines.md): the loops that made a slow cluster slower, six validators, and the promises at that load.
 - [Deciding a check](deciding-checks.md): one decision, a table of blocks, waiting by block, and overload.
 - [The front door, and its client](front-door.md): reading checks quickly, bounding them, and hedging.
 - [The check stream](check-stream.md), and [the clients' retry budget](retry-budget.md).

@@ -117,7 +117,7 @@ In the run with no AVX-512, the chains and agents took 8.2 of their 9 cores, and
 At 100 s of the last run, the validators' CPU went on deciding 34% (over a third of it old messages, each a system call and three tables), verifying 17%, polls 12%, Go's scheduler 7%, reading checks 5% and matching 5%.
 
 **Next.** A deep rollback makes 590 blocks again within 3 s, which is the worst load for the validators and the simulator alike. Old messages should be found in batches, with no system call each.
-The question for separate machines is whether three validators keep up once the simulator has cores to spare, and whether six do better. That has not been run.
+The question for separate machines is whether three validators keep up once the simulator has cores to spare, and whether six do better. [It has its own entry](target-on-machines.md).
 
 ### Peak, after those changes
 
