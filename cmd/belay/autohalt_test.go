@@ -4,10 +4,12 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/test/eventually"
 )
 
 func tripwired(t *testing.T, n network, voters int) *cluster {
@@ -23,7 +25,13 @@ func (c *cluster) startDoomedAt(name string, notice int) (awaitDeath func()) {
 	c.edit(name, func(*config.Config) {})
 	p := launchWith(c.t, []string{fmt.Sprint("BELAY_CRASH_AT=mid-cascade:", notice)}, c.at(name, "serve")...)
 	c.t.Cleanup(func() { _ = p.Process.Kill() })
-	return func() { p.wait() }
+	return func() {
+		eventually.Succeeds(c.t, func() error {
+			said := p.said.String()
+			return expect(strings.Contains(said, "crash point reached"), "%s has not died:\n%s", name, said)
+		})
+		p.wait()
+	}
 }
 
 // cascade rolls back one block of chain a, from which so many of chain b's consumed.
@@ -37,7 +45,7 @@ func (n network) cascade(c *cluster, consumers int) {
 		head := s.Chains[1].Heads.CrossUnsafe
 		return head != nil && head.Hash == top.Hash
 	})
-	n.a.rewind(0)
+	n.a.Move(source.Parent.Child()) // With no rival it would be only a doubt, if the machine stalled just now.
 }
 
 func TestAnAutomaticHaltIsMadeOnceThoughAValidatorDies(t *testing.T) {

@@ -109,7 +109,7 @@ func TestAnOperatorFollowsACascadeOnOneValidator(t *testing.T) {
 	outcome{0, "Halt " + halt.String() + " is lifted"}.of(t, with("resume", halt.String(), "--reason", "over", "--by", "bob")...)
 	outcome{0, `by bob: "over"`}.eventuallyOf(t, with("halts")...)
 
-	n.a.rewind(0)
+	n.a.Move(n.a.genesis.Child())
 	outcome{0, "Notice 1: rollback at chain 901 block 1:"}.eventuallyOf(t, with("notices")...)
 	outcome{exitInvalid, "invalid: rolled-back"}.eventuallyOf(t, byTransaction...)
 	outcome{exitInvalid, "it depends on chain 901 block 1:"}.eventuallyOf(t, with("why", "902", consumer.Hash.Hex())...)
