@@ -34,6 +34,7 @@ func TestSimulation(t *testing.T) {
 	}
 
 	t.Run("clusters keep every promise, but for the listed bugs", func(t *testing.T) {
+		t.Parallel()
 		report := string(run(t, "-seeds", "200", "-cores", cores))
 		t.Log("\n" + report)
 		// About one seed in a hundred meets a listed bug. Without a bound, a new bug could hide under an old one's name.
@@ -66,6 +67,7 @@ func TestSimulation(t *testing.T) {
 	})
 
 	t.Run("so do those whose chains and agents say that blocks are unsent", func(t *testing.T) {
+		t.Parallel()
 		report := string(run(t, "-seed", fmt.Sprint(firstWordSeed), "-seeds", "60", "-cores", cores))
 		t.Log("\n" + report)
 		if !regexp.MustCompile(` (5[4-9]|60) clean,`).MatchString(report) {
@@ -78,6 +80,7 @@ func TestSimulation(t *testing.T) {
 	})
 
 	t.Run("so do those whose log index has files, which are damaged and lack room", func(t *testing.T) {
+		t.Parallel()
 		report := string(run(t, "-seed", fmt.Sprint(firstIndexSeed), "-seeds", "20", "-cores", cores))
 		t.Log("\n" + report)
 		wantOften(t, report, []string{
@@ -87,23 +90,29 @@ func TestSimulation(t *testing.T) {
 	})
 
 	t.Run("so do those with derived chains", func(t *testing.T) {
+		t.Parallel()
 		report := string(run(t, "-seed", fmt.Sprint(firstDerivedSeed), "-seeds", "20", "-cores", cores))
 		t.Log("\n" + report)
 		wantOften(t, report, []string{"path: a rival un-posts a block", "path: a safe block is judged afresh"})
 	})
 
 	t.Run("so do those whose routes are given levels, and halted", func(t *testing.T) {
+		t.Parallel()
 		report := string(run(t, "-seed", fmt.Sprint(firstRouteSeed), "-seeds", "16", "-cores", cores))
 		t.Log("\n" + report)
 		wantOften(t, report, []string{"path: a route's level is acknowledged", "answer: retry, halted"})
 	})
 
 	t.Run("a seed gives the same trace twice", func(t *testing.T) {
+		t.Parallel()
 		for _, seed := range []int{0, 1, 2, 3, 4, 5, 6, 7, firstIndexSeed} {
-			first, second := run(t, "-v", "-seed", fmt.Sprint(seed)), run(t, "-v", "-seed", fmt.Sprint(seed))
-			if !bytes.Equal(first, second) || !strings.Contains(string(first), "the end, after") {
-				t.Errorf("seed %d gave two traces", seed)
-			}
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				first, second := run(t, "-v", "-seed", fmt.Sprint(seed)), run(t, "-v", "-seed", fmt.Sprint(seed))
+				if !bytes.Equal(first, second) || !strings.Contains(string(first), "the end, after") {
+					t.Errorf("seed %d gave two traces", seed)
+				}
+			})
 		}
 	})
 }
