@@ -123,6 +123,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [What the core's model and the mutants did not see](bugs/e-the-cores-model-and-mutants.md): doubts, lapses, and three planted defects that no test noticed.
 - [Fake chains](fake-chains.md): which tests share one, and why the others do not.
 - [Quicker tests](quicker-tests.md): what runs side by side, and what cannot.
+- [Steadier tests](steadier-tests.md): why `make test` has stages, and what a thousand repeats found.
 - [Moving code](moves.md): taking `validator` apart, with the same simulated traces before and after; and the side files.
 
 ## Attempts to break it

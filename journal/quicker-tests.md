@@ -5,7 +5,7 @@ At de916af3 `make test` took 30 minutes on 32 cores, with its stages one after a
 ## What was kept
 
 - The core and the log's protocol start no goroutine, so they run without the race detector.
-- Packages, light stories, lint, the short audit and the models run side by side.
+- Packages, light stories, lint, the short audit and the models run side by side. They were later [put in stages](steadier-tests.md).
 - Each story has a process of its own. In one process the heavy ones ran in a row.
 - The heavy stories then have the machine to themselves, six at a time.
 - The timed tests still run last, one kind at a time.

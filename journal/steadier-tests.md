@@ -1,0 +1,60 @@
+# Steadier tests
+
+## The problem
+
+A run of `make test` failed in two tests that had just passed on the same machine. The run that passed had taken most packages' results from Go's cache, so it had been the lighter one.
+
+| Test | Cause | Cure |
+|---|---|---|
+| `TestRestore_AClusterThatWasTakenOverIsNoRivalThoughItWroteLast` | A bug in Belay: the log's copy had a tail before it had a whole log. | [The whole log goes first.](log-copy.md#the-first-whole-log-goes-before-the-first-tail) |
+| `TestAnOperatorFindsADeadChainAndAbandonsIt` | Its healthy nodes went unheard for over a second, so Belay rightly refused the abandon. Up to 32 tests of its package were each starting commands in a loop, beside 17 stories, the simulation and other packages. | The stages below. The test also repeats its command after that one refusal. |
+
+## Stages
+
+[Running everything side by side](quicker-tests.md) had saved ten minutes, and left no core free. Now the compilers, lint, the core, the simulation and the model run first.
+Meridian's whole runs do not meet the stories or the commands' tests. Each of Meridian's nodes has a session of its own, and Linux's autogroups share a full machine by session, so those nodes would win.
+A package runs 7 tests at once on 32 cores, and not 32.
+
+This is one run at b082eee8, on 32 virtual cores, with Go's build cache empty. A simulation ran beside it at the lowest priority, and is not counted in the cores, which were sampled every 14 s.
+
+| Stage | Minutes | Most cores busy |
+|---|---|---|
+| Computing | 7.4 | 32 |
+| Packages, whole runs and the audit | 4.5 | 26 |
+| Light stories, commands and `test/e2e` | 7.1 | 25 |
+| Heavy stories | 3.2 | 25 |
+
+For four minutes of the first stage only `TestSimulation` ran, with one group of seeds after another. Its groups now run side by side. That gain was not timed.
+
+## Repeats
+
+Most of these ran under the race detector, on six cores of a crowded machine. "New" means added or changed since 7cdb8adc.
+
+| Tests | Runs | Failures |
+|---|---|---|
+| Light stories in the files that use an archive, once each | 73 | 2 |
+| New light stories, six times each | 312 | 1 |
+| Five timed stories, four times each | 20 | 1 |
+| `cmd/belay`: all once, and the new ones again | 157 | 1 |
+| `test/e2e`: the same | 30 | 0 |
+| Meridian's new whole run | 4 | 0 |
+| New tests of `logindex` and `rpc` | 368 | 0 |
+| The agent's `filter`, `seal` and `obey`, as whole packages | 100, 50 and 6 | 0 |
+
+Two more runs failed before their tests began, and are not counted: one had a stale build of the TypeScript client, and one lost Go's build cache.
+
+Each of the five failures came while several threads waited for each core. So did the last three below, which were seen in other runs.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestTransfer_AForgeryInALargeBlockIsNamedAfterItsNodeDropsIt` | Its node encodes 2,101 logs for each request, even one that has timed out, and never caught up. | It is `heavy`. |
+| `TestArchive_NoFalseNoticeWhileTheArchiveIsDown`, `TestArchive_AValidatorThatIsStillCopyingIsNotMadeAVoter` | They got one core or less, and had not read their history in 60 s. | None |
+| `TestAnOperatorManagesKeysOverHTTPS` | A command's connection timed out. | None |
+| `TestDigest_ASlowStoreDelaysNoForgeryBeyondItsQueue` | Its block needs 16,000 pages. The notice took 13.5 s on shared cores, and 4.5 s with six nearly free. It is timed, and runs alone. | None |
+| `TestAnAutomaticHaltIsMadeOnceThoughAValidatorDies` | It waited for ever for a notice. Its rollback was a bare low head, which is only a doubt after a stall. It left no log, so that cause is likely, and not proved. | Its rollback has a rival, as do two others'. The wait is bounded, and shows the log. |
+| `TestChangesOfMembersAndARollingRestartKeepEveryPromise` | At a load average of 390 the simulator ran 454 ms late, and the nodes were unreachable for 40 s. It passed three repeats. | None |
+| `TestSlowCPULeavesANodeTheRestOfItsTime` | At idle priority, its spinning process got no processor time in 2 s. | None |
+
+Reading found one more risk. All clusters in `cmd/belay`'s tests shared one address and fixed ports, though their tests had begun to run in parallel. Each now has its own address.
+
+No limit was widened. [What a stall can still fail](bugs/e-tests-that-failed-now-and-then.md#what-a-stall-can-still-fail) stands.
