@@ -138,6 +138,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Breaking the holders](breaking-the-holders.md).
 - [Trying to break the storage and the upgrade](testing-storage-and-upgrades.md): four losses of logs, and what held.
 - [A second round of attacks](second-attacks.md): what a model that had not written the defences got past them, and what still does.
+- [Trying to break the last changes](breaking-the-last-changes.md): three wrong answers about abandoned derived chains, and a slow validator that held up the rest.
 - [Hunting with chaos](hunting-with-chaos.md): three times the faults, power loss, and a slow disk.
 - [New seeds, after the doubts](seeds-after-the-doubts.md): what the simulation found, and three questions about the gate.
 - [Software that we did not write](real-software.md): what go-ethereum and viem turned up.

@@ -22,7 +22,7 @@ In 430 seeds with derived chains, no narrowed rule was broken. Two seeds broke a
 - **1000000700118** is a wrong answer. A chain that was abandoned by force replaced a safe block, which kept its level. That has since been cured.
 - **1000000700319** gave cross-safe 1.4 s after a rival, while the source's only node was frozen. The contract allows that, so the judge is probably wrong. It is not mended.
 
-No planted defect has shown that the four narrower rules can fire, and nobody else has read them.
+No planted defect has shown that the four narrower rules can fire. A second model read them, and found that each only allows less than before.
 
 ## Looser than the contract, and left so
 
