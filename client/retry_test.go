@@ -24,15 +24,22 @@ func mostAttempts(checks int64, began time.Time) int64 {
 }
 
 func TestChecksThatNoValidatorCanHoldAreNotMultiplied(t *testing.T) {
-	const checks = 10_000
-	cluster, began := startCluster(t, 1), time.Now()
-	cluster.validators[0].holdsNone.Store(true)
-	var attempts atomic.Int64
-	belay, check := cluster.connect(t, client.Options{Observe: func(client.Attempt) { attempts.Add(1) }}), waitingFor(200)
-	check.WaitMS = 2000
-	_, _ = belay.CheckAll(t.Context(), slices.Repeat([]api.Check{check}, checks))
-	if made, most := attempts.Load(), mostAttempts(checks, began); made == 0 || made > most {
-		t.Errorf("%d attempts were made, and %d are allowed", made, most)
+	// In JSON, each pass asks once, and then asks to be held.
+	perPass := map[string]int64{"stream": 1, "JSON": 2}
+	for name, options := range carriers {
+		t.Run(name, func(t *testing.T) {
+			const checks = 10_000
+			cluster, began := startCluster(t, 1), time.Now()
+			cluster.validators[0].holdsNone.Store(true)
+			var attempts atomic.Int64
+			options.Observe = func(client.Attempt) { attempts.Add(1) }
+			belay, check := cluster.connect(t, options), waitingFor(200)
+			check.WaitMS = 2000
+			_, _ = belay.CheckAll(t.Context(), slices.Repeat([]api.Check{check}, checks))
+			if made, most := attempts.Load(), perPass[name]*mostAttempts(checks, began); made == 0 || made > most {
+				t.Errorf("%d attempts were made, and %d are allowed", made, most)
+			}
+		})
 	}
 }
 

@@ -42,6 +42,11 @@ To wait for 3 s of overload cured the steady rows, but not the burst. With 12 ch
 
 Any public call could give a name, and listing the names searched the configuration once for each chain. That search took 25 ms with 1,000 chains, on a busy machine, and `belay_gate` may work for only a few. It now uses a set. No test times it.
 
+### The client's retries grew without limit in JSON
+
+A later change stopped the stream from rewarding a retry that no validator could hold. JSON still did so, and 10,000 checks made 124,000 attempts in 2 s.
+Now they make 61,000, which is two for each pass: one to ask, and one to be held. Recovery from an outage was not timed again.
+
 ## What held
 
 | Change | How it was tried |

@@ -71,6 +71,8 @@ These were read before they were merged, and stand.
 - **`hasShownRivalSince`** takes an invalid rival for a new block. Only "blocks that a notice rolled back" return as a mere doubt.
 - **`resetDerivation`** no longer has a chain's only node lie. The promises hold "as long as fewer than `agree` lie".
 
+The second model also read two later changes, which stand. Three tests of the commands give their rollbacks a rival, as after a stall a low head is only a doubt. `TestSimulation` runs its groups side by side, with the same seeds and assertions.
+
 ## What was not read
 
 - Tests that are new since de916af3, but for their changes after 252b0497. The replacements in the list were mostly taken by name.
