@@ -62,7 +62,7 @@ func (w *world) mayHaveReturned(b *block) bool {
 		return true
 	}
 	for i := len(w.moments) - 1; i >= 0 && b.everPosted; i-- {
-		if w.settledBy(w.moments[i].settlement, reading{})[b.chain.index].holds(b) {
+		if w.settledBy(w.moments[i].settlement, reading{at: w.moments[i].at})[b.chain.index].holds(b) {
 			return true
 		} else if w.moments[i].at < b.undoneFrom {
 			break
