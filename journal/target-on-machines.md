@@ -44,7 +44,7 @@ In the last, the host withheld 6 to 12% of the validators' CPU, and one chain ma
 
 `bin/strict check` broke no rule on any of the three records of `target-faults`, which had 19 to 24 million valid answers each.
 
-On one machine of 32 cores with no AVX-512, cures 1 to 5 and the lookups took the whole run's check p99 from 113,512 ms to 875, and what was consumed from 87% to 91.5%. See [the last timings](last-timings.md).
+On one machine of 32 cores with no AVX-512, cures 1 to 5 and the lookups took the whole run's check p99 from 113,512 ms to 875, and what was consumed from 87% to 91.5%.
 
 ## What made a slow cluster slower
 
