@@ -26,7 +26,7 @@ So the check should be repeated with half as many cores given.
 
 ## In turn with de916af3
 
-These are the runs behind [the manual's figures](../docs/performance.md#one-machine). The host withheld at most 6 core-seconds from any. de916af3 had JSON checks and no agents. All were valid, with one notice for each rollback.
+The manual had these figures until [the last timings](last-timings.md). The host withheld at most 6 core-seconds from any. de916af3 had JSON checks and no agents. All were valid, with one notice for each rollback.
 
 | Each run | `real-peak`, de916af3 | e2c920c9 | `cascades-leader`, de916af3 | e2c920c9 |
 |---|---|---|---|---|

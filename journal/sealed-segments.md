@@ -48,7 +48,7 @@ Peers give pages, not verdicts. So the rule for comparing stays in one place, a 
 
 ## What it gained
 
-[Performance](../docs/performance.md#history) has the figures for old messages at peak. `far-apart.yaml` was cut to 40 s and 4 hours of history, with rollbacks at 12 and 25 s, and the leader's disk emptied at 24 s.
+[The last timings](last-timings.md#figures-that-these-replace) have the figures for old messages at peak. `far-apart.yaml` was cut to 40 s and 4 hours of history, with rollbacks at 12 and 25 s, and the leader's disk emptied at 24 s.
 Each column is one run, on 16 cores of a quiet AMD EPYC. Both were valid, with no violation.
 
 | | Before (`021cff58`) | After |
