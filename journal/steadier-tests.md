@@ -23,8 +23,9 @@ This is one run at b082eee8, on 32 virtual cores, with Go's build cache empty. A
 | Packages, whole runs and the audit | 4.5 | 26 |
 | Light stories, commands and `test/e2e` | 7.1 | 25 |
 | Heavy stories | 3.2 | 25 |
+| Timed tests | 12.6 | not sampled |
 
-For four minutes of the first stage only `TestSimulation` ran, with one group of seeds after another. Its groups now run side by side. That gain was not timed.
+That is 35 minutes. Only a dead link in the journal failed. For four minutes of the first stage only `TestSimulation` ran, with one group of seeds after another. Its groups now run side by side. That gain was not timed.
 
 ## Repeats
 
@@ -39,6 +40,7 @@ Most of these ran under the race detector, on six cores of a crowded machine. "N
 | `test/e2e`: the same | 30 | 0 |
 | Meridian's new whole run | 4 | 0 |
 | New tests of `logindex` and `rpc` | 368 | 0 |
+| Six stories and one test of the client that were added last | 53 | 0 |
 | The agent's `filter`, `seal` and `obey`, as whole packages | 100, 50 and 6 | 0 |
 
 Two more runs failed before their tests began, and are not counted: one had a stale build of the TypeScript client, and one lost Go's build cache.
