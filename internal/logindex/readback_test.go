@@ -149,6 +149,9 @@ func TestTheLastCopyDoesNotMakeRoomOnceTheBucketIsDeleted(t *testing.T) {
 	}
 	n := startOnDisk(t, dir, Options{BudgetBytes: 2 * fullSegmentBytes, Unserved: chainAIsDead}, s3, last)
 	eventually.Holds(t, "the listing fails", func() bool { return n.chain(chainA).shelf.status.Load().err != nil })
+	if n.index.archived(segmentID{chainA, 0}) {
+		t.Error("the segment still counts as archived")
+	}
 	n.fillWithB(t)
 	expectOnDisk(t, n.index, true, last)
 }
