@@ -200,7 +200,9 @@ guard 'Doubt: a sibling of the block to rebuild on is proof' verdict/doubt.go 'i
 guard 'Doubt: a chain is sent back from such a sibling' verdict/astray.go ' && !l.agreed.mayBeObeying(shown.Head(), rival)' '' internal/verdict .
 guard 'Doubt: an old branch is proof' verdict/doubt.go 'agreed.dropped(r.Tip) || ' '' internal/verdict .
 guard 'Doubt: an announced branch is proof' verdict/doubt.go 'return r.Has(a.First) &&' 'return false &&' internal/verdict .
-guard 'Doubt: either is proof as a low head' verdict/low_head.go ' && !r.onlyCastsDoubt(agreed)' '' internal/verdict .
+guard 'Doubt: either is proof as a low head' verdict/low_head.go \
+	$'low.since = later(low.since, r.doubted)\n\t\tif low.rewound && r.hasLasted(low, agreed) && !r.onlyCastsDoubt(agreed)' \
+	'if low.rewound && r.hasLasted(low, agreed)' internal/verdict .
 guard 'Doubt: a low head after a break is proof' verdict/low_head.go 'if low.rewound && ' 'if ' internal/verdict .
 guard 'Agent: a sent block falls at once' verdict/agent.go ' || !word.Unsent(b.Number, c.TimeOf(b))' '' internal/verdict .
 guard 'Agent: its word may be older than the drop' verdict/agent.go 'later(since, now.Add(-MaxLag))' 'now.Add(-MaxLag)' internal/verdict .
