@@ -3,6 +3,51 @@
 A model that wrote none of Belay's code listed the promises afresh, and held recorded runs to them with [the strict check](../meridian/strict/README.md).
 It added P88 to P93 to [the list](../docs/promises-checked.md), and runs and rules for P79 to P90. It widened no rule.
 
+**At 492c4c01 it found no wrong answer and no lost data. Thirteen of 108 runs broke promises of time.**
+
+## The whole check
+
+`make promises` began at the seed 730275400, with de916af3 as the former release. It took 24 minutes on 22 cores, with simulated seeds beside it at a low priority.
+The strict rules held 32 million answers against the chains' own record.
+
+| Outcome | Promises |
+|---|---|
+| Held: 77 | P1 to P3, P5 to P8, P11 to P19, P22, P24 to P34, P36, P37, P39 to P44, P46, P47, P49 to P52, P54 to P69, P71, P72, P74 to P90 |
+| Broken by Belay | P4 and P48; P20, P21 and P23; P10; P45. P70 and P73 count the same runs whole. |
+| Broken on crowded cores, and held in a replay | P9, P35 and P38, which share one rule; P53 |
+| Not examined | P91 to P93, and [some clauses of others](../meridian/strict/README.md#what-it-does-not-examine) |
+
+A replay has the same seed, and was made once. The first three below shared the 22 cores only with each other.
+
+| Run | Broke | Cause | Its replay |
+|---|---|---|---|
+| `disks-retired-chain` | P38: 27.5 s to read 4,000 blocks | Starved cores, as in E5. The scene itself made no block for 7.8 s. | Held |
+| `isolation` | P53: sequencers' p99 was 51 and 52 ms in two floods | Probably the full cores: it was 25 ms even outside the floods. | Held |
+| `five` | P45, once | Belay's. A forged log got retry 5 ms before its chain's nodes counted as frozen. That is the price of never saying invalid just after. It is in E5, with no marked test. | Held |
+| `peak-all-faults`, on the stream | P45, once. Its p99 was 19.6 ms. | Belay's. Four forged checks took 1.0 s, just as a replica died and settlement made a block. From the code, a round's second wait is for all nodes, until the dead one is overdue. It is in E5, with no marked test. | None |
+| `peak-all-faults`, in JSON | P10: 73 ms | Two other workloads ran beside it. | Alone its p99 was 32 ms. It broke P45 24 times, at the same moment as the stream's run, as a whole batch waited. |
+| `peak-faults` | P10: 73 ms | Belay's: it ran alone. After every voter was down for 3 s, the p99 was 2.4 s until they had caught up. It is in E5. | None |
+| `conflict`, `conflict-young`, `conflict-missed-slot`, `restart-conflict` | P21: up to 11.9 s | Belay's, and marked: C-slow-settlement | None |
+| `low-head-restart`, `low-head-node-restart` | P4, P48: 20 and 22 s | Belay's, and marked: C-restart | None |
+| `low-head-slow-receipts` | P4, P48: 11.7 s | Belay's, and marked: C-slow-receipts | None |
+
+[Known issues](../docs/known-issues.md) has those entries. In `five`, which is far below peak and so does not count for P10, the p99 was 129 ms, and 80 ms in the replay. Its voters all fail at once too.
+
+The rules caught their planted lies in 75 cases, and missed in 26. The check had planted none in the records of `features-N` and `stock-N`. `strict plant` on those two records caught all 26.
+The whole check now includes them, and has not been run since.
+
+## At the target
+
+`target-faults` ran three times [on separate machines](target-on-machines.md), at b082eee8 or one cure later. It was not run at 492c4c01. The records are gone, so no breach could be traced.
+
+| Checks | The strict rules | Meridian's judge | Check p99 |
+|---|---|---|---|
+| On the stream | Their saved output is empty. | P45: 1.9 million retries. P38, at one validator. | 40 s |
+| In JSON. The run was not valid, as only 89% were offered. | All held, over 19 million answers. | P45: 0.6 million retries | 67 s |
+| On the stream, with the later cure | All held, over 24 million answers. Chains were told within 0.3 s. | P45: 1.4 million retries | 40 s |
+
+So no wrong answer was found there, but Belay did not keep up with that load through those faults.
+
 ## The trials before it
 
 These shared 32 cores with a run queue of 300 to 600. A scene then took 1.3 cores, where the check allows it 0.7.
@@ -16,7 +61,7 @@ These shared 32 cores with a run queue of 300 to 600. A scene then took 1.3 core
 
 | Run | Broke | Whose | What the record shows |
 |---|---|---|---|
-| `words-690098072` | P8, P60, once | Belay's | A flapping chain went back to a block. A call sent 2 ms later got `rolled-back`, as `belay_block` went by a reading from before the call. |
+| `words-690098072` | P8, P60, once | Belay's | A flapping chain went back to a block. A call sent 2 ms later got `rolled-back`, as `belay_block` went by a reading from before the call. It now asks the nodes again. |
 | `storm-690098075` | P23: 11.7 s | Belay's | A chain left a posted block while settlement's node was dead. Belay waited for the first block after that node's return. It is now part of C-slow-settlement. |
 | `peak-faults`, twice | P10: 1,006 and 516 ms | Belay's, and the machine's | Every voter was down for 3 s. The checks that had piled up took 4 to 5 s more to answer, with many replies of `overloaded`. It is now part of E5. |
 | `peak-all-faults` | P10: 54 ms on the stream, and 189 ms in JSON | Not known | The simulator itself submitted checks 10 and 14 ms late at the p99. |

@@ -362,7 +362,9 @@ func (c *campaign) plantLies(whole bool, out io.Writer) error {
 		return nil
 	}
 	dirs := []string{filepath.Join(c.out, fmt.Sprint("validators-", c.seed)), filepath.Join(c.out, "control"), filepath.Join(c.out, "return")}
-	dirs = append(dirs, filepath.Join(c.out, fmt.Sprint("routes-", c.seed)))
+	for _, kind := range []string{"routes-", "features-", "stock-"} {
+		dirs = append(dirs, filepath.Join(c.out, fmt.Sprint(kind, c.seed)))
+	}
 	for _, s := range slices.Concat(furtherScenes, operatorScenes) {
 		if c.results[s.name] != nil && !slices.Contains(c.failed, s.name) {
 			dirs = append(dirs, filepath.Join(c.out, s.name))
