@@ -252,7 +252,8 @@ guard 'Gate: frozen nodes show that a height is unbuilt' verdict/proof.go 'f.unb
 
 # The gate: the wait for settlement.
 guard 'Gate: a rival does not wait for settlement' verdict/drops.go 'l.mayFall(d) &&' '(l.unposted(&d.Suspicion) || !d.overdue) &&' internal/verdict .
-guard 'Gate: a low head does not wait for settlement' verdict/drops.go 'l.mayFall(d) &&' '(l.unposted(&d.Suspicion) || d.overdue) &&' internal/verdict .
+guard 'Gate: a low head does not wait for settlement' verdict/drops.go 'l.mayFall(d) &&' \
+	'(l.mayFall(d) || func() bool { d.unpostedAsOf = l.now; return d.overdue }()) &&' internal/verdict .
 guard 'Gate: an announcement falls before a restored chain is read' verdict/announced.go ' || c.Stale()' '' internal/verdict .
 guard 'Gate: unreached settlement shows that announced blocks are posted' verdict/announced.go 'r.InPart = c.SeemsPosted(r)' 'r.InPart = false && c.SeemsPosted(r)' test/stories UnpostedPartOfAnAnnouncement
 guard 'Index: logs expire by their own chain' logindex/expiry.go 'min(e.lowestInService(),' 'min(e.finalTimes[chain],' internal/logindex Expiry
