@@ -1,7 +1,7 @@
 # The last timings
 
 These are all the runs behind [Performance](../docs/performance.md), with the failed and the worse ones. Each batch had a fresh virtual machine of 32 cores: an AMD EPYC of family 25, with no AVX-512.
-Up to three runs went side by side, on separate cores but one disk. The host withheld at most 36 core-seconds from the machine during any run.
+Up to three runs went side by side, on separate cores but one disk. *Withheld* gives the core-seconds that the host kept from the machine during a run, if over 40.
 
 ```sh
 taskset -c CORES scripts/measure.sh WORKLOAD --validator-cores N
@@ -10,7 +10,7 @@ taskset -c CORES scripts/measure.sh WORKLOAD --validator-cores N
 ## Every run
 
 Times are in ms. Each run was whole and valid, with no violation and one notice for a rollback, unless its row says otherwise. *Cores* are those of the run, and of each validator.
-*Used* is all validators' mean CPU. A time of over 11 s stands for checks that were given up.
+*Used* is all validators' mean CPU. A time of 11 s or more for checks means that some were given up. Notices were not counted for sent blocks.
 
 ### At f62500d0
 
@@ -78,12 +78,33 @@ Times are in ms. Each run was whole and valid, with no violation and one notice 
 | `cascades-rival-edges`, unannounced | 8, 2 | 2.2 | 4.5 | 4.7 | 440 | 1,067 | 99.3 | 1,159 | | 1,059 | 1,167 | 5 | 0.8 | 128 | | |
 | `cascades-rival-edges`, unannounced | 8, 2 | 2.3 | 4.5 | 4.6 | 368 | 1,065 | 99.3 | 1,160 | | 1,059 | 1,165 | 5 | 0.9 | 130 | | |
 
+### At 492c4c01
+
+| Workload | Cores | Check p50 | p99 | Worst 10 s | Wait p99 | Freshness p99 | Consumed, % | Worst cascade | Leader lost | From the rival | Resume | Blocks undone | Used | MB | Within 1 s, % | Also |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `target`, agents | 32, 6 | 37 | 230,069 | 309,059 | 20,298 | 13,232 | 63.7 | 149 | | 0 | 6,897 | 416 | 10.6 | 3,090 | 48.0 | **Invalid:** 69.92% of checks were offered in time. Withheld: 4,198 |
+| `real-peak` | 16, 4 | 4.4 | 47 | 93 | 491 | 910 | 99.9 | 82 | 50 | 0 | 2,278 | 297 | 3.3 | 628 | 100 | Healthy: 82. Withheld: 1,092. The simulator was late |
+| `real-peak` | 16, 4 | 2.6 | 9.7 | 13.1 | 233 | 311 | 100 | 17 | 17 | 0 | 1,028 | 297 | 3.0 | 601 | 100 | Healthy: 14. The simulator was late |
+| `real-peak` | 16, 4 | 2.6 | 9.8 | 13.9 | 247 | 317 | 100 | 22 | 22 | 0 | 1,005 | 297 | 3.1 | 597 | 100 | Healthy: 13. The simulator was late |
+| `real-peak`, JSON | 16, 4 | 6.0 | 63 | 103 | 548 | 875 | 100 | 102 | 60 | 0 | 2,156 | 297 | 3.6 | 698 | 100 | Healthy: 102. Withheld: 1,092. The simulator was late |
+| `real-peak`, JSON | 16, 4 | 3.2 | 13.5 | 18 | 242 | 343 | 100 | 33 | 33 | 0 | 977 | 297 | 3.2 | 779 | 100 | Healthy: 12. The simulator was late |
+| `real-peak`, JSON | 16, 4 | 3.2 | 13.7 | 18 | 252 | 357 | 100 | 43 | 28 | 0 | 1,064 | 297 | 3.3 | 722 | 100 | Healthy: 43. The simulator was late |
+| `huge-block` | 16, 4 | 2.3 | 5.1 | 6.5 | 570 | 883 | 100 | | | | | 0 | 0.9 | 327 | 100 | Freshness p99 883; aim 1,000 |
+| `regions`, agents | 16, 3 | 77 | 323 | 449 | 1,179 | 1,453 | 96 | 742 | 742 | 642 | 1,747 | 134 | 2.2 | 552 | 98.4 | Healthy: 262 |
+| `cascades-leader`, sent | 6, 1 | 2.5 | 11.7 | 16 | 884 | 1,006 | 94.3 | 1,073 | | | | 70 | 0.9 | 145 | 99.8 | Withheld: 130 |
+| `cascades-leader`, sent | 6, 1 | 2.3 | 6.5 | 7.5 | 884 | 957 | 94.3 | 1,023 | | | | 70 | 0.8 | 142 | 99.8 | |
+| `cascades-leader`, sent | 6, 1 | 2.3 | 6.0 | 7.0 | 875 | 947 | 94.3 | 1,030 | | | | 70 | 0.8 | 142 | 99.9 | |
+| `peak`, agents | 12, 2 | 2.7 | 12.6 | 102 | 630 | 1,203 | 98.3 | 208 | 182 | 81 | 1,292 | 249 | 2.6 | 540 | 99.8 | Withheld: 168 |
+| `stock-peak`, agents | 14, 2 | 3.0 | 1,016 | 2,319 | 2,229 | 2,858 | 89.4 | 1,761 | 170 | 1,661 | 3,013 | 305 | 3.1 | 615 | 95.6 | 3 notices for one rollback. Withheld: 170. Its file asks for 4 cores a validator |
+
 ## What went wrong
 
 - **de916af3 gave three wrong answers** in one run of `cascades-leader.yaml`. At 6.1 s it said `invalid/no-such-log` of a log in a canonical block. That run was not repeated, and the answers were not traced.
 - **`many-chains.yaml` could not start.** All 1,200 simulated chains shared one process, which ran out of its 20,000 open files. Each 120 chains now get a process.
   With that, two starts timed out, and the third was ready after 122 s. The attempt took 26 cores on average with no load yet, and was stopped after 330 s. It needs several machines, as its file says.
 - **`target.yaml`** at b082eee8 took 42 s and 26 s to resume after two rollbacks, and some checks due in the five seconds after its halt were given up. Neither was traced.
+  At 492c4c01 the host starved two runs. The second was stopped after 253 s, before its report.
+- **On 16 cores the simulator rebuilds `real-peak.yaml`'s blocks 650 ms late,** as it has only 4. That adds to the time to resume.
 
 ## Capacity
 
@@ -96,6 +117,17 @@ One run of `scripts/capacity.sh` at b082eee8, alone on the machine, was valid wi
 | The stream | 1,008: 44, 1,505: -, 1,497: -, 1,224: 230, 1,225: 73, 1,107: 164, 1,102: -, 1,038: -, 1,032: -, 1,000: 75, 900: 70, 804: 39, 807: 47, 812: 39, 814: 25 | 807,000 |
 
 The validator used 2.6 to 3.0 of its 4 cores at those two rates, and never over 3.5.
+
+To see whether single calls had got slower, de916af3 and 492c4c01 ran side by side on 16 cores each, once, under `meridian capacity --rates 40000,60000,80000`. Both runs were valid, with no violation.
+
+| | de916af3 | 492c4c01 |
+|---|---|---|
+| At 40,000 a second: p99 of each step | 35, 80, 82 | 136, 142, 153 |
+| The validator's cores | 3.3 | 3.3 |
+| At 60,000: p50 of each step | 17, 244, 715 | 101, 722, 991 |
+| At 80,000: thousands unanswered in each step | 96, 113, 119 | 138, 133, 142 |
+
+Neither carries 60,000 on this machine, so most of the miss is not new. But this version was worse in every step, and the cause was not traced.
 
 ## Not run
 
