@@ -13,6 +13,8 @@ One machine cannot offer the load through faults either, so there is a third que
 
 3. Are the promises kept at the target while validators, agents and nodes fail, on the stream and on JSON?
 
+The first and third are asked again of the last build, as the gate and the client have had cures since.
+
 ## The answers
 
 1. **Only just.** On one set of machines a whole run was valid, with no violation. On a weaker set it fell behind after the second deep rollback, and broke *recovery*. Neither came near a p99 of 50 ms.
