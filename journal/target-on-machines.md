@@ -17,7 +17,7 @@ The first and third are asked again of the last build, as the gate and the clien
 
 ## The answers
 
-1. **Only just.** On one set of machines a whole run was valid, with no violation. On a weaker set it fell behind after the second deep rollback, and broke *recovery*. Neither came near a p99 of 50 ms.
+1. **Only just.** On two sets of machines a whole run was valid, with no violation. On a weaker set it fell behind after the second deep rollback, and broke *recovery*. None came near a p99 of 50 ms.
 2. **Yes, but by less than the cores.** Over the same 65 s, six validators resumed after a deep rollback in 3.0 to 4.0 s, where three took 4.2 to 5.1. In the calm each took 2.5 cores, where each of three took 3.2.
    So about 1.7 cores of a validator do not shrink: polls, applying, and taking in every log's fingerprint.
 3. **No answer or notice was wrong,** on the stream or on JSON. But while the validators catch up they say retry, which *nodes* forbids while a spare node is faulty.
@@ -40,13 +40,18 @@ bin/meridian run WORKLOAD --agents --out DIR --hosts hosts.yaml --host NAME --st
 | 3 | the same | `target-faults`, in JSON | no: 89% offered | 4,214; 66,990 | 1,228 | 46% | 1,846 | 13.4 | *nodes* |
 | 3 | cures 1 to 6 | `target-faults` | yes | 245; 40,329 | 317 | 57% | 292 | 13.3 | *nodes* |
 | 3 | the same | `target` | yes | 8,456; 147,027 | 731 | 19% | 401 | 13.9 | *nodes*, ***recovery*** |
+| 4 | e0a59cc6, with all seven | `target` | **yes** | 24; 6,212 | 233 | 65% | 4,951; 150 with the leader lost | 12.5 | **nothing** |
+| 4 | the same | `target-faults` | yes | 17; 3,095 | 242 | 84% | 166 | 11.4 | *nodes* |
+| 4 | the same | `target-faults`, in JSON | yes | 1,721; 67,660 | 320 | 60% | 654 | 13.8 | *nodes* |
 
-A check that is given up after 11 s counts until the run's end, which is where a p99 of minutes comes from. In the good run, a calm second's p99 was 30 to 200 ms.
-In the last, the host withheld 6 to 12% of the validators' CPU, and one chain machine's tunnel was nearly full. The strict check of the run before it also took a core of another, at the lowest priority.
+A check that is given up after 11 s counts until the run's end, which is where a p99 of minutes comes from. In the second run, a calm second's p99 was 30 to 200 ms.
+In the one that broke *recovery* on set 3, the host withheld 6 to 12% of the validators' CPU, and one chain machine's tunnel was nearly full. The strict check of the run before it also took a core of another, at the lowest priority.
 
-`bin/strict check` broke no rule on any of the three records of `target-faults`, which had 19 to 24 million valid answers each.
+`bin/strict check` broke no rule on four records of `target-faults`, which had 19 to 25 million valid answers each. On the last, in JSON, it was stopped unfinished after 130 s, so only Meridian judged that.
 
-On one machine of 32 cores with no AVX-512, cures 1 to 5 and the lookups took the whole run's check p99 from 113,512 ms to 875, and what was consumed from 87% to 91.5%.
+In set 4's whole run, seven rollbacks cascaded in 22 to 324 ms. **The eighth took 4,951.** Its one notice named only a consumer, so the dropped block had probably never been agreed. That was not traced.
+
+On one machine of 32 cores with no AVX-512, cures 1 to 5 and the lookups took the whole run's check p99 from 113,512 ms to 875, and what was consumed from 87% to 91.5%. That run was not valid, nor were [the later ones](last-timings.md).
 
 ## What made a slow cluster slower
 
@@ -60,7 +65,7 @@ A deep rollback makes five blocks of every chain again. While those wait, most c
 | 4 | Each record looked at every link of every waiting block: 3% of the CPU, on the one goroutine that applies. | It skips chains that the record has not changed. | Not timed. |
 | 5 | A slow validator never recovered, as it raced blocks that the others had hashed ahead. Four of six were resting. | A shadow that ends in good time has not lost. | Not timed. One still rests for a while after a start. |
 | 6 | A full link made agents late, so the nodes were asked too, for five times the bytes. | The nodes are asked beside only two late agents at once. | The fourth and sixth rows above. Bytes from nodes in 35 s fell from 9.9 to 5.1 GB. |
-| 7 | A validator with no room to hold a check said retry, and the Go client's budget rewarded that. The last run had 98 million `overloaded` answers. | Only a retry that is answered or held earns more. | In the client's test, 77,667 attempts became under 55,700. It was not run on separate machines. |
+| 7 | A validator with no room to hold a check said retry, and the Go client's budget rewarded that. The seventh run had 98 million `overloaded` answers. | Only a retry that is answered or held earns more. | In the client's test, 77,667 attempts became under 55,700. It was not run on separate machines. |
 
 ## Cheaper lookups
 
@@ -74,7 +79,7 @@ Old messages are a tenth of all, and took a quarter of the CPU. These changes we
 
 ## What is left
 
-These are shares of the good run's 10.5 cores at 100 s. The hardware's limit for all is 1.5 cores, but it assumes that a touch of memory takes 22 ns when overlapped. Here one by itself takes several hundred.
+These are shares of the second run's 10.5 cores at 100 s. The hardware's limit for all is 1.5 cores, but it assumes that a touch of memory takes 22 ns when overlapped. Here one by itself takes several hundred.
 
 | Part | Share | What would cut it |
 |---|---|---|
