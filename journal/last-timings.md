@@ -96,6 +96,23 @@ Times are in ms. Each run was whole and valid, with no violation and one notice 
 | `cascades-leader`, sent | 6, 1 | 2.3 | 6.0 | 7.0 | 875 | 947 | 94.3 | 1,030 | | | | 70 | 0.8 | 142 | 99.9 | |
 | `peak`, agents | 12, 2 | 2.7 | 12.6 | 102 | 630 | 1,203 | 98.3 | 208 | 182 | 81 | 1,292 | 249 | 2.6 | 540 | 99.8 | Withheld: 168 |
 | `stock-peak`, agents | 14, 2 | 3.0 | 1,016 | 2,319 | 2,229 | 2,858 | 89.4 | 1,761 | 170 | 1,661 | 3,013 | 305 | 3.1 | 615 | 95.6 | 3 notices for one rollback. Withheld: 170. Its file asks for 4 cores a validator |
+| `target`, agents | 32, 6 | 11.1 | 3,158 | 38,372 | 4,563 | 2,747 | 94.8 | 177 | 64 | 0 | 73,737 | 1,324 | 13.9 | 3,391 | 96.0 | **Invalid:** 33.35% of messages were offered in time. Withheld: 170. The simulator was late |
+
+### At e0a59cc6
+
+| Workload | Cores | Check p50 | p99 | Worst 10 s | Wait p99 | Freshness p99 | Consumed, % | Worst cascade | Leader lost | From the rival | Resume | Blocks undone | Used | MB | Within 1 s, % | Also |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `stock-peak`, agents | 20, 4 | 2.8 | 12.6 | 22 | 731 | 858 | 98.6 | 679 | 175 | 578 | 1,427 | 307 | 3.5 | 655 | 99.9 | 3 notices for one rollback |
+| `stock-peak`, agents | 20, 4 | 2.6 | 9.8 | 16 | 696 | 746 | 98.9 | 584 | 171 | 476 | 1,244 | 307 | 3.1 | 641 | 100 | 4 notices for one rollback |
+| `stock-peak`, agents | 20, 4 | 2.7 | 10.4 | 17 | 696 | 784 | 98.9 | 586 | 175 | 486 | 1,183 | 305 | 3.2 | 644 | 99.9 | 4 notices for one rollback |
+| `peak`, agents | 12, 2 | 2.7 | 12.2 | 17 | 491 | 884 | 99.2 | 193 | 166 | 66 | 1,448 | 249 | 2.7 | 499 | 99.9 | |
+| `peak`, agents | 12, 2 | 2.5 | 9.2 | 14 | 440 | 976 | 99.6 | 163 | 163 | 63 | 1,115 | 249 | 2.3 | 495 | 99.9 | |
+| `peak` | 12, 2 | 2.5 | 16.7 | 299 | 1,067 | 1,122 | 96.9 | 1,164 | 1,164 | 1,064 | 1,932 | 250 | 2.5 | 552 | 98.7 | Healthy: 1,161 |
+| `peak` | 12, 2 | 2.9 | 201 | 938 | 1,203 | 1,827 | 93.2 | 1,180 | 1,180 | 1,080 | 2,245 | 249 | 3.0 | 557 | 97.8 | Healthy: 1,172 |
+| `peak` | 12, 2 | 2.6 | 22 | 582 | 1,078 | 1,383 | 95.4 | 1,161 | 1,160 | 1,060 | 2,043 | 249 | 2.5 | 588 | 98.6 | Healthy: 1,161 |
+| `peak`, 65a1b81, JSON | 16, 4 | 2.7 | 70 | 185 | 472 | 501 | 100 | 81 | 81 | 0 | 631 | 249 | 5.5 | 605 | 100 | Healthy: 7.9. **Broke** `notice-has-a-time` six times: its notices have none |
+| `far-apart` | 16, 2 | 48 | 682 | 91,195 | 1,264 | 1,453 | 98.9 | 1,325 | 1,325 | 1,224 | 3,371 | 173 | 3.7 | 772 | 98.2 | Aim: p99 100. The simulator was late |
+| `contained` | 16, 2 | 2.8 | 11.0 | 17 | 463 | 593 | 100 | 1,159 | | 1,058 | 1,200 | 4 | 2.7 | 514 | 99.4 | |
 
 ## What went wrong
 
@@ -103,7 +120,10 @@ Times are in ms. Each run was whole and valid, with no violation and one notice 
 - **`many-chains.yaml` could not start.** All 1,200 simulated chains shared one process, which ran out of its 20,000 open files. Each 120 chains now get a process.
   With that, two starts timed out, and the third was ready after 122 s. The attempt took 26 cores on average with no load yet, and was stopped after 330 s. It needs several machines, as its file says.
 - **`target.yaml`** at b082eee8 took 42 s and 26 s to resume after two rollbacks, and some checks due in the five seconds after its halt were given up. Neither was traced.
-  At 492c4c01 the host starved two runs. The second was stopped after 253 s, before its report.
+  At 492c4c01 the host starved two runs. The second was stopped after 253 s, before its report. In a third, checks waited for seconds from 112 to 148 s, after the leader had lost its disk. No run was valid.
+- **`far-apart.yaml` missed both its aims twice,** with 87% and 90% answered within a second in the worst 10 s, against 99%. Some checks were given up. The simulator sent checks 600 ms late at the p99, in both runs.
+  [An earlier run](sealed-segments.md) had a p99 of 180 ms. Whether Belay or the simulator has got slower there was not traced.
+- **`peak.yaml` without agents** had a check p99 of 201 ms in one run of three, on a quiet host. Its validators had 2 cores each.
 - **On 16 cores the simulator rebuilds `real-peak.yaml`'s blocks 650 ms late,** as it has only 4. That adds to the time to resume.
 
 ## Capacity
@@ -133,6 +153,8 @@ Neither carries 60,000 on this machine, so most of the miss is not new. But this
 
 - `scale.yaml`, `real-scale.yaml` and `machines.yaml` are for several machines.
 - `soak.yaml` and `history.yaml` last longer than the 15 minutes that a run could have.
+- `announcing.yaml` without announcements, and `dead-chain.yaml` without `abandon_after`.
+- The first version ran only once, and with other cores than this one.
 
 ## Figures that these replace
 
