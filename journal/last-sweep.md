@@ -5,7 +5,7 @@ All ran on one virtual AMD EPYC of 32 cores, beside other work.
 
 ## What ran
 
-**The aim was 50,000 simulated seeds at one commit, and 17,500 ran, at seven.** There was little idle CPU, and each cure began a new commit.
+**The aim was 50,000 simulated seeds at one commit, and 17,740 ran, at seven.** There was little idle CPU, and each cure began a new commit.
 Every seed draws announcements, false words and agents. 14219922 is on no branch; bbd9ca38 has its change.
 
 | Commit | With derived chains | Without | Failed | Met a listed bug |
@@ -16,12 +16,12 @@ Every seed draws announcements, false words and agents. 14219922 is on no branch
 | b082eee8 | 3,340, from 1000010001780 to 1000010005119 | 480, from 20000280 to 20000759 | 10 | 13 |
 | 13898989 | 3,040, from 1000010005120 to 1000010008159 | 440, from 20000760 to 20001199 | 9 | 5 |
 | 492c4c01 | 2,240, from 1000010008160 to 1000010010399 | 200, from 20001200 to 20001399 | 5 | 7 |
-| e0a59cc6 | 5,700, from 1000010010400 to 1000010016159 | 0 | 20 | 14 |
-| All | 16,100 | 1,400 | 53 | 46 |
+| e0a59cc6 | 5,940, from 1000010010400 to 1000010016339 | 0 | 20 | 15 |
+| All | 16,340 | 1,400 | 53 | 47 |
 
 | Check | What ran | Result |
 |---|---|---|
-| New chaos seeds | 94: 600000 to 600048 at f62500d0; 600100 to 600133 at 492c4c01; 600134 to 600144 at e0a59cc6. The odd ones have derived chains, and half have agents. | 86 passed |
+| New chaos seeds | 101: 600000 to 600048 at f62500d0; 600100 to 600133 at 492c4c01; 600134 to 600151 at e0a59cc6. The odd ones have derived chains, and half have agents. | 93 passed |
 | `make regressions` | 53 of its 121 seeds, each as a test by itself: 34 at e58e006a, and 19 at 492c4c01 | All passed |
 | `make model` | All 27 checks, at f62500d0. The models have not changed since. | All passed |
 | `make mutants` | The first 38 of the core's 151, and the first 209 of the 383 guards, at 492c4c01. The core's model was run only where no script noticed. | 7 survived, there or earlier, and are now caught |
@@ -91,6 +91,7 @@ In these the simulation was wrong.
 | Chaos 600000 to 600007, the first time | Starved: all eight began at once, on cores that other runs held. Four never got ready, three offered too little load, and three broke promises of time. None gave a wrong answer. All passed on cores of their own. |
 | Chaos 600017 | The judge ran a cascade's clock for a chain that was abandoned by force, and was told 2 s after its readmit. Mended, and the same history then passed. |
 | Chaos 600029 | Invalid, with no violation. Its busiest chain was killed during a burst and was slow to start, so only 90% of the messages were offered. |
+| Chaos 600037 | Invalid, with no violation. Only 98.9% of its checks were offered in time, on the crowded machine. |
 | Chaos 600101 and 600103 | Retry for a new branch, under a second after its rollback's notice, while some other node was faulty. The notice had waited for a reorganization, or a flap, and the judge allows 2 s from the block. Nine runs shared ten cores, which were 98% busy. |
 | Chaos 600105 and 600109 | Invalid on those cores, with 98% of the messages offered. In the first a validator also lacked a quorum for a second. |
 | Chaos 600125 | Belay's fault: see above. It passed once at e0a59cc6. |
