@@ -119,3 +119,22 @@ Three seeds were run once with each setting, all at the same time, and gave the 
 | `GOGC` at 300, and at 100 | 15.3, 16.9 |
 | Huge pages for the heap | 15.3 |
 | No preemption by signals, and no `MADV_DONTNEED` | 15.3 |
+
+## Afterwards, at e0a59cc6
+
+**1440 more derived seeds** ran, from 1000020000000. These failed, and none was traced. The first four may be wrong answers.
+
+| Rule | Seeds |
+|---|---|
+| Valid for a block that a notice had undone | 1000020000884, 1000020001434 |
+| Cross-safe for a block that is not settled | 1000020001056, 1000020001431 |
+| A late notice, or late recovery | 1000020000092, 1000020000711, 1000020000945, 1000020001387 |
+
+**`make floods` failed.** It had 16 cores, while other runs filled the rest of the machine, and was stopped after 1,000 s. By then 24 tests had passed, and four had failed. None was traced or run again.
+
+| `TestIsolationFrom` | What was late |
+|---|---|
+| `VastBodiesThatNeverEnd`; `HandshakesBehindAProxy` | A new connection took 1.5 and 1.4 s, where 1 s is allowed. |
+| `ChecksAllOverTheDisksHistory`; `VastChecksByManyKeys` | A sequencer's checks took up to 189 and 387 ms, where 50 is allowed. |
+
+Eight runs of `make promises` were repeated, from seed 717162939: `validators`, `words`, `derived`, `unsent` and `stream`. All held.
