@@ -24,9 +24,13 @@ func (m mark) isNamed(name string) bool {
 	return test == m.test && (subtest == "" || m.subtest == "" || subtest == m.subtest)
 }
 
-const knownIssuesPage = "docs/known-issues.md"
+// The known issues are on one page, and on further ones by subject.
+const (
+	knownIssuesPage      = "docs/known-issues.md"
+	knownIssuesBySubject = "docs/known-issues/*.md"
+)
 
-// A knownIssue is an entry of that page, under a heading such as "### C1: a notice is late".
+// A knownIssue is an entry of those pages, under a heading such as "### C1: a notice is late".
 type knownIssue struct {
 	bug   string
 	tests []string
@@ -39,7 +43,15 @@ func (issue knownIssue) names(m mark) bool {
 }
 
 func knownIssues(t *testing.T, root fs.FS) (issues []knownIssue) {
-	page, err := fs.ReadFile(root, knownIssuesPage)
+	pages, _ := fs.Glob(root, knownIssuesBySubject) // The pattern is sound.
+	for _, name := range append(pages, knownIssuesPage) {
+		issues = append(issues, knownIssuesOn(t, root, name)...)
+	}
+	return issues
+}
+
+func knownIssuesOn(t *testing.T, root fs.FS, name string) (issues []knownIssue) {
+	page, err := fs.ReadFile(root, name)
 	if err != nil {
 		t.Fatal(err)
 	}
