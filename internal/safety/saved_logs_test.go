@@ -31,7 +31,7 @@ type savedStep struct {
 
 func TestSavedLogsGiveWhatTheirReleaseGave(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/logs/*/*.gz")
-	if len(paths) < 100 {
+	if len(paths) < 200 {
 		t.Fatalf("there are only %d saved logs", len(paths))
 	}
 	for _, path := range paths {
@@ -39,8 +39,9 @@ func TestSavedLogsGiveWhatTheirReleaseGave(t *testing.T) {
 			t.Parallel()
 			saved := readSavedLog(t, path)
 			state := mustRestore(t, saved.FirstCheckpoint)
+			var log safety.Unsealed
 			for k, step := range saved.Steps {
-				state = step.replay(t, k, state)
+				state = step.replay(t, k, &log, state)
 			}
 			// One validator may replay the records, while another is given the checkpoint.
 			if !bytes.Equal(state.Checkpoint(), mustRestore(t, saved.LastCheckpoint).Checkpoint()) {
@@ -51,12 +52,12 @@ func TestSavedLogsGiveWhatTheirReleaseGave(t *testing.T) {
 	}
 }
 
-func (step savedStep) replay(t *testing.T, k int, before *safety.State) *safety.State {
+func (step savedStep) replay(t *testing.T, k int, log *safety.Unsealed, before *safety.State) *safety.State {
 	record, err := safety.Decode(step.Record)
 	if err != nil {
 		t.Fatalf("record %d: %v", k, err)
 	}
-	after, err := before.Apply(record)
+	after, _, err := log.Apply(before, record)
 	if taken := err == nil; taken != step.Taken {
 		t.Fatalf("record %d, %x: taken by its release: %t; now: %v", k, step.Record, step.Taken, err)
 	}

@@ -23,54 +23,72 @@ import (
 // and what has been saved must never change. Give it once for each release. See journal/formats.md.
 var saveRelease = flag.String("save-release", "", "save a cluster of the program that BELAY_BIN names, under this `name`")
 
-// savedCluster is three voters that a release has run, and stopped. Their folders, side files, archive and backup are
+// savedVoters are three voters that a release has run, and stopped. Their folders, side files, archive and backup are
 // saved, with what they answered. The chains are built alike on every run, so their history must never change.
-type savedCluster struct {
+type savedVoters struct {
 	*network
 	nodes []*node
 	store *s3test.Server
-	// D was added later. A was retired: its old blocks are in the archive and the index, and its last only in the index.
-	D                   *chain
-	archived, last      *block
-	fallen, forger, top *block
 	// dir has what was saved.
 	dir string
 }
 
+// savedCluster has chains that post to the inbox.
+type savedCluster struct {
+	savedVoters
+	// D was added later. A was retired: its old blocks are in the archive and the index, and its last only in the index.
+	D                   *chain
+	archived, last      *block
+	fallen, forger, top *block
+}
+
+// A savedHistory is what some [savedVoters] have lived through.
+type savedHistory interface {
+	// live builds the chains. The steps that it gives to then are only for the release's own run.
+	live(then func(step func(v *node)))
+	save(path string, live func(then func(step func(v *node))))
+	load(path string)
+}
+
 // forEachRelease tells a story about each release's cluster. Its voters have no files yet.
 func forEachRelease(t *testing.T, story func(*testing.T, *savedCluster)) {
+	forEachSaved(t, "testdata/releases", newSavedCluster, story)
+}
+
+func forEachSaved[H savedHistory](t *testing.T, folder string, begin func(testing.TB) H, story func(*testing.T, H)) {
 	t.Parallel()
 	if *saveRelease != "" {
-		newSavedCluster(struct{ testing.TB }{t}).save("testdata/releases/" + *saveRelease + ".zip")
+		c := begin(struct{ testing.TB }{t})
+		c.save(filepath.Join(folder, *saveRelease+".zip"), c.live)
 		t.Fatal("the cluster is saved; now run the test without the flag")
 	}
-	paths, _ := filepath.Glob("testdata/releases/*.zip")
+	paths, _ := filepath.Glob(filepath.Join(folder, "*.zip"))
 	if len(paths) == 0 {
 		t.Fatal("no release's cluster is saved")
 	}
 	for _, path := range paths {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".zip"), func(t *testing.T) {
-			c := newSavedCluster(t)
+			c := begin(t)
 			c.live(func(func(*node)) {})
-			files, err := zip.OpenReader(path)
-			must(t, err)
-			must(t, errors.Join(os.CopyFS(c.dir, files), files.Close()))
-			c.copyFolder(filepath.Join(c.dir, "archive"), c.store.Folder())
+			c.load(path)
 			story(t, c)
 		})
 	}
 }
 
-func newSavedCluster(t testing.TB) *savedCluster {
+func newSavedVoters(t testing.TB) savedVoters {
 	n := newNetwork(t)
-	c := &savedCluster{network: n, nodes: n.found(3), store: s3test.Start(t), D: chaintest.New("D", 4, genesisTime), dir: t.TempDir()}
+	c := savedVoters{network: n, nodes: n.found(3), store: s3test.Start(t), dir: t.TempDir()}
 	for _, v := range c.nodes {
 		v.config.Archive = &c.store.Archive
 	}
 	return c
 }
 
-// live builds the chains. The steps that it gives to then are only for the release's own run.
+func newSavedCluster(t testing.TB) *savedCluster {
+	return &savedCluster{savedVoters: newSavedVoters(t), D: chaintest.New("D", 4, genesisTime)}
+}
+
 func (c *savedCluster) live(then func(step func(v *node))) {
 	for _, v := range c.nodes {
 		v.endpoints[c.D] = c.D.Serve(c.t)
@@ -101,6 +119,8 @@ func (c *savedCluster) live(then func(step func(v *node))) {
 		must(c.t, v.admin.RevokeKey(c.t.Context(), api.KeyRequest{Name: "revoked"}))
 		_, err := v.admin.Halt(c.t.Context(), api.HaltRequest{Reason: "in force", ChainID: c.D.ID})
 		must(c.t, err)
+		c.saveAnswers(c.answersOf(v))
+		v.saveBackup(c.backup())
 	})
 }
 
@@ -134,27 +154,41 @@ func (v *node) logFile() string { return filepath.Join(v.config.DataDir, "log", 
 // home has all of a validator's files.
 func (v *node) home() string { return filepath.Dir(v.configPath) }
 
-func (c *savedCluster) backup() string { return filepath.Join(c.dir, "backup") }
+func (c *savedVoters) backup() string { return filepath.Join(c.dir, "backup") }
 
-func (c *savedCluster) copyFolder(from, to string) { must(c.t, os.CopyFS(to, os.DirFS(from))) }
+func (c *savedVoters) copyFolder(from, to string) { must(c.t, os.CopyFS(to, os.DirFS(from))) }
 
 // install gives some of the voters the files that the release left them.
-func (c *savedCluster) install(voters ...*node) {
+func (c *savedVoters) install(voters ...*node) {
 	for _, v := range voters {
 		must(c.t, os.RemoveAll(v.config.DataDir))
 		c.copyFolder(filepath.Join(c.dir, v.config.Name), v.home())
 	}
 }
 
-func (c *savedCluster) save(path string) {
+func (c *savedVoters) load(path string) {
+	files, err := zip.OpenReader(path)
+	must(c.t, err)
+	must(c.t, errors.Join(os.CopyFS(c.dir, files), files.Close()))
+	c.copyFolder(filepath.Join(c.dir, "archive"), c.store.Folder())
+}
+
+func (c *savedVoters) saveAnswers(answers any) {
+	text, err := json.MarshalIndent(answers, "", " ")
+	must(c.t, errors.Join(err, os.WriteFile(filepath.Join(c.dir, "answers.json"), text, 0o600)))
+}
+
+func (c *savedVoters) loadAnswers(answers any) {
+	text, err := os.ReadFile(filepath.Join(c.dir, "answers.json"))
+	must(c.t, errors.Join(err, json.Unmarshal(text, answers)))
+}
+
+func (c *savedVoters) save(path string, live func(then func(step func(v *node)))) {
 	for k, v := range c.nodes { // Voters call their former addresses, where no other story may be listening.
 		v.config.Listen.Peer = strings.Replace(v.config.Listen.Peer, ":19652", ":19659", 1)
 		c.voters[k].Peer = v.config.Listen.Peer
 	}
-	c.live(func(step func(*node)) { step(c.nodes[0]) })
-	answers, err := json.MarshalIndent(c.answersOf(c.nodes[0]), "", " ")
-	must(c.t, errors.Join(err, os.WriteFile(filepath.Join(c.dir, "answers.json"), answers, 0o600)))
-	c.nodes[0].saveBackup(c.backup())
+	live(func(step func(*node)) { step(c.nodes[0]) })
 	for _, v := range c.nodes {
 		v.status()
 	}
@@ -180,8 +214,7 @@ type savedAnswers struct {
 }
 
 func (c *savedCluster) savedAnswers() (a savedAnswers) {
-	text, err := os.ReadFile(filepath.Join(c.dir, "answers.json"))
-	must(c.t, errors.Join(err, json.Unmarshal(text, &a)))
+	c.loadAnswers(&a)
 	return a
 }
 
