@@ -65,7 +65,7 @@ func (r *Restoration) amend(ctx context.Context, command, what string) raftlog.A
 	return func(saved raftlog.Contents) (raftlog.Contents, error) {
 		state, err := stateOf(saved)
 		if err == nil {
-			state = state.WithCommonRules()
+			state = state.WithLatestRules()
 			record := restoredRecord(state, quorum.Act(r.By, what+"; later halts and notices may be lost"))
 			record.Sole = r.sole && !state.TakenOver()
 			record.Provisional = r.Copy != "" || r.Config.Archive == nil

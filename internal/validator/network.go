@@ -12,6 +12,7 @@ import (
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/recovery"
+	"github.com/meridian-network/belay/internal/safety"
 )
 
 const (
@@ -44,6 +45,10 @@ func (v *Validator) join(ctx context.Context) (snapshot *cluster.Snapshot, found
 		if snapshot, err = v.replica.CatchUp(attempt); err == nil && snapshot.Network() == nil {
 			founded = asked
 			snapshot, err = v.replica.Propose(attempt, chainspec.NewNetwork(v.config.Network))
+		}
+		// A new cluster has no earlier release to wait for.
+		if err == nil && !founded.IsZero() && snapshot.Rules() < safety.LatestRules {
+			snapshot, err = v.replica.Propose(attempt, &safety.Activate{Rules: safety.LatestRules})
 		}
 		if err == nil && snapshot.Network() != nil {
 			err = v.takeover.OfferKey(attempt)

@@ -136,7 +136,7 @@ func TestUpgradeUnderLoadToABuildWithOtherRulesLosesNoService(t *testing.T) {
 		})
 	}
 	for _, v := range voters {
-		v.logs(fmt.Sprintf(`"activated new rules" rules=%d`, safety.LatestRules+1))
+		v.logs(activationOf(safety.LatestRules + 1))
 		if step := v.haltsStep(); step != 10 {
 			t.Errorf("under the new rules, halts are %d apart", step)
 		}

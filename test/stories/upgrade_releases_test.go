@@ -2,12 +2,15 @@ package stories
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
 )
 
 func wantSame(t testing.TB, what string, now, saved any) {
@@ -38,7 +41,7 @@ func TestUpgradeInPlaceGivesTheSameNoticesAndAnswers(t *testing.T) {
 			start(c.nodes...)
 			for _, v := range c.nodes {
 				wantSame(t, v.config.Name+"'s answers", c.answersOf(v), c.savedAnswers())
-				v.logs("activated new rules")
+				v.logsLatestRules()
 			}
 			killAll(c.nodes...)
 		}
@@ -93,4 +96,21 @@ func TestUpgradeRecoversFromOneOfAReleasesVoters(t *testing.T) {
 		c.goesOn(v.start())
 		v.answers(c.onB(c.last.Message(0)), "valid finalized")
 	})
+}
+
+func (v *node) logsLatestRules() {
+	v.t.Helper()
+	v.logs(activationOf(safety.LatestRules))
+}
+
+func activationOf(rules safety.Rules) string {
+	return fmt.Sprintf(`"activated new rules" rules=%d`, rules)
+}
+
+func TestUpgrade_ANewClusterHasTheLatestRulesBeforeItServes(t *testing.T) {
+	_, v := alone(t)
+	v.kill()
+	if !strings.Contains(v.said.String(), activationOf(safety.LatestRules)) {
+		t.Error("it was ready under an earlier release's rules")
+	}
 }

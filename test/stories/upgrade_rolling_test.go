@@ -1,7 +1,6 @@
 package stories
 
 import (
-	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -43,7 +42,7 @@ func TestUpgradeOfOneValidatorAtATimeActivatesNewRulesAfterTheLast(t *testing.T)
 		v.startNextRelease()
 	}
 
-	activated := fmt.Sprintf(`"activated new rules" rules=%d`, safety.LatestRules+1)
+	activated := activationOf(safety.LatestRules + 1)
 	time.Sleep(13 * time.Second) // The voters would have activated them by now, but for the reader.
 	reader.servesACascade()
 	if strings.Contains(voters[0].said.String(), activated) {
