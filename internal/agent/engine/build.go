@@ -85,12 +85,12 @@ func ParsePayload(envelope json.RawMessage) (*Payload, error) {
 }
 
 // Build builds a block with nothing from the pool. Some nodes move their head to its parent meanwhile.
-func (n *Node) Build(ctx context.Context, recipe Recipe) (*Payload, error) {
+func (n *Node) Build(ctx context.Context, reason Reason, recipe Recipe) (*Payload, error) {
 	build := n.buildOnOPStack
 	if n.geth != nil {
 		build = n.buildOnGeth
 	}
-	envelope, err := build(ctx, recipe)
+	envelope, err := build(ctx, reason, recipe)
 	if err != nil {
 		return nil, err
 	}
@@ -107,10 +107,12 @@ func (n *Node) Build(ctx context.Context, recipe Recipe) (*Payload, error) {
 }
 
 // buildOnOPStack gives the attributes along with the parent. Without them, reth would not go back to an ancestor.
-func (n *Node) buildOnOPStack(ctx context.Context, recipe Recipe) (envelope json.RawMessage, err error) {
+func (n *Node) buildOnOPStack(
+	ctx context.Context, reason Reason, recipe Recipe,
+) (envelope json.RawMessage, err error) {
 	attributes := maps.Clone(recipe.Attributes)
 	attributes.set("noTxPool", true)
-	id, err := n.choose(ctx, recipe.Choice, attributes)
+	id, err := n.choose(ctx, reason, recipe.Choice, attributes)
 	if err != nil {
 		return nil, err
 	}
@@ -126,8 +128,8 @@ func (n *Node) buildOnOPStack(ctx context.Context, recipe Recipe) (envelope json
 }
 
 // buildOnGeth uses the one method by which go-ethereum leaves out its pool. That builds only on the head.
-func (n *Node) buildOnGeth(ctx context.Context, recipe Recipe) (envelope json.RawMessage, err error) {
-	if _, err := n.choose(ctx, recipe.Choice, nil); err != nil {
+func (n *Node) buildOnGeth(ctx context.Context, reason Reason, recipe Recipe) (envelope json.RawMessage, err error) {
+	if _, err := n.choose(ctx, reason, recipe.Choice, nil); err != nil {
 		return nil, err
 	}
 	forced := append([]hexutil.Bytes{}, recipe.Attributes.Forced()...) // Null would mean the pool.

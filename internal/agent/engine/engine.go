@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/golang-jwt/jwt/v5"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
@@ -24,6 +25,12 @@ type Node struct {
 	*upstream.Client
 	// geth is the ordinary port of a plain go-ethereum node, and nil for an OP Stack node.
 	geth *upstream.Client
+
+	// unsigned is for forkchoices, each of which brings its own token.
+	unsigned *upstream.Client
+	secret   [32]byte
+	clock    nodeClock
+	moving   *semaphore.Weighted
 }
 
 // Open returns the node of an agent whose configuration has an engine.
@@ -32,7 +39,8 @@ func Open(cfg *config.Agent) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("engine.jwt_secret_file: %w", err)
 	}
-	n := &Node{Client: upstream.New(cfg.Engine.URL, Authenticate(secret))}
+	n := &Node{unsigned: upstream.New(cfg.Engine.URL), secret: secret, moving: semaphore.NewWeighted(1)}
+	n.Client = upstream.New(cfg.Engine.URL, Authenticate(secret), rpc.WithHTTPClient(&http.Client{Transport: &n.clock}))
 	if cfg.Engine.PlainGeth {
 		n.geth = upstream.New(cfg.Node)
 	}
@@ -41,17 +49,24 @@ func Open(cfg *config.Agent) (*Node, error) {
 
 // Authenticate makes a client sign its requests as the Engine API demands.
 func Authenticate(secret [32]byte) rpc.ClientOption {
-	return rpc.WithHTTPAuth(func(header http.Header) error {
-		claims := jwt.MapClaims{"iat": time.Now().Unix()}
-		token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(secret[:])
-		header.Set("Authorization", "Bearer "+token)
-		return err
-	})
+	return rpc.WithHTTPAuth(func(header http.Header) error { return sign(header, secret, 0) })
+}
+
+// sign gives a request a token, which expires at a Unix time unless that is zero.
+func sign(header http.Header, secret [32]byte, expiry int64) error {
+	claims := jwt.MapClaims{"iat": time.Now().Unix()}
+	if expiry != 0 {
+		claims["exp"] = expiry
+	}
+	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(secret[:])
+	header.Set("Authorization", "Bearer "+token)
+	return err
 }
 
 // Close ends the node's connections.
 func (n *Node) Close() {
 	n.Client.Close()
+	n.unsigned.Close()
 	n.geth.Close()
 }
 
@@ -106,21 +121,8 @@ func (s payloadStatus) err(method string) error {
 	return fmt.Errorf("%s: the node says %s %s", method, s.Status, s.ValidationError)
 }
 
-// choose returns the ID of the payload that the node begins to build, if there are attributes.
-func (n *Node) choose(ctx context.Context, choice Forkchoice, attributes Attributes) (payloadID string, err error) {
-	const method = "engine_forkchoiceUpdatedV3"
-	var reply struct {
-		PayloadStatus payloadStatus
-		PayloadID     string
-	}
-	if err := n.Ask(ctx, &reply, method, choice, attributes); err != nil {
-		return "", err
-	}
-	return reply.PayloadID, reply.PayloadStatus.err(method)
-}
-
 // Adopt makes a payload the node's head, and makes sure of it: a node may say VALID, and stay where it was.
-func (n *Node) Adopt(ctx context.Context, payload *Payload) error {
+func (n *Node) Adopt(ctx context.Context, reason Reason, payload *Payload) error {
 	method, params := "engine_newPayloadV3", []any{payload.execution, []common.Hash{}, payload.beaconRoot}
 	if payload.version > 3 {
 		method, params = "engine_newPayloadV4", append(params, payload.requests)
@@ -132,7 +134,7 @@ func (n *Node) Adopt(ctx context.Context, payload *Payload) error {
 	if err := status.err(method); err != nil {
 		return err
 	}
-	if _, err := n.choose(ctx, Forkchoice{Head: payload.Block.Hash}, nil); err != nil {
+	if _, err := n.choose(ctx, reason, Forkchoice{Head: payload.Block.Hash}, nil); err != nil {
 		return err
 	}
 	moved, err := n.OnBranch(ctx, payload.Block)

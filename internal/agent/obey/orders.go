@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -42,6 +43,8 @@ type orders struct {
 	// falls come from the notices up to read, oldest first.
 	falls []order
 	read  uint64
+	// gate is the one that the last order came from.
+	gate api.Gate
 }
 
 func (o *orders) promptWhenOwed(ctx context.Context, prompt latest.Prompt) {
@@ -52,10 +55,11 @@ func (o *orders) promptWhenOwed(ctx context.Context, prompt latest.Prompt) {
 
 // current returns nil if the node is on no block that it must leave.
 func (o *orders) current(ctx context.Context) (*order, error) {
-	gate, err := o.belay.Gate(ctx, o.chain)
+	gate, err := o.askGate(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("asking Belay: %w", err)
+		return nil, err
 	}
+	o.gate = gate
 	if owed := gate.Rebuild; owed != nil {
 		if applies, err := o.node.OnBranch(ctx, owed.FirstReplaced); err != nil {
 			return nil, err
@@ -72,6 +76,25 @@ func (o *orders) current(ctx context.Context) (*order, error) {
 		}
 	}
 	return nil, nil
+}
+
+// askGate names the chain as a source, so that the gate gives the last notice that has touched it.
+func (o *orders) askGate(ctx context.Context) (api.Gate, error) {
+	gate, err := o.belay.Gate(ctx, o.chain, o.chain)
+	if err != nil {
+		err = fmt.Errorf("asking Belay: %w", err)
+	}
+	return gate, err
+}
+
+// unchanged fails unless Belay would give the last order again.
+func (o *orders) unchanged(ctx context.Context) error {
+	gate, err := o.askGate(ctx)
+	same := gate.SourcesNotice == o.gate.SourcesNotice && reflect.DeepEqual(gate.Rebuild, o.gate.Rebuild)
+	if err == nil && !same {
+		err = errors.New("the order has changed meanwhile")
+	}
+	return err
 }
 
 // missed returns an order if the chain has replaced an invalid block, and the node has not.

@@ -28,12 +28,17 @@ func (o *Obeyer) sequencing(ctx context.Context) (active bool, err error) {
 
 // stopSequencer does nothing beside a replica. unsent says that the batcher never had the block to replace.
 func (o *Obeyer) stopSequencer(ctx context.Context, unsent bool) error {
-	if active, err := o.sequencing(ctx); !active {
+	active, err := o.sequencing(ctx)
+	if err != nil {
 		return err
 	}
-	mayYetBePosted := !unsent && !o.config.Inbox && o.batcher == nil
+	feedsBatcher := active || o.plan.Sequencer || o.holdback != nil
+	mayYetBePosted := feedsBatcher && !unsent && !o.config.Inbox && o.batcher == nil
 	if mayYetBePosted {
 		return fmt.Errorf("%w without obey.batcher, as the batcher may have it", engine.ErrIrreplaceable)
+	}
+	if !active {
+		return nil
 	}
 	if err := o.pauseConductors(ctx); err != nil {
 		return err

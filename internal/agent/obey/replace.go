@@ -1,6 +1,7 @@
 package obey
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,25 +74,29 @@ func (o *Obeyer) prepare(ctx context.Context, order order) (replaced *engine.Hea
 	return replaced, recipe, err
 }
 
-// replace builds the plan's block, and makes it the head.
+// replace builds the plan's block, and makes it the head. If that can never be done, the plan loses its recipe.
 func (o *Obeyer) replace(ctx context.Context) error {
+	err := o.moveHead(ctx)
+	if errors.Is(err, engine.ErrIrreplaceable) {
+		return cmp.Or(o.amend(func(p *plan) { p.Recipe = nil }), err)
+	}
+	return err
+}
+
+func (o *Obeyer) moveHead(ctx context.Context) error {
 	order := o.plan.Order
-	payload, err := o.node.Build(ctx, *o.plan.Recipe)
+	if o.config.DryRun {
+		return fmt.Errorf("%w in a dry run", engine.ErrIrreplaceable)
+	}
+	payload, err := o.node.Build(ctx, o.mayBuild, *o.plan.Recipe)
 	if err != nil {
 		return err
 	}
 	if order.Agreed != (common.Hash{}) && payload.Block.Hash != order.Agreed {
-		if err := o.amend(func(p *plan) { p.Recipe = nil }); err != nil {
-			return err
-		}
-		return fmt.Errorf(
-			"%w, as the chain has gone on with %v, which the node must import",
-			engine.ErrIrreplaceable,
-			order.Agreed,
-		)
+		return goneOnWith(order.Agreed)
 	}
 	o.resetAt = time.Time{}
-	if err := o.node.Adopt(ctx, payload); err != nil {
+	if err := o.node.Adopt(ctx, o.mayAdopt(payload.Block), payload); err != nil {
 		return err
 	}
 	o.heldSince = time.Time{}

@@ -12,13 +12,19 @@ import (
 )
 
 // noteForkchoice learns which block the node begins to build, and which it has published.
-func (g *Guard) noteForkchoice(c call, result json.RawMessage) {
+func (g *Guard) noteForkchoice(c call, issued int64, result json.RawMessage) {
 	var recipe engine.Recipe
 	c.param(0, &recipe.Choice)
 	c.param(1, &recipe.Attributes)
-	var begun struct{ PayloadID string }
+	var begun struct {
+		PayloadID     string
+		PayloadStatus struct{ Status string }
+	}
 	if json.Unmarshal(result, &begun) == nil && begun.PayloadID != "" && recipe.Attributes != nil {
 		g.building.Add(begun.PayloadID, recipe)
+	}
+	if begun.PayloadStatus.Status == "VALID" {
+		g.chosen = datedHead{recipe.Choice.Head, issued}
 	}
 	if block, found := g.sealed.Get(recipe.Choice.Head); found {
 		g.sealed.Remove(block.Hash)
@@ -86,5 +92,6 @@ func (g *Guard) buildAgain(ctx context.Context, c call) (_ *engine.Payload, err 
 		return nil, errors.New("its parent is no longer the head")
 	}
 	recipe.Choice = engine.Forkchoice{Head: head.Hash} // The safe and the finalized head may have risen since.
-	return g.node.Build(ctx, recipe)
+	onParent := func(context.Context) (engine.Expected, error) { return engine.Expected{Block: head}, nil }
+	return g.node.Build(ctx, onParent, recipe)
 }

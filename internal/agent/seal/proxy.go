@@ -7,7 +7,6 @@ package seal
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"io"
 	"log/slog"
@@ -62,6 +61,9 @@ type Guard struct {
 	building  *lru.Cache[string, engine.Recipe]
 	sealed    *lru.Cache[common.Hash, checkedBlock]
 	published chan checkedBlock
+	// head is the last that the node has shown, and chosen the last that it has accepted from the sequencer, whose
+	// own clock dates it. Both are used only within [engine.Node.Alone].
+	head, chosen datedHead
 
 	passed, emptied, declared atomic.Uint64
 	mu                        sync.Mutex
@@ -128,7 +130,7 @@ func (c call) guarded() bool {
 	return strings.HasPrefix(c.Method, forkchoicePrefix) || strings.HasPrefix(c.Method, getPayloadPrefix)
 }
 
-// param leaves into as it is if the call has no such parameter. The node has accepted the call, so it is well formed.
+// param leaves into as it is if the call has no such parameter. The node refuses one that is malformed.
 func (c call) param(i int, into any) {
 	if i < len(c.Params) {
 		_ = json.Unmarshal(c.Params[i], into)
@@ -165,13 +167,17 @@ func (g *Guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	forward := g.forward
 	if single.guarded() {
-		forward.ModifyResponse = func(response *http.Response) error { return g.intercept(r.Context(), single, response) }
+		forward.ModifyResponse = func(response *http.Response) error { return g.intercept(r, single, response) }
 	}
-	forward.ServeHTTP(w, r)
+	if strings.HasPrefix(single.Method, forkchoicePrefix) {
+		g.passForkchoice(w, r, single, &forward)
+	} else {
+		forward.ServeHTTP(w, r)
+	}
 }
 
 // intercept reads the node's reply to a guarded call, and may put another in its place.
-func (g *Guard) intercept(ctx context.Context, c call, response *http.Response) error {
+func (g *Guard) intercept(r *http.Request, c call, response *http.Response) error {
 	if response.StatusCode != http.StatusOK {
 		return nil
 	}
@@ -187,9 +193,9 @@ func (g *Guard) intercept(ctx context.Context, c call, response *http.Response) 
 	switch {
 	case got.Error != nil:
 	case strings.HasPrefix(c.Method, forkchoicePrefix):
-		g.noteForkchoice(c, got.Result)
-	case !g.maySeal(ctx, c, got.Result):
-		if body, err = json.Marshal(g.withoutPool(ctx, c)); err != nil {
+		g.noteForkchoice(c, issuedAt(r), got.Result)
+	case !g.maySeal(r.Context(), c, got.Result):
+		if body, err = json.Marshal(g.withoutPool(r.Context(), c)); err != nil {
 			return err
 		}
 	}

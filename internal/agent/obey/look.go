@@ -1,0 +1,50 @@
+package obey
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/agent/engine"
+)
+
+// Any time may have passed since the plan's order was read. So all that it rests on is asked again before each move
+// of the head. These are the two values of [engine.Reason].
+
+// mayBuild allows a move from the ordered block's branch, or from the block to rebuild on if nothing is built there.
+func (o *Obeyer) mayBuild(ctx context.Context) (engine.Expected, error) {
+	order := o.plan.Order
+	if active, err := o.sequencing(ctx); active || err != nil {
+		return engine.Expected{}, cmp.Or(err, errors.New("the sequencer runs"))
+	}
+	if err := o.refuseIfPosted(ctx, order); err != nil {
+		return engine.Expected{}, err
+	}
+	if stays, err := o.node.OnBranch(ctx, order.FirstReplaced); !stays {
+		return engine.Expected{Block: order.RebuildOn}, err
+	}
+	return engine.Expected{Block: order.FirstReplaced, OrAbove: true}, o.orders.unchanged(ctx)
+}
+
+// mayAdopt also demands that the chain has no other block in the place of the one that was built.
+func (o *Obeyer) mayAdopt(built api.Block) engine.Reason {
+	return func(ctx context.Context) (engine.Expected, error) {
+		from, err := o.mayBuild(ctx)
+		if err != nil || from.OrAbove {
+			return from, err
+		}
+		agreed, err := o.orders.belay.BlockByNumber(ctx, o.orders.chain, built.Number)
+		if agreed.Standing == api.Live && agreed.Block != built {
+			err = goneOnWith(agreed.Block.Hash)
+		}
+		return from, err
+	}
+}
+
+func goneOnWith(agreed common.Hash) error {
+	return fmt.Errorf("%w, as the chain has gone on with %v, which the node must import", engine.ErrIrreplaceable, agreed)
+}

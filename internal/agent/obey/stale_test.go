@@ -1,0 +1,157 @@
+package obey
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/agenttest"
+	"github.com/meridian-network/belay/test/optest"
+)
+
+// In these tests the world changes between the agent's reading of an order and its move of the head.
+
+// during has something happen once, while a program has yet to answer a call.
+func during(server *optest.Server, method string, event func()) {
+	server.Intercept(func(c optest.Call, next optest.Handler) (any, error) {
+		if c.Method == method {
+			server.Intercept(nil)
+			event()
+		}
+		return next(c)
+	})
+}
+
+// passes makes enough passes for any rebuild that nothing holds up.
+func (r *rig) passes() {
+	for range 12 {
+		_ = r.obeyer.pass(r.t.Context())
+	}
+}
+
+// goOnWithoutTheAgent has an operator rewind the chain, and returns the second of two new blocks.
+func (r *rig) goOnWithoutTheAgent() api.Block {
+	wasActive := r.rollup.Active()
+	defer r.rollup.SetActive(wasActive)
+	r.execution.FallBack(uint64(r.sound.Number))
+	must(r.t, r.rollup.MoveTo(r.sound.Block()))
+	r.rollup.SetActive(true)
+	r.seal()
+	return r.seal().Block()
+}
+
+func TestAnAgentThatIsHeldUpLeavesAChainThatHasGoneOn(t *testing.T) {
+	for _, method := range []string{"conductor_paused", "engine_getPayloadV5", "engine_newPayloadV4"} {
+		t.Run(method, func(t *testing.T) {
+			// This conductor makes no health checks, at which it would give up on a sequencer that has gone back.
+			conductor := optest.Serve(t, func(optest.Call) (any, error) { return false, nil })
+			r := newRig(t, func(r *rig) { r.conductors, r.config.Obey.Conductors = nil, []string{conductor.URL} })
+			var sound api.Block
+			for _, server := range []*optest.Server{conductor, r.execution.Server} {
+				during(server, method, func() { sound = r.goOnWithoutTheAgent() })
+			}
+			r.obeyer.holdback = new(neverSent)
+			r.passes()
+			r.settle()
+			r.wantRunningOn(sound)
+		})
+	}
+}
+
+func TestAnOrderThatEndsInMidRebuildMovesNoHead(t *testing.T) {
+	for name, end := range map[string]func(*rig){
+		"it is taken back": func(r *rig) {
+			r.belay.With(func(s *agenttest.Script) {
+				s.Gate.Rebuild, s.Blocks[r.invalid.Hash.Hex()] = nil, api.BlockReport{Standing: api.Live}
+			})
+		},
+		"the block is posted": func(r *rig) { must(r.t, r.rollup.Derive(r.invalid.Block())) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			during(r.execution.Server, "engine_newPayloadV4", func() { end(r) })
+			r.passes()
+			r.wantRunningOn(r.oldHead.Block())
+		})
+	}
+}
+
+func TestASequencerThatRunsAgainInMidRebuildIsStoppedFirst(t *testing.T) {
+	r := newRig(t)
+	during(r.execution.Server, "engine_newPayloadV4", func() { r.rollup.SetActive(true) })
+	r.heldUpBy("the sequencer runs")
+	r.settle()
+	r.wantRunningOn(r.replacement())
+}
+
+func TestASavedOrderIsFinishedOnlyIfItStillHolds(t *testing.T) {
+	for name, change := range map[string]func(*rig){
+		"a dry run": func(r *rig) { r.config.Obey.DryRun = true },
+		"the block is posted": func(r *rig) {
+			must(r.t, r.rollup.Derive(r.invalid.Block()))
+			r.execution.FallBack(1)
+		},
+		"the chain has another block there": func(r *rig) {
+			other := api.Block{Number: 2, Hash: common.Hash{9}}
+			r.belay.With(func(s *agenttest.Script) {
+				s.Gate.Rebuild, s.Blocks["0x2"] = nil, api.BlockReport{Standing: api.Live, Block: other, ParentHash: r.sound.Hash}
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			during(r.execution.Server, "engine_newPayloadV4", func() {
+				r.execution.FallBack(1)
+				_, _ = optest.Down(optest.Call{}, nil)
+			})
+			r.heldUpBy("engine_newPayloadV4")
+			change(r)
+			r.restart()
+			if r.passes(); r.execution.Head().Block() != r.sound.Block() {
+				t.Errorf("the agent has moved the head to %v", r.execution.Head().Block())
+			}
+			if r.obeyer.plan.begun() {
+				t.Errorf("the rebuild has not ended: %+v", r.obeyer.plan)
+			}
+		})
+	}
+}
+
+// sentUpTo is a proxy that has released the blocks up to a height.
+type sentUpTo uint64
+
+func (s sentUpTo) Withhold(number, _ uint64) bool { return number > uint64(s) }
+func (sentUpTo) StopWithholding()                 {}
+
+// order has Belay demand that a block be replaced.
+func (r *rig) order(first optest.Payload) {
+	on := api.Block{Number: uint64(first.Number) - 1, Hash: first.Parent}
+	r.belay.With(func(s *agenttest.Script) {
+		s.Gate.Rebuild = &api.Rebuild{FirstReplaced: first.Block(), RebuildOn: on}
+	})
+}
+
+func TestABlockThatWasSentStaysWhoeverHasStoppedTheSequencer(t *testing.T) {
+	for name, stop := range map[string]func(*rig){
+		"an earlier rebuild": func(r *rig) {
+			r.order(r.oldHead)
+			r.heldUpBy("waiting for the rollup node to reset")
+			r.order(r.invalid)
+		},
+		"an operator": func(r *rig) { r.rollup.SetActive(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, func(r *rig) { r.holdback, r.config.Obey.Batcher = sentUpTo(2), "" })
+			stop(r)
+			r.passes()
+			if err := r.obeyer.pass(t.Context()); err == nil || !strings.Contains(err.Error(), "without obey.batcher") {
+				t.Errorf("the agent says %v", err)
+			}
+			if stays, err := r.obeyer.node.OnBranch(t.Context(), r.invalid.Block()); !stays {
+				t.Errorf("the agent has replaced a block whose batch may be on its way: %v", err)
+			}
+		})
+	}
+}

@@ -1,0 +1,74 @@
+package seal
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/meridian-network/belay/internal/agent/engine"
+)
+
+// A forkchoice may reach the agent long after its sequencer has given it up, and has gone on without the agent.
+// So one that may undo the node's head is passed on only if its token is no older than that head.
+
+var errOvertaken = errors.New("the node's head is newer than this call's token; call again with a new token")
+
+// datedHead is a node's head, and the Unix time of the oldest token that may undo it.
+type datedHead struct {
+	hash  common.Hash
+	since int64
+}
+
+// issuedAt returns the Unix time of a request's token, or zero. It is the node that verifies the token.
+func issuedAt(r *http.Request) int64 {
+	var claims jwt.RegisteredClaims
+	_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err != nil || claims.IssuedAt == nil {
+		return 0
+	}
+	return claims.IssuedAt.Unix()
+}
+
+// passForkchoice has next serve a call of engine_forkchoiceUpdated, unless that has been overtaken.
+func (g *Guard) passForkchoice(w http.ResponseWriter, r *http.Request, c call, next http.Handler) {
+	var choice engine.Forkchoice
+	c.param(0, &choice)
+	err := g.node.Alone(r.Context(), func(ctx context.Context) error {
+		err := engine.Freshly(func() error { return g.refuseIfOvertaken(ctx, choice.Head, issuedAt(r)) })
+		if err == nil {
+			next.ServeHTTP(w, r.WithContext(ctx))
+		}
+		return err
+	})
+	if err != nil {
+		g.logger.Warn("a forkchoice was not passed on", "head", choice.Head, "reason", err)
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	}
+}
+
+func (g *Guard) refuseIfOvertaken(ctx context.Context, chosen common.Hash, issued int64) error {
+	head, err := g.node.Head(ctx)
+	if err != nil {
+		return err
+	}
+	switch head.Hash {
+	case g.head.hash:
+	case g.chosen.hash:
+		g.head = g.chosen
+	default: // It came by another way, perhaps in this very second.
+		g.head = datedHead{head.Hash, time.Now().Unix() + 1}
+	}
+	if chosen == head.Hash || issued >= g.head.since {
+		return nil
+	}
+	header, err := g.node.ByHash(ctx, chosen)
+	if header != nil && header.ParentHash != head.Hash { // A node that lacks the block only begins to sync.
+		return errOvertaken
+	}
+	return err
+}

@@ -1,0 +1,88 @@
+package seal
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/agent/engine"
+	"github.com/meridian-network/belay/test/eventually"
+	"github.com/meridian-network/belay/test/optest"
+)
+
+// sealDirectly has another sequencer, which calls the node itself, build on a block.
+func (r *rig) sealDirectly(on api.Block) api.Block {
+	other := optest.NewNode(r.t, 901, on, optest.Dial(r.t, r.execution.URL), nil)
+	other.SetActive(true)
+	sealed, err := other.Seal(200)
+	must(r.t, err)
+	return sealed.Block()
+}
+
+// chooseAsOf sends the agent a forkchoice whose token was made at some time.
+func (r *rig) chooseAsOf(made time.Time, head api.Block) error {
+	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"iat": made.Unix()}).SignedString([]byte{1})
+	must(r.t, err)
+	agent := optest.Dial(r.t, r.url, rpc.WithHeader("Authorization", "Bearer "+token))
+	return agent.Call(nil, "engine_forkchoiceUpdatedV3", engine.Forkchoice{Head: head.Hash}, nil)
+}
+
+func (r *rig) wantHead(want api.Block) {
+	r.t.Helper()
+	if head := r.execution.Head().Block(); head != want {
+		r.t.Fatalf("the head is %v, want %v", head, want)
+	}
+}
+
+func TestAnAgentThatIsHeldUpAsItEmptiesABlockMovesNoHead(t *testing.T) {
+	r := newRig(t, time.Hour, consumer)
+	genesis := r.execution.Head().Block()
+	r.wantSealed(consumer)
+	var sound api.Block
+	r.before("belay_check", func(s *script) {
+		s.Answer = invalid
+		r.execution.Intercept(func(c optest.Call, next optest.Handler) (any, error) {
+			r.execution.Intercept(nil)
+			head, err := next(c)
+			sound = r.sealDirectly(genesis)
+			time.Sleep(time.Second)
+			return head, err
+		})
+	})
+	_, _ = r.sequencer.Seal(102)
+	r.wantHead(sound)
+}
+
+func TestAForkchoiceUndoesOnlyBlocksThatAreOlderThanItself(t *testing.T) {
+	r := newRig(t, time.Hour)
+	genesis := r.execution.Head().Block()
+	old, made := r.wantSealed(), time.Now()
+	sound := r.sealDirectly(genesis)
+	if r.chooseAsOf(made, old) == nil {
+		t.Error("a call from before the head was passed on")
+	}
+	r.wantHead(sound)
+
+	t.Log("a sequencer that means it calls again")
+	eventually.Succeeds(t, func() error { return r.chooseAsOf(time.Now(), old) })
+	r.wantHead(old)
+
+	t.Log("a call that a later one has overtaken does nothing")
+	must(t, r.chooseAsOf(made, old))
+	_ = r.chooseAsOf(made, sound)
+	r.wantHead(old)
+}
+
+func TestASequencerWithAnOldTokenBuildsAndReorganizes(t *testing.T) {
+	r, made := newRig(t, time.Hour), time.Now().Add(-50*time.Second)
+	genesis := r.execution.Head().Block()
+	one, rival := r.sealDirectly(genesis), r.sealDirectly(genesis)
+	r.execution.FallBack(0)
+	for _, head := range []api.Block{genesis, one, rival} {
+		must(t, r.chooseAsOf(made, head))
+		r.wantHead(head)
+	}
+}
