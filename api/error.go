@@ -9,6 +9,17 @@ type Error struct {
 // Error implements error.
 func (e *Error) Error() string { return e.Message }
 
+// Definite reports whether the code is one with which a validator turns a request down for good, having changed nothing.
+// Any other, such as a gateway's, says nothing of what a validator would answer.
+func (e *Error) Definite() bool {
+	switch e.Code {
+	case CodeNotJSON, CodeBadRequest, CodeNoSuchMethod, CodeMalformed, CodeInvalid, CodeUnknownChain, CodeHalted,
+		CodeCursorTooOld, CodeRefused, CodeUnauthorized:
+		return true
+	}
+	return false
+}
+
 // Error codes. The six-digit ones are the OP Stack's.
 const (
 	CodeNotJSON      = -32700

@@ -31,13 +31,20 @@ type drawn struct {
 	// highest is the highest block that it draws on.
 	highest  api.ChainBlock
 	messages uint64
+	// rivalled is set if it was given another hash at that height too, and unhashed if any message came with none.
+	rivalled, unhashed bool
 }
+
+// known reports whether highest is sure to have the highest messages. A link to a block that lacks one would bind
+// the draft's block to it, and fell it though each of its logs has reappeared in another.
+func (d drawn) known() bool { return d.messages > 0 && !d.rivalled && !d.unhashed }
 
 // Add notes a message that the draft consumes, with the valid answer to its check. It keeps [Draft.Sources] and
 // [Draft.Notice], and the links for [Decision.Declaration].
 //
 // source is the block in which the message's log was found, with the hash that came with the log. Don't look the hash
 // up later, by number: after a rollback that would name another block. If the hash is not known, leave it zero.
+// No link to that chain is then declared, nor if its highest messages came with two hashes.
 func (d *Draft) Add(source api.ChainBlock, checked api.Answer) {
 	if len(d.Sources) == 0 || uint64(checked.Notice) < d.Notice {
 		d.Notice = uint64(checked.Notice)
@@ -50,8 +57,13 @@ func (d *Draft) Add(source api.ChainBlock, checked api.Answer) {
 		d.Sources, from = append(d.Sources, source.ChainID), drawn{}
 	}
 	from.messages++
-	if source.Block.Hash != (common.Hash{}) && source.Block.Number >= from.highest.Block.Number {
-		from.highest = source
+	switch block, highest := source.Block, from.highest.Block; {
+	case block.Hash == common.Hash{}:
+		from.unhashed = true
+	case highest == api.Block{} || block.Number > highest.Number:
+		from.highest, from.rivalled = source, false
+	case block.Number == highest.Number && block != highest:
+		from.rivalled = true
 	}
 	d.drawn[source.ChainID] = from
 }
@@ -68,7 +80,7 @@ func (d *Draft) declaration() (declared api.Declaration) {
 	for _, source := range d.Sources {
 		from := d.drawn[source]
 		declared.Messages += hexutil.Uint64(from.messages)
-		if source != d.ChainID && from.highest != (api.ChainBlock{}) {
+		if source != d.ChainID && from.known() {
 			declared.Links = append(declared.Links, from.highest)
 		}
 	}

@@ -7,53 +7,87 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
 )
 
-// ErrBehind says that a sequencer lacks a block that is posted. It must get that block before it announces or builds.
+// ErrBehind says that a sequencer lacks a block that is posted, or that Belay could not tell in time whether it does.
+// It must not announce or build yet.
 var ErrBehind = errors.New("belay: the sequencer lacks a block that is posted")
+
+var errMayBeBehind = fmt.Errorf("%w, or may: no validator can vouch for the chain's posted blocks", ErrBehind)
 
 // AnnounceLost announces the blocks that Belay has of a chain, and that its sequencer has lost in a crash. It returns
 // them, or nil if there are none. Call it as the sequencer starts: after its node has recovered all that it will,
 // and before it builds. onBranch reports whether a block is on the sequencer's branch.
 //
 // It never says that the blocks are unsent. It keeps trying until ctx ends, or for 30 s if that has no deadline.
-// After [ErrBehind], let the node catch up, and call it again. After another error, build anyway: the first new block
-// shows the rollback.
+// After [ErrBehind], let the node catch up, and call it again. After another error Belay could not be asked. Then build
+// only if the node will recover no more: the first new block shows the rollback.
 func (c *Client) AnnounceLost(
 	ctx context.Context, chain message.ChainID, onBranch func(api.Block) (bool, error),
 ) (*Rewind, error) {
 	ctx, cancel := bounded(ctx)
 	defer cancel()
 	for {
-		lost, err := c.findLost(ctx, chain, onBranch)
+		lost, err := c.awaitUnposted(ctx, chain, onBranch)
 		if lost == nil {
 			return nil, err
 		}
-		reply, err := c.Announce(ctx, chain, *lost)
-		if err != nil {
+		switch reply, err := c.Announce(ctx, chain, *lost); {
+		case err != nil:
 			return nil, err
-		}
-		// Belay may have got a further lost block from the chain's replicas meanwhile.
-		if reply.Outcome != api.OutcomeBuiltUpon {
+		case reply.Outcome == api.OutcomePosted:
+			return nil, ErrBehind
+		case reply.Outcome != api.OutcomeBuiltUpon: // Belay may have got a further lost block from the replicas meanwhile.
 			return lost, nil
 		}
 	}
 }
 
-func (c *Client) findLost(
+// awaitUnposted repeats [Client.findUnposted] until a validator can vouch.
+func (c *Client) awaitUnposted(
 	ctx context.Context, chain message.ChainID, onBranch func(api.Block) (bool, error),
 ) (*Rewind, error) {
-	posted, err := c.postedHead(ctx, chain)
+	lost, err := c.findUnposted(ctx, chain, onBranch)
+	for errors.Is(err, errMayBeBehind) {
+		sleep(ctx, reconnectInterval)
+		if lost, err = c.findUnposted(ctx, chain, onBranch); err != nil && ctx.Err() != nil {
+			return nil, fmt.Errorf("%w: %w", errMayBeBehind, ctx.Err())
+		}
+	}
+	return lost, err
+}
+
+// findUnposted returns the lost blocks, if a validator vouches that none of them is posted.
+func (c *Client) findUnposted(
+	ctx context.Context, chain message.ChainID, onBranch func(api.Block) (bool, error),
+) (*Rewind, error) {
+	status, err := c.chainStatus(ctx, chain)
 	if err != nil {
 		return nil, err
 	}
-	if has, err := onBranch(posted); err != nil || !has {
+	posted := cmp.Or(status.Posted, status.Heads.CrossSafe, status.Heads.Finalized)
+	if posted == nil { // as just after a restore
+		return nil, errMayBeBehind
+	}
+	if has, err := onBranch(*posted); err != nil || !has {
 		return nil, cmp.Or(err, ErrBehind)
 	}
+	lost, err := c.findLost(ctx, chain, *posted, onBranch)
+	if lost != nil && status.Posted == nil {
+		return nil, errMayBeBehind
+	}
+	return lost, err
+}
+
+// findLost returns the live blocks that the sequencer lacks, above a posted one that it has.
+func (c *Client) findLost(
+	ctx context.Context, chain message.ChainID, posted api.Block, onBranch func(api.Block) (bool, error),
+) (*Rewind, error) {
 	// The status has no unsafe head while that is in doubt, as it is now. But belay_block still gives each block.
 	live := map[uint64]*api.Block{}
 	isLive := func(number uint64) (bool, error) {
@@ -80,25 +114,30 @@ func (c *Client) findLost(
 	return &Rewind{First: *live[shared+1], Last: *live[top]}, nil
 }
 
-// postedHead waits for the status to have a chain's cross-safe or finalized head. It has none just after a restore.
-func (c *Client) postedHead(ctx context.Context, chain message.ChainID) (api.Block, error) {
-	for {
-		var status api.Status
-		if err := c.insist(ctx, &status, "belay_status"); err != nil {
-			return api.Block{}, err
-		}
-		k := slices.IndexFunc(status.Chains, func(s api.ChainStatus) bool { return s.ChainID == chain })
-		if k < 0 {
-			return api.Block{}, &api.Error{Code: api.CodeUnknownChain, Message: fmt.Sprintf("chain %v is not followed", chain)}
-		}
-		heads := status.Chains[k].Heads
-		if posted := cmp.Or(heads.CrossSafe, heads.Finalized); posted != nil {
-			return *posted, nil
-		}
-		if !sleep(ctx, reconnectInterval) {
-			return api.Block{}, fmt.Errorf("belay: chain %v has no finalized head yet: %w", chain, ctx.Err())
+// chainStatus returns a chain's status. If the first validator cannot vouch for the posted head, it asks the others.
+func (c *Client) chainStatus(ctx context.Context, chain message.ChainID) (api.ChainStatus, error) {
+	var status api.Status
+	if err := c.insist(ctx, &status, "belay_status"); err != nil {
+		return api.ChainStatus{}, err
+	}
+	k := slices.IndexFunc(status.Chains, func(s api.ChainStatus) bool { return s.ChainID == chain })
+	if k < 0 && status.AwaitsConfirmation { // It may have been added since the backup.
+		return api.ChainStatus{}, nil
+	} else if k < 0 {
+		text := fmt.Sprintf("chain %v is not followed", chain)
+		return api.ChainStatus{}, &api.Error{Code: api.CodeUnknownChain, Message: text}
+	}
+	var other struct {
+		Derived struct {
+			Number uint64
+			Hash   common.Hash
 		}
 	}
+	// This method says retry where the status has null.
+	if status.Chains[k].Posted == nil && c.Call(ctx, &other, "supervisor_localSafe", chain) == nil {
+		status.Chains[k].Posted = new(api.Block(other.Derived))
+	}
+	return status.Chains[k], nil
 }
 
 // highestWhere returns the highest number for which a condition holds, given that it holds up to some number from low

@@ -134,7 +134,11 @@ type returned struct {
 
 func (r returned) settled() bool { return r.err == nil || definite(r.err) }
 
-func (r returned) refused() bool { return errors.As(r.err, new(*api.Error)) }
+// refused reports whether the error is a validator's own, and not a gateway's.
+func (r returned) refused() bool {
+	own, ok := errors.AsType[*api.Error](r.err)
+	return ok && (own.Definite() || own.Code == api.CodeRetry || own.Code == api.CodeInternal)
+}
 
 func (r returned) into(result any) error {
 	if r.err != nil || result == nil {

@@ -39,7 +39,7 @@ func (a *Admin) SetRoute(ctx context.Context, request api.RouteRequest) error {
 		}
 		request.After = &status.Changes
 	}
-	return a.client.insist(ctx, nil, "admin_setRoute", request)
+	return a.client.change(ctx, nil, "admin_setRoute", request)
 }
 
 type caller func(ctx context.Context, result any, method string, params ...any) error

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/meridian-network/belay/api"
 )
 
 const (
@@ -100,7 +102,8 @@ func (v *validator) refusal(status int, body []byte) error {
 		return fmt.Errorf("%w by %s: %.200s", ErrUnauthorized, v.host, body)
 	}
 	var r response
-	if status == fasthttp.StatusServiceUnavailable && json.Unmarshal(body, &r) == nil && r.Error != nil {
+	hasError := status == fasthttp.StatusServiceUnavailable && json.Unmarshal(body, &r) == nil && r.Error != nil
+	if hasError && r.Error.Code == api.CodeRetry { // With that status any other is a gateway's own.
 		return r.Error
 	}
 	return fmt.Errorf("belay: %s: HTTP %d: %.200s", v.host, status, body)

@@ -15,12 +15,6 @@ func isRetry(err error) bool {
 	return ok && refusal.Code == api.CodeRetry
 }
 
-// isRefusal reports whether a command is known to have had no effect.
-func isRefusal(err error) bool {
-	refusal, ok := errors.AsType[*api.Error](err)
-	return ok && refusal.Code != api.CodeRetry && refusal.Code != api.CodeInternal || errors.Is(err, client.ErrUnauthorized)
-}
-
 // errorText puts an error for a person, with a hint if there is a usual cure.
 func errorText(err error) string {
 	text := strings.ReplaceAll(err.Error(), "belay: ", "") // as the client's errors begin

@@ -33,7 +33,7 @@ When it returns, the halt is durable and in force on every validator.`,
 	return commanding(cmd, func(ctx context.Context, admin *client.Admin, r *remote, _ []string) error {
 		request := api.HaltRequest{Reason: *reason, ChainID: chain.id, From: from.id, To: to.id, By: *by}
 		number, err := admin.Halt(ctx, request)
-		if isRefusal(err) {
+		if client.IsRefusal(err) {
 			return fmt.Errorf("the halt was refused, and has NOT begun: %w", err)
 		} else if err != nil {
 			return fmt.Errorf("the halt was not acknowledged; `belay halts` shows whether it began: %w", err)
@@ -60,8 +60,11 @@ func resumeCommand() *cobra.Command {
 		if err := checkInForce(ctx, admin, number); err != nil {
 			return err
 		}
-		if err := admin.Resume(ctx, api.ResumeRequest{Halt: hexutil.Uint64(number), Reason: *reason, By: *by}); err != nil {
-			return err
+		err = admin.Resume(ctx, api.ResumeRequest{Halt: hexutil.Uint64(number), Reason: *reason, By: *by})
+		if client.IsRefusal(err) {
+			return fmt.Errorf("the resume was refused, and has NOT lifted the halt: %w", err)
+		} else if err != nil {
+			return fmt.Errorf("the resume was not acknowledged; `belay halts` shows whether the halt is lifted: %w", err)
 		}
 		return r.show(map[string]hexutil.Uint64{"resumed": hexutil.Uint64(number)}, func() {
 			r.line("Halt %d is lifted. `belay status` shows any other in force.", number)
@@ -72,13 +75,14 @@ func resumeCommand() *cobra.Command {
 // checkInForce fails for a halt that is unknown or over. To the cluster the latter is a repeat,
 // but an operator has more likely given the wrong number.
 func checkInForce(ctx context.Context, admin *client.Admin, number uint64) error {
-	var halts []api.Halt
-	listed := admin.Call(ctx, &halts, "belay_halts") == nil // If the cluster cannot be asked, the resume says so.
+	halts, err := admin.Halts(ctx)
 	k := slices.IndexFunc(halts, func(halt api.Halt) bool { return uint64(halt.Number) == number })
 	switch {
-	case listed && k < 0:
+	case err != nil:
+		return fmt.Errorf("the resume was not sent, as the halts cannot be read: %w", err)
+	case k < 0:
 		return fmt.Errorf("there is no halt %d; `belay halts` shows those in force", number)
-	case listed && halts[k].Resumed != nil:
+	case halts[k].Resumed != nil:
 		return fmt.Errorf("halt %d was lifted at %s, so this would do nothing; `belay halts` shows those in force",
 			number, actText(*halts[k].Resumed))
 	}

@@ -84,7 +84,7 @@ When it returns, the level is durable and in force on every validator.`,
 		if err := request.MinLevel.UnmarshalText([]byte(args[0])); err != nil {
 			return usageError{err}
 		}
-		if err := admin.SetRoute(ctx, request); isRefusal(err) {
+		if err := admin.SetRoute(ctx, request); client.IsRefusal(err) {
 			return fmt.Errorf("the level was refused, and has NOT been set: %w", err)
 		} else if err != nil {
 			return fmt.Errorf("the level was not acknowledged, and may or may not be set: %w", err)

@@ -75,7 +75,7 @@ func awaitLevel(
 	ctx context.Context, c *client.Client, chains []message.ChainID, report api.TransactionReport, level api.Level,
 ) (_ api.TransactionReport, err error) {
 	for len(chains) > 1 && report.Block == nil && sleep.For(ctx, rationPause) {
-		if report, err = searchChains(ctx, c, chains, report.Hash); isRefusal(err) {
+		if report, err = searchChains(ctx, c, chains, report.Hash); client.IsRefusal(err) {
 			return report, err
 		}
 	}

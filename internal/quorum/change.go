@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 	"unicode"
@@ -56,9 +57,10 @@ func (a *Access) Change(ctx context.Context, record safety.Record) (*cluster.Sna
 	if snapshot, err = a.Read(ctx); err != nil {
 		return nil, ErrOutcomeUnknown
 	}
-	// The change has been made exactly if making it again would be no news.
+	// The change is in force exactly if making it again would be no news. If it is not, it may still have been for a while.
 	if _, err := snapshot.Apply(record); !errors.Is(err, safety.ErrNoNews) {
-		return nil, rpc.Refused("another change came first: %v", err)
+		text := fmt.Sprintf("another change came first, or has since replaced this one: %v", err)
+		return nil, &api.Error{Code: api.CodeRetry, Message: text}
 	}
 	return snapshot, nil
 }

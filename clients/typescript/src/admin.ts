@@ -1,6 +1,7 @@
 // A client of the admin listeners, for a program that acts as an operator, or that reads who did what.
 import { createHmac, randomUUID } from 'node:crypto'
 import type { Hash } from 'viem'
+import { change } from './change.js'
 import { Cluster, type Options } from './cluster.js'
 import { getRoutes, type NamedRoute } from './routes.js'
 import { type Chain, decode, encodeRequest, type Fall, type Level } from './wire.js'
@@ -56,18 +57,18 @@ export function createBelayAdmin(urls: string[], { secret, ...options }: { secre
   }
 
   return {
-    /** Begins one halt, and returns its number once it is durable. If it throws, the halt may be in force or not. */
+    /** Begins one halt, and returns its number once it is durable. If it throws, the halt may be in force, unless `isRefusal` says no. */
     halt: async (request: HaltRequest) => {
       // The admin_halt of a validator with no routes would ignore the route, and halt every chain.
       const method = request.from === undefined && request.to === undefined ? 'admin_halt' : 'admin_haltRoute'
-      return BigInt((await cluster.call(method, [{ ...request, key: randomUUID(), after: 0n }])) as string)
+      return BigInt((await change(cluster, method, { ...request, key: randomUUID(), after: 0n })) as string)
     },
     /** Lifts one halt. */
-    resume: async (request: Attribution & { halt: bigint }): Promise<void> => void (await cluster.call('admin_resume', [request])),
+    resume: async (request: Attribution & { halt: bigint }): Promise<void> => void (await change(cluster, 'admin_resume', request)),
     /** Gives a route its least level, and returns once that is durable. It is refused if somebody gives the route another meanwhile. */
     setRoute: async (request: Attribution & NamedRoute & { minLevel: Level }): Promise<void> => {
       const [{ changes = 0n }] = await getRoutes(cluster, request)
-      await cluster.call('admin_setRoute', [{ ...request, after: changes }])
+      await change(cluster, 'admin_setRoute', { ...request, after: changes })
     },
     /** Counts a silent chain's unposted blocks as rolled back, and returns the notice's number. It asks the first validator, once. */
     abandonChain: async (request: AbandonRequest) => BigInt(await once('admin_abandonChain', request)),
@@ -89,7 +90,7 @@ export function createBelayAdmin(urls: string[], { secret, ...options }: { secre
     getKeys: async () => decode<Key[]>(await cluster.call('admin_keys')),
     /** Ends one of the keys that `getKeys` lists. Its hash keeps a late copy of the call from ending the next key of that name. */
     revokeKey: async ({ name, hash, reason, by }: Attribution & { name: string; hash: Hash }): Promise<void> =>
-      void (await cluster.call('admin_revokeKey', [{ name, hash, reason, by }])),
+      void (await change(cluster, 'admin_revokeKey', { name, hash, reason, by })),
     /** Returns a page of acts, newest first. For the next, give the last one's number as `before`. */
     getActs: ({ before }: { before?: bigint } = {}) => getActs(cluster, before),
     /** Lists the credentials that one validator accepts. */

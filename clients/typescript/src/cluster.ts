@@ -2,7 +2,7 @@
 import { setTimeout as sleep } from 'node:timers/promises'
 import { RpcRequestError } from 'viem'
 import { RetryBudget } from './budget.js'
-import { codeOf, definite, encodeRequest } from './wire.js'
+import { codes, definite, encodeRequest, fromValidator, UnauthorizedError } from './wire.js'
 
 export type Options = {
   /**
@@ -54,9 +54,9 @@ export function unsure({ result, error }: Reply): boolean {
   return error ? !definite(error) : doubts.includes(result?.reason) || unfitness.includes(result?.reason)
 }
 
-/** Ranks unsure replies: a validator's reason says more than its refusal, and that more than a broken connection. */
+/** Ranks unsure replies: a validator's reason says more than its refusal, and that more than a broken connection or a gateway's error. */
 function worth(reply?: Reply): number {
-  return !reply ? -1 : !reply.error ? 2 : codeOf(reply.error) === undefined ? 0 : 1
+  return !reply ? -1 : !reply.error ? 2 : fromValidator(reply.error) ? 1 : 0
 }
 
 /** What a client knows of one chain's announcements. */
@@ -231,8 +231,9 @@ export class Cluster {
     if (signal) late.addEventListener('abort', () => {}) // With no listener of its own, Node 20 may collect it before it fires.
     const response = await fetch(url, { method: 'POST', headers, body, signal: signal ? AbortSignal.any([signal, late]) : late })
     const { result, error } = (await response.json().catch(() => null)) ?? {}
-    // An overloaded validator sends its error with status 503.
-    if (error && (response.ok || response.status === 503)) throw new RpcRequestError({ body: JSON.parse(body), error, url })
+    // An overloaded validator sends its error with status 503. With that status any other code is a gateway's own.
+    if (error && (response.ok || (response.status === 503 && error.code === codes.retry))) throw new RpcRequestError({ body: JSON.parse(body), error, url })
+    if (response.status === 401) throw new UnauthorizedError(`belay: ${new URL(url).host} gave HTTP 401: credentials refused`)
     if (!response.ok || result === undefined) throw new Error(`belay: ${new URL(url).host} gave HTTP ${response.status} and no result`)
     return result
   }

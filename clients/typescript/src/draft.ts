@@ -9,7 +9,8 @@ export class BlockDraft implements Draft {
   readonly timeoutMs?: number
   sources: bigint[] = []
   notice = 0n
-  #drawn = new Map<bigint, { messages: bigint; highest?: Block }>()
+  /** `rivalled` is set if another hash was given at the highest block's height, and `unhashed` if any message came with no block. */
+  #drawn = new Map<bigint, { messages: bigint; highest?: Block; rivalled?: boolean; unhashed?: boolean }>()
 
   constructor({ chainID, onBranch, timeoutMs }: Omit<Draft, 'sources' | 'notice'>) {
     this.chainID = BigInt(chainID)
@@ -20,6 +21,7 @@ export class BlockDraft implements Draft {
   /**
    * Notes a message that the block consumes, with the valid answer to its check. `block` is the one in which its log was found, with the hash
    * that came with the log. Don't look the hash up later, by number: after a rollback that would name another block. If it is not known, give no block.
+   * No link to that chain is then declared, nor if its highest messages came with two hashes: a link to the wrong block would fell this one.
    */
   add({ chainID, block }: { chainID: bigint; block?: Block }, checked: { notice: bigint }) {
     if (this.#drawn.size === 0 || checked.notice < this.notice) this.notice = checked.notice
@@ -30,7 +32,14 @@ export class BlockDraft implements Draft {
     }
     const from = this.#drawn.get(source)!
     from.messages++
-    if (block && block.number >= (from.highest?.number ?? 0n)) from.highest = { number: BigInt(block.number), hash: block.hash }
+    if (!block) {
+      from.unhashed = true
+    } else if (!from.highest || BigInt(block.number) > from.highest.number) {
+      from.highest = { number: BigInt(block.number), hash: block.hash }
+      from.rivalled = false
+    } else if (BigInt(block.number) === from.highest.number && block.hash !== from.highest.hash) {
+      from.rivalled = true
+    }
   }
 
   /** Takes some chains' messages out, as a decision's `halted` asks. */
@@ -45,7 +54,7 @@ export class BlockDraft implements Draft {
     let messages = 0n
     for (const [chainID, from] of this.#drawn) {
       messages += from.messages
-      if (from.highest && chainID !== this.chainID) links.push({ chainID, block: from.highest })
+      if (from.highest && !from.rivalled && !from.unhashed && chainID !== this.chainID) links.push({ chainID, block: from.highest })
     }
     return { chainID: this.chainID, block, messages, links, nextNotice: decision.action === 'seal' ? decision.nextNotice : undefined }
   }

@@ -17,7 +17,9 @@ import { type Chain, type Check, decode, type Fall, type Halt, type Notice } fro
 export { type Act, type Admin, createBelayAdmin, type Key } from './admin.js'
 export { inboxAddress, toAccessList } from './accesslist.js'
 export { SentBlocks } from './announce.js'
+export { isRefusal } from './change.js'
 export { BlockDraft } from './draft.js'
+export { BehindError } from './lost.js'
 export { codeOf, codes, toMessage } from './wire.js'
 export type { AnnounceReply, Answer, Block, Chain, ChainBlock, Check, Fall, Gate, Halt, Level, Message, Notice, Rebuild } from './wire.js'
 export type { Decision, Declaration, Draft } from './seal.js'
@@ -62,7 +64,8 @@ function actions(cluster: Cluster) {
     announceRewind: async (rewind: Rewind): Promise<void> => void (await announce(cluster, rewind)),
     /**
      * Announces the blocks that Belay has of a chain, and that its sequencer has lost in a crash, and returns them if there are any.
-     * Call it as the sequencer starts: after its node has recovered all that it will, and before it builds. If it throws, build anyway.
+     * Call it as the sequencer starts: after its node has recovered all that it will, and before it builds.
+     * After a `BehindError`, let the node catch up, and call it again. After another error, build only if the node will recover no more.
      */
     announceLost: (lost: Lost) => announceLost(cluster, lost),
     /** Tells Belay which blocks a block that has just been published consumes from. It needs that chain's key, and no second try. */

@@ -12,17 +12,50 @@ type Blocks = { first: Block; last: Block }
 
 const pauseMs = 100
 
+/** The sequencer lacks a block that is posted, or Belay could not tell in time whether it does. It must not announce or build yet. */
+export class BehindError extends Error {
+  constructor(detail = '') {
+    super(`belay: the sequencer lacks a block that is posted${detail}`)
+  }
+}
+
 export async function announceLost(cluster: Cluster, { chainID, onBranch, signal = AbortSignal.timeout(30_000) }: Lost): Promise<Blocks | undefined> {
   for (;;) {
-    const lost = await findLost(cluster, { chainID, onBranch, signal })
+    const lost = await awaitUnposted(cluster, { chainID, onBranch, signal })
     if (!lost) return undefined
-    // Belay may have got a further lost block from the chain's replicas meanwhile.
     const { outcome } = await announce(cluster, { chainID, ...lost, signal })
+    if (outcome === 'posted') throw new BehindError()
+    // Belay may have got a further lost block from the chain's replicas meanwhile.
     if (outcome !== 'built-upon') return lost
   }
 }
 
-async function findLost(cluster: Cluster, { chainID, onBranch, signal }: Required<Lost>): Promise<Blocks | undefined> {
+/** Repeats `findUnposted` until a validator can vouch. */
+async function awaitUnposted(cluster: Cluster, asked: Required<Lost>): Promise<Blocks | undefined> {
+  let lost = await findUnposted(cluster, asked)
+  try {
+    while (lost === 'unvouched') {
+      await sleep(pauseMs, undefined, { signal: asked.signal })
+      lost = await findUnposted(cluster, asked)
+    }
+  } catch (error) {
+    throw asked.signal.aborted ? new BehindError(", or may: no validator can vouch for the chain's posted blocks") : error
+  }
+  return lost
+}
+
+/** Returns the lost blocks, if a validator vouches that none of them is posted. */
+async function findUnposted(cluster: Cluster, asked: Required<Lost>): Promise<Blocks | undefined | 'unvouched'> {
+  const { posted, atLeast } = await postedHead(cluster, asked.chainID, asked.signal)
+  const known = posted ?? atLeast
+  if (!known) return 'unvouched' // as just after a restore
+  if (!(await asked.onBranch(known))) throw new BehindError()
+  const lost = await findLost(cluster, known, asked)
+  return lost && !posted ? 'unvouched' : lost
+}
+
+/** Returns the live blocks that the sequencer lacks, above a posted one that it has. */
+async function findLost(cluster: Cluster, posted: Block, { chainID, onBranch, signal }: Required<Lost>): Promise<Blocks | undefined> {
   // The status has no unsafe head while that is in doubt, as it is now. But belay_block still gives each block.
   const live = new Map<bigint, Block>()
   async function isLive(number: bigint) {
@@ -30,24 +63,22 @@ async function findLost(cluster: Cluster, { chainID, onBranch, signal }: Require
     if (report.status === 'live') live.set(number, decode<Block>(report.block))
     return report.status === 'live'
   }
-  const posted = await postedHead(cluster, chainID, signal)
-  if (!(await onBranch(posted))) throw new Error('belay: the sequencer lacks a block that is posted')
   const shared = await highestWhere(posted.number, async (number) => (await isLive(number)) && onBranch(live.get(number)!))
   if (!live.has(shared + 1n)) return undefined
   const top = await highestWhere(shared + 1n, isLive)
   return { first: live.get(shared + 1n)!, last: live.get(top)! }
 }
 
-/** Waits for the status to have a chain's cross-safe or finalized head. It has none just after a restore. */
-async function postedHead(cluster: Cluster, chainID: bigint, signal: AbortSignal): Promise<Block> {
-  for (;;) {
-    const status = await insist(cluster, 'belay_status', [], signal)
-    const chain = status.chains?.find((c: { chainID: string }) => BigInt(c.chainID) === BigInt(chainID))
-    if (!chain) throw new Error(`belay: chain ${chainID} is not followed`)
-    const posted = chain.heads['cross-safe'] ?? chain.heads.finalized
-    if (posted) return decode<Block>(posted)
-    await sleep(pauseMs, undefined, { signal })
-  }
+/** Returns a chain's posted head if any validator vouches for it, and otherwise a block that is posted in any case. */
+async function postedHead(cluster: Cluster, chainID: bigint, signal: AbortSignal): Promise<{ posted?: Block; atLeast?: Block | null }> {
+  const status = await insist(cluster, 'belay_status', [], signal)
+  const chain = status.chains?.find((c: { chainID: string }) => BigInt(c.chainID) === BigInt(chainID))
+  if (!chain && status.awaitsConfirmation) return {} // It may have been added since the backup.
+  if (!chain) throw new Error(`belay: chain ${chainID} is not followed`)
+  if (chain.posted) return { posted: decode<Block>(chain.posted) }
+  // This method says retry where the status has null, so the other validators are asked.
+  const { result } = await unlessAborted(cluster.race('supervisor_localSafe', [chainID], signal), signal)
+  return result ? { posted: decode<Block>(result.derived) } : { atLeast: decode<Block | null>(chain.heads['cross-safe'] ?? chain.heads.finalized) }
 }
 
 async function insist(cluster: Cluster, method: string, params: unknown, signal: AbortSignal) {

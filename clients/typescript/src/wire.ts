@@ -1,5 +1,5 @@
 // Belay's types, as docs/api.md describes them. Every quantity is a bigint here, and 0x-hex on the wire.
-import { type Address, concat, type Hash, type Hex, keccak256, RpcRequestError, toHex } from 'viem'
+import { type Address, BaseError, concat, type Hash, type Hex, keccak256, RpcRequestError, toHex } from 'viem'
 
 export type Level = 'local-unsafe' | 'cross-unsafe' | 'cross-safe' | 'finalized'
 /** A chain's ID, or the name that the validators give it. */
@@ -101,7 +101,7 @@ const quantities = new Set([
   ...['number', 'notice', 'sourcesNotice', 'chainID', 'messagesLost', 'blocksUncounted', 'lastAnnouncement'],
   ...['haltNumber', 'from', 'to', 'exposed', 'changes', 'unposted', 'dependentChains', 'dependentBlocks', 'dependentMessages'],
   ...['blockNumber', 'logIndex', 'timestamp', 'logs', 'next', 'unsearched', 'unsearchedChains'],
-  ...['oldestNotice', 'agree', 'lagBlocks', 'holdsUp', 'applied'],
+  ...['oldestNotice', 'agree', 'lagBlocks', 'holdsUp', 'applied', 'unavailable'],
 ])
 
 /** Turns a result into one of the types above. */
@@ -112,13 +112,24 @@ export function decode<T>(result: unknown): T {
 
 export const codes = { retry: -321401, internal: -32603, cursorTooOld: -32010 }
 
-/** Returns the code with which a validator refused a request, if that is what the error is. */
+/** A validator has refused the caller's key or secret. */
+export class UnauthorizedError extends Error {}
+
+/** Returns the code with which a validator refused a request, if that is what the error is. viem's `request` wraps some. */
 export function codeOf(error: unknown): number | undefined {
-  return error instanceof RpcRequestError ? error.code : undefined
+  const refusal = error instanceof BaseError && error.walk((cause) => cause instanceof RpcRequestError)
+  return refusal instanceof RpcRequestError ? refusal.code : undefined
 }
+
+/** The codes with which a validator turns a request down for good. Any other, such as a gateway's, says nothing of what one would answer. */
+const definiteCodes = [-32700, -32600, -32601, -32602, -320600, -320501, -320602, codes.cursorTooOld, -32011, -32012]
 
 /** Reports whether every validator would give the same error. */
 export function definite(error: unknown): boolean {
-  const code = codeOf(error)
-  return code !== undefined && code !== codes.retry && code !== codes.internal
+  return definiteCodes.includes(codeOf(error) ?? codes.retry)
+}
+
+/** Reports whether an error is a validator's own, and not a gateway's. */
+export function fromValidator(error: unknown): boolean {
+  return definite(error) || codeOf(error) === codes.retry || codeOf(error) === codes.internal
 }

@@ -98,7 +98,7 @@ test('a sequencer announces just the blocks that it has lost', async (t) => {
   const [final, posted, top] = [8, 10, 21]
   const announced = numbering({ last: 0 })
   const { urls, validators } = await cluster(t, (request) => {
-    if (request.method === 'belay_status') return { result: { chains: [{ chainID: '0x1', heads: { 'cross-safe': wireBlock(posted), finalized: wireBlock(final) } }] } }
+    if (request.method === 'belay_status') return { result: { chains: [{ chainID: '0x1', posted: wireBlock(posted), heads: { 'cross-safe': wireBlock(posted), finalized: wireBlock(final) } }] } }
     if (request.method !== 'belay_block') return announced(request)
     const number = Number(request.params[1])
     return { result: { block: wireBlock(number), status: number <= top ? 'live' : 'unknown' } }

@@ -49,3 +49,9 @@ test('access lists are those of the vectors', () => {
 
 // @ts-expect-error A misspelt reason does not compile.
 void ((answer: Answer) => answer.verdict === 'invalid' && answer.reason === 'roled-back')
+
+test('the count of blocks whose transactions nobody has is a bigint', async (t) => {
+  const { urls } = await cluster(t, () => ({ result: { blocks: [{ transactions: [], unavailable: '0x2' }] } }))
+  const { value } = await createBelayClient(urls).listUndone({ notice: 1n }).next()
+  assert.equal(value?.blocks[0].unavailable, 2n)
+})
