@@ -53,6 +53,8 @@ type failsafe struct {
 	mu sync.Mutex
 	// admitted lacks those that a review has in hand.
 	admitted admissions
+	// inHand is set if the last review took any.
+	inHand bool
 	// owed is set from a raise until the next poll. The failsafe is then up until raisedUntil.
 	owed        bool
 	raisedUntil time.Time
@@ -111,7 +113,7 @@ func (f *failsafe) poll(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, min(untilLost, f.maxPollWait))
 	defer cancel()
 	f.prompt.Send()
-	_, _ = f.reviewed.Await(ctx, func(r review) bool { return !r.began.Before(arrived) }) // lost judges a failure.
+	_, unreviewed := f.reviewed.Await(ctx, func(r review) bool { return !r.began.Before(arrived) })
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -119,7 +121,8 @@ func (f *failsafe) poll(ctx context.Context) bool {
 	if newlyLost := lost && !f.wasLost; f.owed || newlyLost {
 		f.raisedUntil = time.Now().Add(f.raisedFor)
 	}
-	raised := f.owed || lost || f.halted.Load() || time.Now().Before(f.raisedUntil)
+	unvouched := unreviewed != nil && (f.inHand || len(f.admitted) > 0)
+	raised := f.owed || lost || unvouched || f.halted.Load() || time.Now().Before(f.raisedUntil)
 	f.owed, f.wasLost, f.unpolledSince = false, lost, time.Time{}
 	f.shown.Store(raised)
 	return raised
@@ -151,7 +154,7 @@ func (f *failsafe) run(ctx context.Context) {
 func (f *failsafe) review(ctx context.Context) error {
 	f.mu.Lock()
 	taken := f.admitted
-	f.admitted = admissions{}
+	f.admitted, f.inHand = admissions{}, len(taken) > 0
 	f.mu.Unlock()
 
 	gate, err := f.belay.Gate(ctx, f.chain)
