@@ -110,6 +110,8 @@ type ConfirmRequest struct {
 	// VotersStopped is the operator's word that every voter which the restore gave up has stopped.
 	// Without it, the cluster is confirmed only after its takeover has been posted on settlement.
 	VotersStopped bool `json:"votersStopped,omitempty"`
+	// GiveUp accepts the loss of acts and notices that another log holds. A refusal lists those, and gives their codes.
+	GiveUp []string `json:"giveUp,omitempty"`
 
 	Reason string `json:"reason,omitempty"`
 	By     string `json:"by,omitempty"`

@@ -137,6 +137,20 @@ func (v *Validator) EmptyDisk() error {
 	return errors.Join(os.RemoveAll(v.data()), os.Mkdir(v.data(), 0o700))
 }
 
+// MoveLogAway leaves a stopped validator its index.
+func (v *Validator) MoveLogAway() error { return os.RemoveAll(filepath.Join(v.data(), "log")) }
+
+// HasSaid reports whether any of the validator's processes has logged some words.
+func (v *Validator) HasSaid(words string) bool {
+	log, err := v.openLog()
+	if err != nil {
+		return false
+	}
+	defer log.Close()
+	said, _ := os.ReadFile(log.Name())
+	return strings.Contains(string(said), words)
+}
+
 // DamageDisk writes a few bytes of noise at intervals into the start of every file, where its content is.
 func (v *Validator) DamageDisk() error {
 	return filepath.WalkDir(v.data(), func(path string, entry fs.DirEntry, err error) error {

@@ -122,6 +122,7 @@ func (s *stage) restore() *record.Record {
 	r := s.startOver("the cluster is restored", func() {
 		s.must(first.EmptyDisk())
 		s.must(first.Command("restore", first.Backup(), "--yes"))
+		s.giveUpLaterLogs()
 	})
 	if s.err != nil {
 		r.Restored = s.recorder.Finish()
@@ -135,6 +136,18 @@ func (s *stage) restore() *record.Record {
 	})
 	r.Restored.Restored = s.recorder.Finish()
 	return r
+}
+
+// giveUpLaterLogs demands that the restored voter waits for the others' logs, which hold later notices, and moves those away.
+func (s *stage) giveUpLaterLogs() {
+	s.start(s.cluster.Voters)
+	if !s.poll(func() bool { return s.cluster.Voters[0].HasSaid("holds what the log of") }) {
+		s.must(errors.New("the restored voter has not said that the others hold more"))
+	}
+	s.cluster.Stop()
+	for _, v := range s.cluster.Voters[1:] {
+		s.must(v.MoveLogAway())
+	}
 }
 
 // startOver stops the cluster, and has an operator found it anew. It gives the record until then.

@@ -21,6 +21,9 @@ from an unknown chain is invalid for ever. So is one that waits for an abandoned
 the backup's abandons may have ended since. End each with "belay chains readmit", or name
 its chain in --still-abandoned. This lists the chains, and asks.
 
+If the archive or a former voter holds acts or notices that the cluster lacks, this
+lists them and refuses. It says how to keep them, and how to give them up.
+
 The voters that were given up must have stopped. Post the takeover that "belay restore" or
 "belay recover" printed, or give --voters-stopped if you know that none of them still runs.
 Do either again if settlement drops the takeover. The cluster stays halted until "belay resume".`,
@@ -30,11 +33,12 @@ Do either again if settlement drops the takeover. The cluster stays halted until
 	// --voters-stopped saves a transaction on settlement, and the wait after it. It is off by default, as voters that still
 	// run would say valid after a halt. Give it if you have seen them stop. See journal/takeover.md.
 	stopped := cmd.Flags().Bool("voters-stopped", false, "vouch that every voter that was given up has stopped, in place of a takeover")
+	giveUp := cmd.Flags().StringSlice("give-up", nil, "accept the loss that a refusal has listed with this `CODE`")
 	return decreeing(cmd, func(_ context.Context, d decree, _ []string) error {
 		if !d.status.AwaitsConfirmation && !d.status.AwaitsTakeover && !*stopped {
 			return errors.New("the cluster is not waiting for its chains to be confirmed, so this would do nothing")
 		}
-		request := api.ConfirmRequest{VotersStopped: *stopped, Reason: d.reason, By: d.by}
+		request := api.ConfirmRequest{VotersStopped: *stopped, GiveUp: *giveUp, Reason: d.reason, By: d.by}
 		for _, text := range *abandoned {
 			chain, err := d.chain(text)
 			if err != nil {

@@ -43,7 +43,7 @@ func (s *Store) Named(ctx context.Context, key [32]byte, name string) (Found, er
 	if err != nil {
 		return Found{}, err
 	}
-	k := slices.IndexFunc(l.series, func(s series) bool { return strconv.FormatUint(s[0].history, 16) == name })
+	k := slices.IndexFunc(l.series, func(s series) bool { return s.name() == name })
 	if k < 0 {
 		return Found{}, fmt.Errorf("there is no copy named %q", name)
 	}
@@ -88,7 +88,7 @@ func (s *Store) Latest(ctx context.Context, key [32]byte) ([]Found, error) {
 func (f *folder) latestOf(ctx context.Context, all []series) (found, unreadable []Found, _ error) {
 	for _, s := range all {
 		one, err := f.assemble(ctx, s)
-		if _, damaged := errors.AsType[*UnreadableError](err); damaged {
+		if isUnreadable(err) {
 			one = Found{Copy: new(raftlog.Copy), Restore: s[0].restore}
 			one.History.Name = s[0].history
 			unreadable = append(unreadable, one)
@@ -121,11 +121,9 @@ func (s *Store) HasPassed(ctx context.Context, key [32]byte, restore uint64, log
 func (f *folder) currentRestores(ctx context.Context, l listing) (current []uint64, _ error) {
 	var replaced []string
 	for _, s := range l.series {
-		var ends []string
-		if name := replacesName(s[0].restore); slices.Contains(l.names, name) {
-			if err := f.read(ctx, name, &ends); err != nil && !errors.Is(err, errDamaged) {
-				return nil, err
-			}
+		ends, err := f.replacedBy(ctx, l, s[0].restore)
+		if err != nil {
+			return nil, err
 		}
 		replaced = append(replaced, ends...)
 	}
@@ -135,6 +133,16 @@ func (f *folder) currentRestores(ctx context.Context, l listing) (current []uint
 		}
 	}
 	return current, nil
+}
+
+// replacedBy returns where the other copies ended when a restore took over.
+func (f *folder) replacedBy(ctx context.Context, l listing, restore uint64) (ends []string, _ error) {
+	if name := replacesName(restore); slices.Contains(l.names, name) {
+		if err := f.read(ctx, name, &ends); err != nil && !errors.Is(err, errDamaged) {
+			return nil, err
+		}
+	}
+	return ends, nil
 }
 
 // assemble reads the latest sound whole log of a series, and adds tails while one fits.

@@ -30,6 +30,12 @@ var (
 	checkpoint = bytes.Repeat([]byte("a secret"), 1<<12)
 )
 
+// byRecords takes each record for an act.
+var byRecords = Judge{
+	Holds:     func(log, other *raftlog.Copy) bool { return len(log.Records) >= len(other.Records) },
+	Confirmed: func(*raftlog.Copy) bool { return true },
+}
+
 // voter is a log in memory, with a writer that the test drives step by step.
 type voter struct {
 	*Writer
@@ -42,7 +48,7 @@ type voter struct {
 func newVoter(t *testing.T, server *s3test.Server, restore uint64, histories ...uint64) *voter {
 	v := &voter{t: t, history: protocol.History{Name: histories[0], Earlier: histories[1:]}}
 	owner := func() *Owner { return &Owner{Key: key, Restore: restore, History: histories[0]} }
-	v.Writer = NewWriter(must(Open(&server.Archive, "test")), v, owner, slog.New(slog.DiscardHandler))
+	v.Writer = NewWriter(must(Open(&server.Archive, "test", byRecords)), v, owner, slog.New(slog.DiscardHandler))
 	t.Cleanup(v.store.Close)
 	return v
 }
@@ -200,7 +206,7 @@ func TestOldCopiesAreDeletedButNoneOfAClusterThatMayStillNeedIt(t *testing.T) {
 	restored := newVoter(t, server, 8, 4, 2, 1).agrees(1).begins()
 	v.finds(restored)
 	v.agrees(1).writesTail().finds(v, restored)
-	v.check(restored.runs().TakeOver(t.Context()))
+	v.check(restored.runs().TakeOver(t.Context(), func([]Found) error { return nil }))
 	v.finds(restored)
 }
 
@@ -241,7 +247,7 @@ func TestTheStoreKeepsOnlyTheFurthestCount(t *testing.T) {
 			return slices.Equal(counts, []raftlog.Count{want})
 		})
 	}
-	v.check(v.TakeOver(t.Context()))
+	v.check(v.TakeOver(t.Context(), func([]Found) error { return nil }))
 	v.finds(v)
 }
 
@@ -251,7 +257,7 @@ func TestANoticeWaitsOnlyAMomentForAStoreThatHangs(t *testing.T) {
 	server := s3test.Start(t)
 	v, shortest := newVoter(t, server, 0, 1).begins(), time.Hour
 	server.Archive.Endpoint = hanging.URL
-	v.store = must(Open(&server.Archive, "test"))
+	v.store = must(Open(&server.Archive, "test", byRecords))
 	v.agrees(1).runs()
 	for range 10 { // A busy machine may wake the test late.
 		began := time.Now()

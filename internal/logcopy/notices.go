@@ -8,7 +8,7 @@ import (
 	"github.com/meridian-network/belay/internal/raftlog"
 )
 
-// A validator that starts has yet to learn the cluster's key, and has no time to read a log. So the number of the
+// A cluster that is founded again has another key, and cannot read the earlier one's log. So the number of the
 // latest notice is also kept as an object's name. No name is written over, so a voter that is behind lowers nothing.
 
 const noticesFolder, countName = "notices", "%d-%d"

@@ -56,15 +56,16 @@ var errDamaged = errors.New("the object is damaged")
 type Store struct {
 	bucket *bucket.Bucket
 	root   string
+	judge  Judge
 }
 
 // Open returns a store without contacting it.
-func Open(archive *config.Archive, cluster string) (*Store, error) {
+func Open(archive *config.Archive, cluster string, judge Judge) (*Store, error) {
 	b, err := bucket.Open(archive)
 	if err != nil {
 		return nil, fmt.Errorf("opening the archive: %w", err)
 	}
-	return &Store{b, "agreed-log/" + cluster}, nil
+	return &Store{b, "agreed-log/" + cluster, judge}, nil
 }
 
 // Close closes the connections that are not in use.

@@ -3,43 +3,56 @@ package logcopy
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 )
 
+// takeover is an attempt to replace the other copies.
+type takeover struct {
+	asked   time.Time
+	approve func([]Found) error
+	// These are set once it has ended.
+	done bool
+	err  error
+}
+
 // TakeOver returns once the store has this restored cluster's log, and says that it replaces the other copies.
-// A later restore then knows that this cluster may have decided something.
+// A later restore then knows that this cluster may have decided something. approve is first given the copies that
+// would be given up, and its error is returned as it is.
 //
 // An attempt that has begun outlasts ctx, so a later call succeeds however slow the store is. One that fails is not
 // repeated until the next call, as the operator may meanwhile prefer one of those copies.
-func (w *Writer) TakeOver(ctx context.Context) error {
+func (w *Writer) TakeOver(ctx context.Context, approve func([]Found) error) error {
 	if w == nil || w.owner() == nil {
 		return nil
 	}
 	_, err := w.whole.Await(ctx, func(whole extent) bool { return whole.index > 0 })
-	if err == nil {
-		w.takeoverAsked.Store(time.Now())
-		_, err = w.tookOver.Await(ctx, func(done bool) bool { return done })
-	}
 	if err != nil {
 		return cmp.Or(w.progress.Load().err, w.wholeErr.Load(), err)
 	}
-	return nil
+	now := time.Now()
+	w.takeoverAsked.Store(takeover{asked: now, approve: approve})
+	ended, err := w.tookOver.Await(ctx, func(t takeover) bool { return t.done || t.asked.Equal(now) })
+	if earlier := w.tookOver.Load().err; err != nil && earlier != nil {
+		return errors.New("the store is slow, and the last attempt ended so: " + earlier.Error())
+	}
+	return cmp.Or(err, ended.err)
 }
 
 func (w *Writer) takeOverWhenAsked(ctx context.Context) {
-	for ended := (time.Time{}); !w.tookOver.Load(); ended = time.Now() {
-		if _, err := w.takeoverAsked.Await(ctx, ended.Before); err != nil {
+	for last := (takeover{}); !last.done; {
+		next, err := w.takeoverAsked.Await(ctx, func(t takeover) bool { return t.asked.After(last.asked) })
+		if err != nil {
 			return
 		}
-		err := w.replaceOthers(ctx)
-		w.tookOver.Store(err == nil)
-		if err != nil {
-			w.logger.Warn("could not note the restore in the archive", "error", err)
-		}
+		last = next
+		last.err = w.replaceOthers(ctx, last.approve)
+		last.done = last.err == nil
+		w.tookOver.Store(last)
 	}
 }
 
-func (w *Writer) replaceOthers(ctx context.Context) error {
+func (w *Writer) replaceOthers(ctx context.Context, approve func([]Found) error) error {
 	owner := w.owner()
 	if owner == nil {
 		return errRejoining
@@ -47,6 +60,13 @@ func (w *Writer) replaceOthers(ctx context.Context) error {
 	f := w.store.folderOf(owner.Key)
 	now, err := f.list(ctx)
 	if err != nil {
+		return err
+	}
+	others, _, err := f.standing(ctx, now.without(owner.Restore), nil)
+	if err != nil {
+		return err
+	}
+	if err := approve(others); err != nil {
 		return err
 	}
 	return f.replaceOthers(ctx, now, owner.Restore)

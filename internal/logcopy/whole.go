@@ -75,7 +75,14 @@ func (w *Writer) copyWhole(ctx context.Context, before listing) (listing, error)
 	w.whole.Store(extent{whole.History.Name, whole.Index, whole.Bytes()})
 	var needless []part
 	for _, s := range now.series {
-		needless = append(needless, s.needless(owner.Restore, whole, before)...)
+		if s[0].restore != owner.Restore {
+			continue
+		}
+		parts, err := w.needless(ctx, f, s, whole, before)
+		if err != nil {
+			return before, err
+		}
+		needless = append(needless, parts...)
 	}
 	return now, f.deleteAll(ctx, needless)
 }
@@ -93,22 +100,36 @@ func (f *folder) deleteAll(ctx context.Context, parts []part) error {
 	return nil
 }
 
-// needless returns the parts that may go now that a whole log has been written.
+// needless returns the parts of a series of the same restore that may go, now that a whole log has been written.
 // The whole log before it stays, with its tails, in case the new one is damaged.
-func (s series) needless(restore uint64, written *raftlog.Copy, before listing) []part {
-	if s[0].restore != restore {
-		return nil
-	}
+func (w *Writer) needless(ctx context.Context, f *folder, s series, written *raftlog.Copy, before listing) ([]part, error) {
 	if s[0].history != written.History.Name {
+		held, err := w.holds(ctx, f, s, written)
 		hasEnded := slices.ContainsFunc(before.series, func(then series) bool { return then.end() == s.end() })
-		if hasEnded && slices.Contains(written.History.Earlier, s[0].history) {
-			return s
+		if held && hasEnded && slices.Contains(written.History.Earlier, s[0].history) {
+			return s, nil
 		}
-		return nil
+		return nil, err
 	}
 	spare := slices.IndexFunc(s, func(p part) bool { return p.isWhole() && p.last < written.Index })
 	if spare < 0 {
-		return nil
+		return nil, nil
 	}
-	return s[spare+1:]
+	return s[spare+1:], nil
+}
+
+// holds reports whether a log has all that can be read of another history's series.
+func (w *Writer) holds(ctx context.Context, f *folder, s series, log *raftlog.Copy) (bool, error) {
+	if held, known := w.held[s.end()]; known || slices.Contains(w.Lost.Load(), s.name()) {
+		return held, nil
+	}
+	other, err := f.assemble(ctx, s)
+	if err != nil && !isUnreadable(err) {
+		return false, err
+	}
+	held := err != nil || w.store.judge.Holds(log, other.Copy)
+	if w.held[s.end()] = held; !held {
+		w.Lost.Store(append(slices.Clip(w.Lost.Load()), s.name()))
+	}
+	return held, nil
 }

@@ -4,6 +4,7 @@
 //	belay.yaml.memory            the log's histories, and the members that were revoked
 //	belay.yaml.memory.voters     the latest voters
 //	belay.yaml.memory.counts     how far the notices have gone
+//	belay.yaml.memory.acts       how far the operators' acts have gone
 //	belay.yaml.memory.chains     the chains that were added, with their anchors
 //	belay.yaml.memory.archive/   the digests of the archive's objects
 //	data/index/archive/          the same again
@@ -42,6 +43,9 @@ func (p Place) Voters() File { return p.Memory() + ".voters" }
 
 // Counts has how far the notices have gone.
 func (p Place) Counts() File { return p.Memory() + ".counts" }
+
+// Mark has the last operator's act that the validator has shown.
+func (p Place) Mark() File { return p.Memory() + ".acts" }
 
 // OldCounts is the copy of Counts that release de916af3 kept in the data folder.
 func (p Place) OldCounts() File { return File(p.Log + ".counts") }

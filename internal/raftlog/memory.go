@@ -53,4 +53,5 @@ func (c Config) knownVoters(folder *store.Folder) []config.Voter {
 func (c Config) forget() {
 	c.notes().Memory().Remove()
 	c.notes().Voters().Remove()
+	c.notes().Mark().Remove()
 }

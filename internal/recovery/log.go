@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"context"
 	"errors"
 
 	"github.com/meridian-network/belay/internal/config"
@@ -24,25 +23,19 @@ func LogConfig(cfg *config.Config) raftlog.Config {
 
 // OpenLog opens the agreed log and, if there is an archive, prepares its copy there.
 func OpenLog(cfg raftlog.Config, archive *config.Archive) (_ *raftlog.Log, _ *LogCopy, err error) {
-	cfg.Opening = restarted
-	c := &LogCopy{name: cfg.Name}
+	c := &LogCopy{name: cfg.Name, logger: cfg.Logger}
+	cfg.Opening, cfg.Review = restarted, c.reviewStart
 	if archive == nil {
 		c.agreed, err = raftlog.Open(cfg)
 		return c.agreed, c, err
 	}
-	store, err := logcopy.Open(archive, cfg.Cluster)
-	if err != nil {
+	if c.store, err = logcopy.Open(archive, cfg.Cluster, judge); err != nil {
 		return nil, nil, err
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), storedCountsTimeout)
-	defer cancel()
-	if cfg.Counted, err = store.Counts(ctx); err != nil {
-		cfg.Logger.Warn("starting without the archive's word on how far the notices had gone", "error", err)
 	}
 	if c.agreed, err = raftlog.Open(cfg); err != nil {
-		store.Close()
+		c.store.Close()
 		return nil, nil, err
 	}
-	c.Writer = logcopy.NewWriter(store, c.agreed, c.copyOwner, cfg.Logger)
+	c.Writer = logcopy.NewWriter(c.store, c.agreed, c.copyOwner, cfg.Logger)
 	return c.agreed, c, nil
 }

@@ -1,25 +1,15 @@
 package recovery
 
 import (
-	"context"
-	"fmt"
-	"time"
+	"log/slog"
 
-	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/logcopy"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
-const (
-	// storedCountsTimeout bounds a start's wait for a store that hangs.
-	storedCountsTimeout = time.Second
-	// storedRestoreTimeout bounds a confirmation's.
-	storedRestoreTimeout = 3 * time.Second
-)
-
-// LogCopy keeps what outlasts the log's folder: its copy in the archive, and the count of its notices.
+// LogCopy keeps what outlasts the log's folder: its copy in the archive, and how far its notices and acts have gone.
 type LogCopy struct {
 	// Writer is nil without an archive.
 	Writer *logcopy.Writer
@@ -27,7 +17,9 @@ type LogCopy struct {
 	Replica *cluster.Replica
 
 	name   string
+	logger *slog.Logger
 	agreed *raftlog.Log
+	store  *logcopy.Store // nil without an archive
 }
 
 // copyOwner returns nil unless this validator is to copy the log.
@@ -43,20 +35,10 @@ func (c *LogCopy) copyOwner() *logcopy.Owner {
 	}
 }
 
-// hurryCopy has a notice, a halt, a resume or a route's level copied at once.
+// hurryCopy has a notice, a halt or an operator's act copied at once.
 func (c *LogCopy) hurryCopy(before, after *safety.State) {
-	if !after.SameDemands(before) || after.LatestNotice() != before.LatestNotice() {
+	hasNews := after.LatestNotice() != before.LatestNotice() || after.LatestAct() != before.LatestAct()
+	if hasNews || !after.SameDemands(before) {
 		c.Writer.Hurry(raftlog.Count(after.NoticeRun()))
 	}
-}
-
-// StoreRestore must succeed before a restored cluster is confirmed.
-func (c *LogCopy) StoreRestore(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, storedRestoreTimeout)
-	defer cancel()
-	if err := c.Writer.TakeOver(ctx); err != nil {
-		return &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf(
-			"the archive must hold the restored log first, or a later restore would miss this one: %v", err)}
-	}
-	return nil
 }

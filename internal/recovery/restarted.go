@@ -16,10 +16,11 @@ func restarted(counts []raftlog.Count) []byte {
 	return safety.Encode(safety.NewRestarted(rand.Uint64(), seen))
 }
 
-// countNotices notes the latest notice outside the data folder, before anyone can be given it.
-func (c *LogCopy) countNotices(state *safety.State) {
+// noteProgress notes the latest notice and act outside the data folder, before anyone can be told of them.
+func (c *LogCopy) noteProgress(state *safety.State) {
 	if state.Network() != nil {
 		c.agreed.Count(raftlog.Count(state.NoticeRun()))
+		c.agreed.Mark(state.NoticeBase(), state.LatestAct())
 	}
 }
 
@@ -31,13 +32,13 @@ func (c *LogCopy) Observe(before, after *safety.State) {
 	if was.From != is.From {
 		c.agreed.Count(raftlog.Count{From: was.From, Latest: is.From})
 	}
-	if was != is || before.Network() == nil {
-		c.countNotices(after)
+	if was != is || before.LatestAct() != after.LatestAct() || before.Network() == nil {
+		c.noteProgress(after)
 	}
 }
 
 // TakeCheckpoint is [LogCopy.Observe] for a state that comes from a checkpoint.
 func (c *LogCopy) TakeCheckpoint(state *safety.State) {
 	c.Writer.Hurry(raftlog.Count(state.NoticeRun()))
-	c.countNotices(state)
+	c.noteProgress(state)
 }

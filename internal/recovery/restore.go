@@ -22,6 +22,9 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
+// These name the two commands in the record of acts.
+const restoreMethod, recoverMethod = "restore", "recover"
+
 // Restoration takes a stopped cluster back to an earlier state of its log. The cluster
 // comes up halted, and decides nothing until its chains are confirmed.
 type Restoration struct {
@@ -48,12 +51,12 @@ type Restoration struct {
 
 // FromBackup makes a backup the cluster's log, or a later copy from the archive.
 func (r Restoration) FromBackup(ctx context.Context, backup io.Reader) error {
-	return raftlog.Restore(ctx, r.fromLatestCopy(), backup, r.amend(ctx, "restore", "restored from a backup"))
+	return raftlog.Restore(ctx, r.fromLatestCopy(), backup, r.amend(ctx, restoreMethod, "restored from a backup"))
 }
 
 // FromVoter goes on from one voter's log after most voters are lost.
 func (r Restoration) FromVoter(ctx context.Context) (raftlog.Loss, error) {
-	return raftlog.Recover(ctx, r.fromLatestCopy(), r.amend(ctx, "recover", "recovered from a lost majority"))
+	return raftlog.Recover(ctx, r.fromLatestCopy(), r.amend(ctx, recoverMethod, "recovered from a lost majority"))
 }
 
 // PlanRecovery says what [Restoration.FromVoter] may lose, and changes nothing.

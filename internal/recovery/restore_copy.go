@@ -42,7 +42,7 @@ func (r *Restoration) latestCopy(ctx context.Context, own *raftlog.Copy) (*raftl
 	if err != nil {
 		return nil, err
 	}
-	store, err := logcopy.Open(r.Config.Archive, r.Config.Cluster)
+	store, err := logcopy.Open(r.Config.Archive, r.Config.Cluster, judge)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +53,8 @@ func (r *Restoration) latestCopy(ctx context.Context, own *raftlog.Copy) (*raftl
 			return nil, err
 		}
 		// The name only says which cluster is the real one.
-		if order, _ := own.Compare(named.Copy); order > 0 && named.Restore == state.NoticeBase() {
+		order, _ := own.Compare(named.Copy)
+		if order > 0 && named.Restore == state.NoticeBase() && judge.Holds(own, named.Copy) {
 			return own, nil
 		}
 		return r.take(named), nil
@@ -71,28 +72,71 @@ func (r *Restoration) choose(
 	} else if err != nil {
 		return nil, err
 	}
+	latest, err := latestAmong(ctx, store, all, own, state)
+	if err != nil {
+		return nil, err
+	}
+	standing, err := store.Standing(ctx, state.Network().Key, all)
+	if err != nil {
+		return nil, err
+	}
+	if err := holdsAll(latest.Copy, own, standing); err != nil || latest.Copy == own {
+		return own, err
+	}
+	r.sole = len(all) == 1
+	return r.take(latest), nil
+}
+
+// latestAmong orders some copies and own by their histories.
+func latestAmong(
+	ctx context.Context, store *logcopy.Store, all []logcopy.Found, own *raftlog.Copy, state *safety.State,
+) (latest logcopy.Found, err error) {
 	rivals := slices.DeleteFunc(slices.Clone(all), func(c logcopy.Found) bool { return len(all) > 1 && wasTakenOver(c) })
 	if len(all) == 0 {
-		return own, nil
+		return logcopy.Found{Copy: own}, nil
 	} else if len(rivals) != 1 {
-		return nil, errRivalCopies(all)
+		return latest, errRivalCopies(all)
 	}
 	stored := rivals[0]
 	order, ordered := own.Compare(stored.Copy)
 	if order > 0 {
-		return own, nil
+		return logcopy.Found{Copy: own}, nil
 	}
 	// Another restore has replaced only what the archive held. If own has more, the two may have run side by side.
 	if ordered && stored.Restore != state.NoticeBase() {
 		if ordered, err = store.HasPassed(ctx, state.Network().Key, state.NoticeBase(), own); err != nil {
-			return nil, err
+			return latest, err
 		}
 	}
 	if !ordered {
-		return nil, errRivalCopies(rivals)
+		return latest, errRivalCopies(rivals)
 	}
-	r.sole = len(all) == 1
-	return r.take(stored), nil
+	return stored, nil
+}
+
+// holdsAll fails if the latest log lacks an act or a notice of own, or of a copy that still stands.
+func holdsAll(latest, own *raftlog.Copy, standing []logcopy.Found) error {
+	state, err := stateOf(latest.Contents())
+	if err != nil {
+		return err
+	}
+	// A cluster that has read the takeover of a confirmed restore was given up, even if it wrote last.
+	isHeir := state.Confirmation() == nil && !state.Drill() && !state.TakenOver()
+	standing = slices.DeleteFunc(standing, func(c logcopy.Found) bool {
+		return isHeir && c.Restore < state.NoticeBase() && wasTakenOver(c)
+	})
+	for _, other := range append(named(standing), raftlog.Saved{Name: "the backup or disk", Copy: own}) {
+		if other.Copy == latest {
+			continue
+		}
+		if lost, err := lacksOf(state, other.Copy); err != nil {
+			return err
+		} else if len(lost) > 0 {
+			return fmt.Errorf("%s holds what the latest log lacks: %v. So name the copy to go on from:%s",
+				other.Name, lost, offer(standing))
+		}
+	}
+	return nil
 }
 
 func (r *Restoration) take(c logcopy.Found) *raftlog.Copy {

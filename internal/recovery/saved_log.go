@@ -12,8 +12,17 @@ import (
 var errNoSeals = errors.New("release de916af3 wrote this log, and nothing shows that its last notice was agreed; " +
 	"run `belay recover` with that release, and upgrade afterwards")
 
-// stateOf applies a saved log, but for its unsealed notices.
+// stateOf is [replay], for a log that a cluster is to go on from.
 func stateOf(saved raftlog.Contents) (*safety.State, error) {
+	state, err := replay(saved)
+	if err == nil && state.Network() == nil {
+		return nil, errors.New("that log is of a cluster that never started; found a new one instead")
+	}
+	return state, err
+}
+
+// replay applies a saved log, but for its unsealed notices.
+func replay(saved raftlog.Contents) (*safety.State, error) {
 	first, err := safety.Restore(saved.Checkpoint)
 	if err != nil {
 		return nil, err
@@ -31,10 +40,7 @@ func stateOf(saved raftlog.Contents) (*safety.State, error) {
 	}
 	state, _ = unsealed.Drop(state)
 	hasNewNotices := state.LatestNotice() != first.LatestNotice()
-	switch {
-	case state.Network() == nil:
-		return nil, errors.New("that log is of a cluster that never started; found a new one instead")
-	case state.Rules() == safety.Rules1 && saved.Unsure && hasNewNotices && !counted(saved.Counted, state.NoticeRun()):
+	if state.Rules() == safety.Rules1 && saved.Unsure && hasNewNotices && !counted(saved.Counted, state.NoticeRun()) {
 		return nil, errNoSeals
 	}
 	return state, nil

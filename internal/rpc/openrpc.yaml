@@ -376,6 +376,7 @@ methods:
           properties:
             stillAbandoned: { type: array, items: { $ref: "#/components/schemas/ChainIDOrName" }, description: "every chain that is abandoned, and is to stay so; retired ones need no naming" }
             votersStopped: { type: boolean, description: "the operator's word that every voter which was given up has stopped, in place of a takeover on settlement" }
+            giveUp: { type: array, items: { type: string }, description: "accepts the loss of acts and notices that another log holds; a refusal lists those, and gives their codes" }
             reason: { type: string }
             by: { type: string }
     result: { $ref: "#/components/contentDescriptors/nothing" }

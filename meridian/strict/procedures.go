@@ -15,6 +15,7 @@ import (
 
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/meridian/internal/history"
+	"github.com/meridian-network/belay/test/losses"
 )
 
 // The procedures of docs/operations.md.
@@ -104,6 +105,7 @@ func (o *operator) goBack(backup string, cursor uint64, run, beforeConfirm func(
 	o.insist(ruleCommands, "a status after the restore", func() error {
 		status := o.status(o.seats[0])
 		if status == nil {
+			o.giveUpLaterLogs()
 			return errors.New("there is none: " + o.node(o.seats[0]).Problem)
 		}
 		for _, c := range status.Chains {
@@ -118,10 +120,26 @@ func (o *operator) goBack(backup string, cursor uint64, run, beforeConfirm func(
 		beforeConfirm()
 	}
 	e.Lifted = history.Now()
-	o.command(ruleCommands, o.seats[0], confirm...)
+	o.insist(ruleCommands, "belay "+strings.Join(confirm, " "), func() error {
+		err := o.runFor(o.seats[0], confirm...)
+		for _, code := range losses.Codes(err) {
+			confirm = append(confirm, "--give-up", code)
+		}
+		return err
+	})
 	time.Sleep(2 * sec)
 	o.write(deed{Do: reopened, Sent: history.Now()})
 	o.resumeAll()
+}
+
+// giveUpLaterLogs moves away each log that holds more than the backup, as the restored voter asks.
+func (o *operator) giveUpLaterLogs() {
+	for _, name := range losses.Holders(o.node(o.seats[0]).Problem) {
+		v := slices.Index(o.names, name)
+		back := o.kill(v)
+		must(0, os.RemoveAll(filepath.Join(o.disk(v), "log")))
+		back()
+	}
 }
 
 // votersNow asks a validator who votes.

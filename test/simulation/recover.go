@@ -6,7 +6,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/meridian-network/belay/internal/raftlog/protocol"
 	"github.com/meridian-network/belay/internal/recovery"
+	"github.com/meridian-network/belay/test/losses"
+	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
 // chooseWayBack returns the voter on which the command is to run. Some go on from that voter's own log, with `belay recover`.
@@ -43,4 +46,27 @@ func (w *world) outranking(refusal error) *machine {
 		return w.machines[k]
 	}
 	return nil
+}
+
+// giveUpLaterLogs has the operator move away each log for which a restored voter says that it waits.
+func (m *machine) giveUpLaterLogs() {
+	if m.opened == nil {
+		return
+	}
+	m.process.Go(func() {
+		holders := losses.Holders(m.opened.Node().Problem)
+		for _, other := range m.machines {
+			if slices.Contains(holders, other.name) && other.disk.log != nil {
+				sched.At(0, other.moveLogAway)
+			}
+		}
+	})
+}
+
+func (m *machine) moveLogAway() {
+	m.count("path: a log that holds more than a restore is moved away")
+	m.stop()
+	m.disk.state, m.disk.log = protocol.State{}, nil
+	m.start()
+	m.storm.endsAt = max(m.storm.endsAt, now())
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/provision"
 	"github.com/meridian-network/belay/internal/recovery"
+	"github.com/meridian-network/belay/test/losses"
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
@@ -26,6 +27,8 @@ type restoration struct {
 	// backups has all that were taken, and from is the last that was restored.
 	backups []backup
 	from    backup
+	// at is the voter on which the last command ran.
+	at *machine
 	// count is how many restores have begun, and again is set if another is to follow.
 	count int
 	again bool
@@ -94,6 +97,7 @@ func (w *world) restore() {
 			m.config.Network.Chains = append(slices.Clip(m.config.Network.Chains), last.config())
 		}
 	}
+	r.at = at
 	w.forgetSinceBackup()
 	sched.At(wait, at.runRestore)
 }
@@ -235,7 +239,8 @@ func (w *world) awaitRestored() {
 	if !w.restoration.closed {
 		return
 	}
-	if sched.At(300*ms, w.awaitRestored); m.opened == nil {
+	sched.At(300*ms, w.awaitRestored)
+	if w.restoration.at.giveUpLaterLogs(); m.opened == nil {
 		return
 	}
 	m.process.Go(func() {
@@ -308,19 +313,22 @@ func (w *world) endReading() {
 
 func (w *world) confirmChains() {
 	w.restoration.unconfirmed = false
+	var giveUp []string
 	w.insist(func(m *machine) error {
 		status, err := m.readStatus()
 		if err != nil || !status.AwaitsConfirmation {
 			return err
 		}
-		request := api.ConfirmRequest{VotersStopped: true}
+		request := api.ConfirmRequest{VotersStopped: true, GiveUp: giveUp}
 		// This operator keeps every abandon, even one that had ended.
 		for _, c := range status.Chains {
 			if c.Abandoned {
 				request.StillAbandoned = append(request.StillAbandoned, c.ChainID)
 			}
 		}
-		return m.validator.ConfirmChains(context.Background(), request)
+		err = m.validator.ConfirmChains(context.Background(), request)
+		giveUp = append(giveUp, losses.Codes(err)...)
+		return err
 	}, func() {
 		w.note("the chains are confirmed")
 		w.count(map[bool]string{false: "path: a backup is restored", true: "path: a cluster is recovered"}[w.restoration.recovers])

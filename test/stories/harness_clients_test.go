@@ -68,7 +68,7 @@ func (n *network) idleBatch() chaintest.Log {
 	return post(chaintest.New("A", 1, genesisTime+1).Add())
 }
 
-// lostNotice gives a validator whose only disk has gone back to before notice 1.
+// lostNotice gives a stopped validator whose only disk has gone back to before notice 1.
 func lostNotice(t *testing.T, keep func(*testing.T, ...*node) func(), options ...func(*node)) (v *node, lost api.Notice) {
 	n, v := alone(t, options...)
 	v.status()
@@ -86,7 +86,7 @@ func lostNotice(t *testing.T, keep func(*testing.T, ...*node) func(), options ..
 	}
 	v.kill()
 	putBack()
-	return v.start(), notices[0]
+	return v, notices[0]
 }
 
 // readOn demands the notices after a cursor up to a number, in order, and returns that number.

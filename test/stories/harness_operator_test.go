@@ -99,13 +99,14 @@ func (v *node) wakeInto(ask func()) {
 	ask()
 }
 
-// keepDisks is keepFolders, but the counts beside the configurations are lost too. So nothing shows that notices were.
+// keepDisks is keepFolders, but the counts beside the configurations are lost too. So nothing shows that notices or acts were.
 func keepDisks(t *testing.T, nodes ...*node) (putBack func()) {
 	putFoldersBack := keepFolders(t, nodes...)
 	return func() {
 		putFoldersBack()
 		for _, v := range nodes {
 			must(t, os.RemoveAll(v.configPath+".memory.counts"))
+			must(t, os.RemoveAll(v.configPath+".memory.acts"))
 		}
 	}
 }

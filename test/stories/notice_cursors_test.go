@@ -21,18 +21,20 @@ func TestNotice_AFollowerIsToldOfALostCursorThoughTheVotersAreFarApart(t *testin
 
 func TestNotice_ACursorThatIsAheadAfterEveryDiskWentBackGetsAnError(t *testing.T) {
 	v, lost := lostNotice(t, keepDisks)
-	v.wantNoGap(uint64(lost.Number), 1)
+	v.start().wantNoGap(uint64(lost.Number), 1)
 }
 
 // The subscriber was away until the new history had a notice too.
 func TestNotice_ABareCursorThatTheNewHistoryHasReachedGetsNoGap(t *testing.T) {
 	v, lost := lostNotice(t, keepFolders)
+	recoverAsAsked(v)
 	v.wantNoGap(uint64(lost.Number), v.cascadeOnB())
 }
 
 // Only the archive knows that there was a notice.
 func TestNotice_ABareCursorGetsNoGapThoughTheWholeMachineWentBack(t *testing.T) {
 	v, lost := lostNotice(t, keepDisks, withStore)
+	recoverAsAsked(v)
 	v.wantNoGap(uint64(lost.Number), v.cascadeOnB())
 }
 

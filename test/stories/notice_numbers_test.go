@@ -12,7 +12,7 @@ import (
 // With no archive, all is as it was before an ordinary restart. What is reported from then on is covered in full.
 func TestNotice_AMachineThatWentBackWithNoArchiveKeepsItsLaterNoticesWithNoGap(t *testing.T) {
 	v, _ := lostNotice(t, keepDisks)
-	v.cascadeOnB()
+	v.start().cascadeOnB()
 	v.kill()
 	v.start().cascadeOnB()
 	v.told("rollback A1: A0 B0", "rollback A2: A1' B1'")
@@ -42,8 +42,9 @@ func TestNotice_OneVotersCountShowsThatNoticesWereLost(t *testing.T) {
 		putBack[round]()
 		for _, other := range voters {
 			must(t, os.WriteFile(other.configPath+".memory.counts", map[*node][]byte{v: counts}[other], 0o600))
+			must(t, os.RemoveAll(other.configPath+".memory.acts"))
 		}
-		start(voters...)
+		recoverAsAsked(voters...)
 		v.S.Add()
 		next := v.cascadeOnB()
 		for _, cursor := range append(lost, kept) {

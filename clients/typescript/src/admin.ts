@@ -80,7 +80,7 @@ export function createBelayAdmin(urls: string[], { secret, ...options }: { secre
     /** Says what `voidBlock` would undo, and changes nothing. */
     previewVoid: async (request: VoidRequest) => decode<{ chains: Fall[] }>(await once('admin_voidBlock', { ...request, dryRun: true })),
     /** Tells a restored cluster that it has all its chains, and may decide again. It asks the first validator, once. */
-    confirmChains: async (request: Attribution & { votersStopped?: boolean; stillAbandoned?: Chain[] } = {}): Promise<void> =>
+    confirmChains: async (request: Attribution & { votersStopped?: boolean; stillAbandoned?: Chain[]; giveUp?: string[] } = {}): Promise<void> =>
       void (await once('admin_confirmChains', request)),
     /** Makes a key, which cannot be shown again. It asks the first validator, once. If it throws, revoke any key that has the name. */
     issueKey: async (request: Attribution & { name: string; chainID?: Chain }) =>

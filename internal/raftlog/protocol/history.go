@@ -19,7 +19,7 @@ const maxHistories = 256
 type History struct {
 	// Name is random. It is 0 until a new cluster serves, and in what versions up to baa0000 wrote.
 	Name uint64
-	// Earlier names the histories that were known when this one began, newest first. It continues them, or has given them up.
+	// Earlier names the histories that were known when this one began, newest first. It may lack some of what they held: see review.go.
 	Earlier []uint64
 }
 

@@ -44,7 +44,7 @@ type savedState struct {
 }
 
 // Folder is a validator's folder, locked against other processes.
-// Only [Folder.Prepare] may be called beside another of its methods.
+// Only [Folder.Prepare] and [Folder.Load] may be called beside another of its methods.
 type Folder struct {
 	// State is as it was when the folder was opened.
 	State protocol.State
