@@ -21,11 +21,11 @@ import (
 const storedRestoreTimeout = 3 * time.Second
 
 // GiveUpOthers must succeed before a restored cluster is confirmed. It refuses while the archive, or a former voter that
-// runs at one of some addresses, holds an act or a notice that the cluster lacks, unless that loss has one of some codes.
-func (c *LogCopy) GiveUpOthers(ctx context.Context, state *safety.State, running, codes []string) error {
+// has given its recollection, holds an act or a notice that the cluster lacks, unless that loss has one of some codes.
+func (c *LogCopy) GiveUpOthers(ctx context.Context, state *safety.State, from []Recollection, codes []string) error {
 	var readers []config.Voter
 	for _, m := range c.agreed.Members() {
-		if !m.Voter && slices.Contains(running, m.Peer) {
+		if !m.Voter && slices.ContainsFunc(from, func(r Recollection) bool { return r.Name == m.Name }) {
 			readers = append(readers, config.Voter{Name: m.Name, Peer: m.Peer})
 		}
 	}
