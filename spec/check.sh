@@ -88,5 +88,10 @@ check "no shunning" durable -DWITHOUT_SHUNNING -DSTOPS=0 -DBOOTSTRAPS=3 -DWRONG_
 check "no taking part" durable -DWITHOUT_TAKING_PART -DSTOPS=0
 check "no witnesses" durable -DWITHOUT_WITNESSES
 
+model=displaced_log.pml
+check "a displaced log" holds
+check "no second review" durable -DWITHOUT_SECOND_REVIEW
+check "no marks" durable -DWITHOUT_MARKS
+
 echo "$((checks - failures)) passed, $failures failed"
 [[ $failures == 0 ]]
