@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/losses"
 	"github.com/meridian-network/belay/test/s3test"
 )
 
@@ -92,4 +93,24 @@ func behindGateway(store *s3test.Server, nodes []*node, answers func(http.Respon
 func slowDown(w http.ResponseWriter) (answered bool) {
 	http.Error(w, "<Error><Code>SlowDown</Code><Message>try again</Message></Error>", http.StatusServiceUnavailable)
 	return true
+}
+
+// startGivingUpLaterLogs starts a restored cluster, and moves away each log that a voter says holds more.
+func startGivingUpLaterLogs(voters ...*node) {
+	launchAll(voters...)
+	var holders []string
+	waitFor(voters[0].t, "a voter to name the logs that hold more", func() bool {
+		for _, v := range voters {
+			about, _ := v.client.Node(v.t.Context())
+			holders = append(holders, losses.Holders(about.Problem)...)
+		}
+		return len(holders) > 0
+	})
+	killAll(voters...)
+	for _, v := range voters {
+		if slices.Contains(holders, v.config.Name) {
+			v.moveLogAway()
+		}
+	}
+	start(voters...)
 }

@@ -51,7 +51,7 @@ func TestNotice_OneVotersCountShowsThatNoticesWereLost(t *testing.T) {
 			_, err := v.client.Notices(t.Context(), cursor)
 			wantCode(t, err, api.CodeCursorTooOld)
 		}
-		if notices, err := v.client.Notices(t.Context(), 0); len(notices) != 1 || uint64(notices[0].Number) != kept {
+		if notices, err := v.client.FormerNotices(t.Context(), 0); len(notices) != 1 || uint64(notices[0].Number) != kept {
 			t.Fatalf("the disks hold notice %d, and the cursor 0 gives %v and %v", kept, notices, err)
 		}
 		lost = append(lost, next)

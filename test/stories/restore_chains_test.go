@@ -122,7 +122,7 @@ func TestRestore_ANodeThatIsBrieflyBehindAfterARestoreDoesNotBearOutAnEndedAband
 		one.stop()
 	}
 	v.restoreFrom(backup)
-	start(voters...)
+	startGivingUpLaterLogs(voters...)
 	v.status()
 	readmit()
 	for _, one := range voters {
@@ -145,7 +145,7 @@ func TestRestore_AVoterThatWasDownWhenAChainWasAddedLearnsOfItFromItsPeers(t *te
 	voters[1].stop()
 	voters[2].stop()
 	v.restoreFrom(backup)
-	start(voters...)
+	startGivingUpLaterLogs(voters...)
 
 	waitFor(t, "the restored cluster", func() bool { return v.status().AwaitsConfirmation })
 	waitFor(t, "the confirmation to be refused", func() bool {
@@ -213,7 +213,7 @@ func TestRestore_AChainWithTwoAnchorsInTheNotesIsAddedWithNeitherUntilTheOperato
 	voters, d, through, backup := withAnOldAnchor(t)
 	v, last := voters[0], d.Head()
 	v.restoreFrom(backup)
-	start(voters...)
+	startGivingUpLaterLogs(voters...)
 	d.Move(last.Parent)
 	refusesTwoAnchors(t, "adding the chain", func() error { return v.addChain(d, through) })
 	v.editNote(func(note map[string]any) { delete(note, "chains") })
@@ -230,7 +230,7 @@ func TestRestoreThatTookAnOldAnchorIsNotConfirmed(t *testing.T) {
 		ID: d.ID, RPC: through.URL, Anchor: config.Anchor{Number: first.Number, Hash: first.Hash, Timestamp: first.Time},
 	})
 	v.restoreFrom(backup)
-	start(voters...)
+	startGivingUpLaterLogs(voters...)
 	refusesTwoAnchors(t, "the confirmation", func() error { return v.admin.ConfirmChains(t.Context(), votersStopped) })
 	for _, other := range voters[1:] {
 		other.editNote(func(note map[string]any) { delete(note, "chains") })

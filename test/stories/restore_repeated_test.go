@@ -44,7 +44,9 @@ func TestRestore_ASecondRestoreOfAFreshBackupTakesEffect(t *testing.T) {
 	restore("fresh")
 	goOn()
 
-	restore("fresh")
+	killAll(voters...)
+	v.restoreFrom(filepath.Join(dir, "fresh"))
+	startGivingUpLaterLogs(voters...)
 	if status := v.status(); !status.AwaitsConfirmation || len(status.Halts) == 0 {
 		t.Errorf("the restore succeeded, and the cluster came up on the log that it had: halts %v, awaiting confirmation %v", status.Halts, status.AwaitsConfirmation)
 	}

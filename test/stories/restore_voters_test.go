@@ -37,7 +37,7 @@ func shrunkAndRestored(t *testing.T, revoked bool) (voters []*node, a1 *block) {
 func TestRestore_ADiskFromBeforeARestoreWaitsForTheVotersThatItTakesForRemoved(t *testing.T) {
 	voters, a1 := shrunkAndRestored(t, false)
 	putBack := keepDisks(t, voters[0])
-	start(voters...)
+	startGivingUpLaterLogs(voters...)
 	voters[0].confirm()
 	voters[0].halt("held by all three")
 	voters[0].kill()
