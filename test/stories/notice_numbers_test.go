@@ -42,7 +42,9 @@ func TestNotice_OneVotersCountShowsThatNoticesWereLost(t *testing.T) {
 		putBack[round]()
 		for _, other := range voters {
 			must(t, os.WriteFile(other.configPath+".memory.counts", map[*node][]byte{v: counts}[other], 0o600))
-			must(t, os.RemoveAll(other.configPath+".memory.acts"))
+			if remembersTheRecovery := other == v && round > 0; !remembersTheRecovery {
+				must(t, os.RemoveAll(other.configPath+".memory.acts"))
+			}
 		}
 		recoverAsAsked(voters...)
 		v.S.Add()
