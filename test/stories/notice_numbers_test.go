@@ -12,7 +12,7 @@ import (
 // With no archive, all is as it was before an ordinary restart. What is reported from then on is covered in full.
 func TestNotice_AMachineThatWentBackWithNoArchiveKeepsItsLaterNoticesWithNoGap(t *testing.T) {
 	v, _ := lostNotice(t, keepDisks)
-	v.cascadeOnB()
+	v.start().cascadeOnB()
 	v.kill()
 	v.start().cascadeOnB()
 	v.told("rollback A1: A0 B0", "rollback A2: A1' B1'")
@@ -42,15 +42,18 @@ func TestNotice_OneVotersCountShowsThatNoticesWereLost(t *testing.T) {
 		putBack[round]()
 		for _, other := range voters {
 			must(t, os.WriteFile(other.configPath+".memory.counts", map[*node][]byte{v: counts}[other], 0o600))
+			if remembersTheRecovery := other == v && round > 0; !remembersTheRecovery {
+				must(t, os.RemoveAll(other.configPath+".memory.acts"))
+			}
 		}
-		start(voters...)
+		recoverAsAsked(voters...)
 		v.S.Add()
 		next := v.cascadeOnB()
 		for _, cursor := range append(lost, kept) {
 			_, err := v.client.Notices(t.Context(), cursor)
 			wantCode(t, err, api.CodeCursorTooOld)
 		}
-		if notices, err := v.client.Notices(t.Context(), 0); len(notices) != 1 || uint64(notices[0].Number) != kept {
+		if notices, err := v.client.FormerNotices(t.Context(), 0); len(notices) != 1 || uint64(notices[0].Number) != kept {
 			t.Fatalf("the disks hold notice %d, and the cursor 0 gives %v and %v", kept, notices, err)
 		}
 		lost = append(lost, next)
