@@ -91,3 +91,13 @@ func withOpNode(t *testing.T, pick func(*network) *chain, options ...func(*node)
 
 func chainA(n *network) *chain { return n.A }
 func chainB(n *network) *chain { return n.B }
+
+// fallsSoon demands that a block is invalid within a cascade's 10 s, and half as long again.
+func (v *node) fallsSoon(b *block) {
+	v.t.Helper()
+	for began := time.Now(); v.standing(b) != "invalid"; time.Sleep(lookPace) {
+		if time.Since(began) > 15*time.Second {
+			v.t.Fatalf("%v is not invalid after 15 s, but %s", b, v.standing(b))
+		}
+	}
+}
