@@ -5,6 +5,8 @@ of its own day. [Performance](../docs/performance.md) has the present ones. Lang
 
 To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls that wait for nothing](quick-falls.md) and [the target on one machine](target.md).
 
+[Some cures](unmerged-cures.md) are written, and not yet merged.
+
 ## The core
 
 - [The graph's shape](graph-shape.md): why a block keeps its reach, and not its messages or its links.

@@ -45,6 +45,8 @@ Seeds 0 to 359, and 1000 to 1149 with `-restores`, gave 494 logs of under 600 kB
 The first 36 reached 818 of the core's blocks of statements, and all 494 reached 1,079. So 64 more were chosen, by what each added for its size. The 100 reach all 1,079, take 1.5 MB, and replay in 2 s.
 They have no keys and no archive, which the saved cluster has. A replay must also give the very state of the release's last checkpoint, as one validator may replay while another is sent that.
 
+659892ff's 100 logs were chosen in the same way from 331, and reach all 1,635 blocks that those do. 82 have derived chains. The patch now applies to that release.
+
 ## Tried with real processes
 
 Three voters and a reader ran de916af3's program.
