@@ -5,8 +5,8 @@ Each patch in [`experiments/unmerged`](experiments/unmerged) applies with `git a
 | Patch | Its rule | What it lacks |
 |---|---|---|
 | `gate` | Nothing is unposted until settlement is read. A derived chain is known only by its nodes. Checks and refutations share one test of proof. | 11 of the simulation's 20 derived seeds fail, and so do 94 and 98; 98 may be a new hang. Three stories fail, of a denied header, a dead voter's batch, and a slow chain that froze. No timed story was run, and three lack an assertion against an early fall. It stops sending two fields that 659892ff's validators read. |
-| `histories` | No log displaces one that holds more. No cluster starts from a known loss. | A rolling upgrade with the real 659892ff |
-| `bounds` | JSON is nested 32 deep at most. The last copy of a log is kept. One chain's messages and edges are bounded. | Tests of the last two, and a bound at the agent's listeners |
+| `histories` | No log displaces one that holds more. No cluster starts from a known loss. | A rolling upgrade with the real 659892ff. A voter that rejoins a running cluster still replaces its log unread. Four new stories were not seen to fail for want of the cure. |
+| `bounds` | JSON is nested 32 deep at most. The last copy of a log is kept. One chain's messages and edges are bounded. | Tests of the last two, and a bound at the agent's listeners. Both stress tests of memory timed out, and a sound ring of over 2^20 edges no longer rises. |
 | `clients` | The agent moves a head only on a fresh look. The clients announce and declare only what they know, and report a change truly. | The changelog's lines |
 | `marked-stories` | Stories that show open bugs | Their entries in the known issues, and `gate`'s `harness_controls_test.go` |
 | `recorder`, `connectors` | The harnesses that show the finds below | Their cases are to be moved onto the project's own. |
