@@ -101,6 +101,12 @@ func (d drill) backupAndRestore(t *testing.T) {
 	outcome{exitFailed, "not a whole backup"}.of(t, c.at("v0", "restore", file+".cut")...)
 	outcome{0, "comes up HALTED"}.of(t, c.at("v0", "restore", file)...)
 	c.start(c.voters...)
+	outcome{exitRetry, "v2 holds what the log of v0 lacks"}.eventuallyOf(t, c.at("v0", "status")...)
+	c.kill(c.voters...)
+	for _, name := range c.voters[1:] {
+		must(t, os.RemoveAll(load(t, c.path(name)).LogDir()))
+	}
+	c.start(c.voters...)
 	c.awaitHalts("v2", "saved", "restored from a backup")
 	d.wantHaltedUntilResumed(t, c, kept)
 }
