@@ -165,3 +165,17 @@ func TestClientsThatNeverReadAreDropped(t *testing.T) {
 	}
 	awaitInUse(t, server, admit.Memory, 0)
 }
+
+func TestDeeplyNestedRequestsAreRefused(t *testing.T) {
+	door := open(t, rpctest.NewServer(new(rpctest.Backend)))
+	nested := func(depth int) string { return strings.Repeat(`{"":`, depth) + "0" + strings.Repeat("}", depth) }
+	withExtra := func(depth int) string { return `{"extra":` + nested(depth-1) + "," + checkCall(true)[1:] }
+	requireReply(t, door.URL, withExtra(32), validReply)
+	const refusal = `"code":-32600,"message":"JSON may be nested 32 deep at most"`
+	for _, body := range []string{withExtra(33), nested(9990), nested(9990) + "x"} {
+		requireReply(t, door.URL, body, refusal)
+		if reply := overWebSocket(t, door.URL, nil, body); !strings.Contains(reply, refusal) {
+			t.Errorf("over a WebSocket, got %s", reply)
+		}
+	}
+}

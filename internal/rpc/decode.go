@@ -11,6 +11,7 @@ import (
 	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/jsondepth"
 	"github.com/meridian-network/belay/internal/base/jsonerror"
 	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/opstack"
@@ -85,6 +86,7 @@ func malformed(format string, args ...any) *api.Error {
 
 var (
 	errNotJSON  = &api.Error{Code: api.CodeNotJSON, Message: "the request is not JSON"}
+	errTooDeep  = &api.Error{Code: api.CodeBadRequest, Message: jsondepth.ErrTooDeep.Error()}
 	errBadBatch = &api.Error{Code: api.CodeBadRequest, Message: fmt.Sprintf("a batch must have 1 to %d calls", maxBatchCalls)}
 	errBadCall  = &api.Error{Code: api.CodeBadRequest, Message: `a call needs "jsonrpc": "2.0", a method, and a short string or a number as its id`}
 )
@@ -96,6 +98,8 @@ const maxIDBytes = 256
 func (x *exchange) decode() {
 	body := bytes.TrimSpace(x.body)
 	switch {
+	case jsondepth.Check(body) != nil:
+		x.calls = append(x.calls, call{id: null, err: errTooDeep})
 	case !jsonv1.Valid(x.body):
 		x.calls = append(x.calls, call{id: null, err: errNotJSON})
 	case body[0] != '[':
