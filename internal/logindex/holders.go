@@ -25,6 +25,8 @@ type Voter struct {
 	Self       bool
 }
 
+func (v Voter) isPeer() bool { return !v.Self && v.Peer != "" }
+
 func (x *Index) listVoters() []Voter {
 	if x.voters == nil {
 		return nil
@@ -32,27 +34,31 @@ func (x *Index) listVoters() []Voter {
 	return x.voters()
 }
 
-// sharedAmong has the names of the voters for whom the backfill's progress counts, in order.
+// sharedAmong has the names of the voters for whom the backfill's progress counts, in order, and the [shortage.refills] that it follows.
 type sharedAmong struct {
-	mu    sync.Mutex
-	names []string
+	mu      sync.Mutex
+	names   []string
+	refills uint64
 }
 
-// followVoters begins the backfill again if the voters have changed. This validator may have been given more segments,
-// and room for older ones: a reader's disk is full of the newest.
-func (f *Filler) followVoters() {
+// beginAgainIfDue begins the backfill again if the disk has got its room back, or the voters have changed. This validator
+// may then have been given more segments, and room for older ones: a reader's disk is full of the newest.
+func (f *Filler) beginAgainIfDue() {
 	f.sharedAmong.mu.Lock()
 	defer f.sharedAmong.mu.Unlock()
 	var names []string
 	for _, v := range f.index.listVoters() {
 		names = append(names, v.Name)
 	}
-	if slices.Sort(names); slices.Equal(names, f.sharedAmong.names) {
+	refills := f.index.shortage.refills.Load()
+	if slices.Sort(names); slices.Equal(names, f.sharedAmong.names) && refills == f.sharedAmong.refills {
 		return
 	}
-	f.sharedAmong.names = names
+	f.sharedAmong.names, f.sharedAmong.refills = names, refills
+	f.index.yielded.Store(false)
 	f.index.horizon.Store(0)
 	for _, c := range f.chains.Range {
+		c.(*chainFiller).hole.Store(nil)
 		c.(*chainFiller).backfill.again()
 	}
 }
@@ -84,8 +90,8 @@ func (x *Index) isSpare(id segmentID, timestamp uint64) bool {
 
 // nearlyFull reports whether a spare copy would soon have to make room.
 func (x *Index) nearlyFull() bool {
-	spare, reserve := x.disk.space()
-	return x.disk.catalog.totalBytes.Load() > x.budgetBytes-x.budgetBytes/8 || spare < reserve
+	_, reserve := x.disk.space()
+	return x.disk.catalog.totalBytes.Load() > x.budgetBytes-x.budgetBytes/8 || x.overflows(reserve)
 }
 
 // likeliestHolders returns the live peers: a segment's holders, then the other voters, and then the readers.

@@ -39,9 +39,15 @@ func (f *Filler) serveHeldBelow(w http.ResponseWriter, at height) {
 
 // anyHeldBelow is [Index.heldBelow] for this disk and those of some peers together. It fails unless each has said.
 func (f *Filler) anyHeldBelow(peers []string, at height) (uint64, error) {
+	own, failure := f.index.heldBelow(at)
+	theirs, err := f.peersHeldBelow(peers, at)
+	return max(own, theirs), errors.Join(failure, err)
+}
+
+// peersHeldBelow is anyHeldBelow without this disk.
+func (f *Filler) peersHeldBelow(peers []string, at height) (end uint64, failure error) {
 	ctx, cancel := context.WithTimeout(f.ctx, peerTimeout)
 	defer cancel()
-	end, failure := f.index.heldBelow(at)
 	for _, addr := range peers {
 		body, err := f.askFor(ctx, addr, blockID{height: at}, belowQuery)
 		if err != nil {

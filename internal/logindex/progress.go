@@ -19,6 +19,7 @@ type Progress struct {
 	// Share is the part of the expiry window that lies after Since, from 0 to 1.
 	Share float64
 	// Done is set once the filling has reached expiry or genesis, or the disk's budget, and any archive is complete.
+	// It is not set while the disk may lack some of its share above that.
 	Done bool
 	// ArchiveError is what failed when the chain's archive was last attended to. Anyone may be shown it.
 	ArchiveError error
@@ -26,10 +27,12 @@ type Progress struct {
 
 // Progress reports on each chain, in the order of their IDs.
 func (f *Filler) Progress() []Progress {
-	f.followVoters()
+	squeezed := f.index.shortage.squeezed.Load() // This comes first, as the end of a squeeze makes a refill due.
+	f.beginAgainIfDue()
 	var all []Progress
 	for _, held := range f.chains.Range {
 		p := f.progress(held.(*chainFiller))
+		p.Done = p.Done && !squeezed && !f.mayLackShare(held.(*chainFiller))
 		_, final := held.(*chainFiller).backfill.finalBlock()
 		if now := max(f.index.expiry.now(p.Chain), min(final, uint64(time.Now().Unix()))); now > p.Since {
 			p.Share = min(1, float64(now-p.Since)/float64(f.index.expiry.windowSeconds))
@@ -38,6 +41,11 @@ func (f *Filler) Progress() []Progress {
 	}
 	slices.SortFunc(all, func(a, b Progress) int { return bytes.Compare(a.Chain[:], b.Chain[:]) })
 	return all
+}
+
+// mayLackShare reports whether the disk may lack blocks that it is to hold, wherever the backfill stands.
+func (f *Filler) mayLackShare(c *chainFiller) bool {
+	return f.index.yielded.Load() || c.unasked.Load() || (f.lacksUnserved(c) && len(f.peers()) > 0)
 }
 
 func (f *Filler) progress(c *chainFiller) Progress {

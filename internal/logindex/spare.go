@@ -42,11 +42,19 @@ func (x *Index) lackedByAll(voters []Voter, id segmentID) bool {
 	})
 }
 
+// awaitsLists reports whether there are other voters, and none has yet said what it has.
+func (x *Index) awaitsLists() bool {
+	return x.sealedElsewhere.Load() == nil && slices.ContainsFunc(x.listVoters(), Voter.isPeer)
+}
+
 func (f *Filler) keepAskingWhatIsSealed() {
 	var last sealedByVoter
 	for sleep.For(f.ctx, sleep.Aligned(sealedPause)) {
+		f.beginAgainIfDue()
 		voters := f.index.listVoters()
-		if len(voters) <= holdersPerSegment || !f.index.nearlyFull() {
+		if !f.index.nearlyFull() {
+			last = nil // It would be out of date when it is next needed.
+			f.index.sealedElsewhere.Store(nil)
 			continue
 		}
 		if replies := f.askWhatIsSealed(voters, last); len(replies) > 0 {

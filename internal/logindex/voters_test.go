@@ -36,7 +36,7 @@ func TestAReaderWithAFullDiskFetchesItsShareOnceItVotes(t *testing.T) {
 	o := Options{BudgetBytes: (shareOf(0, 16) + 2) * slowSegmentBytes, MemoryBytes: 1 << 16}
 	o.Voters = func() []Voter { return among(3, 0)[firstVoter.Load():] }
 	n := startNode(t, t.TempDir(), o, new(fakeChain), startHolder(t, blocks).addr)
-	n.followVoters()
+	n.beginAgainIfDue()
 	n.index.horizon.Store(blocks[8*segmentHeights].Time)
 	n.setFinal(blocks[len(blocks)-2])
 	eventually.Holds(t, "the backfill ends", func() bool { return n.Progress()[0].Done })

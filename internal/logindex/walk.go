@@ -28,12 +28,14 @@ type walk struct {
 	objectRead *segmentID
 	// The last run brought the blocks from ranTo to just below ranFrom. Any that the disk has not kept are fetched singly.
 	ranTo, ranFrom uint64
+	// belowHole has the peers that were asked for what lies below [chainFiller.hole].
+	belowHole denials
 }
 
 func (f *Filler) fillBack(c *chainFiller) {
 	w := &walk{Filler: f, chain: c}
 	for retry := backfillRetry; f.ctx.Err() == nil; {
-		f.followVoters()
+		f.beginAgainIfDue()
 		g, at := c.backfill.newestGap()
 		switch copying := f.lacksUnserved(c) && !c.copied.Load() && len(f.peers()) > 0; {
 		case g == nil:
@@ -43,8 +45,10 @@ func (f *Filler) fillBack(c *chainFiller) {
 		case w.step(g, at):
 			retry = backfillRetry
 		case w.awaitsArchive(at):
+			w.meetHole(at)
 			sleep.For(f.ctx, backfillRetry)
 		default:
+			w.meetHole(at)
 			sleep.Unless(f.ctx, retry, c.backfill.wake)
 			if retry = min(2*retry, maxBackfillRetry); retry == maxBackfillRetry {
 				w.objectRead = nil
@@ -55,11 +59,37 @@ func (f *Filler) fillBack(c *chainFiller) {
 
 // step moves a gap on from where it is, and reports whether it could.
 func (w *walk) step(g *gap, at gap) bool {
-	id, pace := blockID{height{w.chain.id, at.next.Number}, at.next.Hash}, w.urgentPace
-	if w.index.expiry.isOlder(id.chain, at.time, urgentSpan) {
-		pace = w.backfillPace
+	b, passed := w.pass(at)
+	if !passed {
+		return false
 	}
-	b, passed := w.passSegment(id, at)
+	if hole := w.chain.hole.Load(); hole != nil && *hole == at.nextID(w.chain.id) {
+		w.chain.hole.Store(nil)
+	}
+	w.chain.backfill.passed(g, b, w.endsWalk(w.chain, b.Number, b.Time))
+	return true
+}
+
+// meetHole is called when a gap cannot be moved on. What lies below is filled once, and again if other peers are heard.
+func (w *walk) meetHole(at gap) {
+	id, peers := at.nextID(w.chain.id), w.peers()
+	last := w.chain.hole.Load()
+	isNew := last == nil || *last != id || w.belowHole.overlooked(peers)
+	if isNew && !w.index.isUnserved(id.chain) && w.fillBelowHole(id) {
+		w.belowHole = denials{lacked: true, deniers: peers}
+		w.chain.hole.Store(&id)
+	}
+}
+
+// pass sees to a gap's next block, or to its whole segment, and returns the lowest block that it has passed.
+func (w *walk) pass(at gap) (b Block, passed bool) {
+	id, pace := at.nextID(w.chain.id), w.backfillPace
+	if !w.index.expiry.isOlder(id.chain, at.time, urgentSpan) {
+		pace = w.urgentPace
+	} else if w.Copying(id.chain) {
+		pace = w.copyPace
+	}
+	b, passed = w.passSegment(id, at)
 	if !passed {
 		b, passed = w.passBlock(id, at, pace)
 	}
@@ -67,10 +97,7 @@ func (w *walk) step(g *gap, at gap) bool {
 		pace.pay(w.ctx, w.owed)
 		w.owed = 0
 	}
-	if passed {
-		w.chain.backfill.passed(g, b, w.endsWalk(w.chain, b.Number, b.Time))
-	}
-	return passed
+	return b, passed
 }
 
 // passSegment returns the lowest block in a block's segment, if the segment is sealed, or is for others to hold.
@@ -111,10 +138,14 @@ func (w *walk) passBlock(id blockID, at gap, pace *pace) (b Block, held bool) {
 		w.fetchRun(id, at, pace)
 		b, held = w.index.header(id)
 	}
-	if held {
-		w.index.link(id)
+	if !held {
+		return b, false
 	}
-	return b, held
+	if _, r := w.index.disk.find(id); r == nil { // Memory may outlast a segment that was dropped, or a write that was refused.
+		_ = w.index.save(w.ctx, id) // If there is still no room, the walk is made again once there is.
+	}
+	w.index.link(id)
+	return b, true
 }
 
 // fetchRun fetches a block and its run: from the peers, the archive, or else the nodes.

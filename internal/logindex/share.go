@@ -1,0 +1,72 @@
+package logindex
+
+import "slices"
+
+// A node that has its chain's finalized head may have pruned older receipts. So the peers may have the only copies of a
+// living chain's logs too, and a validator that starts is not ready until the backfill has taken its share of those.
+
+// hasPeersShare reports whether the backfill has nothing more to get from the peers.
+func (f *Filler) hasPeersShare(c *chainFiller) bool {
+	f.beginAgainIfDue()
+	gaps, started := c.backfill.remaining()
+	if !started || (f.index.wasEmpty && f.index.shortage.squeezed.Load()) {
+		return false
+	}
+	if len(gaps) == 0 || gaps[0].lowest > 0 { // All has been walked that was final at the start.
+		return true
+	}
+	peers := f.peers()
+	if len(peers) == 0 || (f.index.wasEmpty && f.omitsAVoter(peers)) {
+		return false
+	}
+	if hole := c.hole.Load(); hole != nil {
+		return !f.mayBeOnADisk(*hole, peers)
+	}
+	next := gaps[0].nextID(c.id)
+	end, err := f.peersHeldBelow(peers, height{c.id, next.segment().first})
+	return err == nil && end == 0 && !f.mayBeOnADisk(next, peers)
+}
+
+// omitsAVoter reports whether this validator is a voter, and another voter is not among some peers.
+func (f *Filler) omitsAVoter(peers []string) bool {
+	voters := f.index.listVoters()
+	return slices.ContainsFunc(voters, func(v Voter) bool { return v.Self }) &&
+		slices.ContainsFunc(voters, func(v Voter) bool { return v.isPeer() && !slices.Contains(peers, v.Peer) })
+}
+
+// fillBelowHole takes this validator's share of what the peers have below a block that is not to be had.
+// It reports whether every peer has answered.
+func (w *walk) fillBelowHole(hole blockID) bool {
+	for peers := w.peers(); !w.mayBeOnADisk(hole, peers); {
+		end, err := w.peersHeldBelow(peers, hole.height)
+		if err != nil || end == 0 {
+			return err == nil
+		}
+		hole = blockID{height: height{hole.chain, end - 1}}
+		w.copyPace.pay(w.ctx, peerCost(0))
+		top, err := w.fromAny(peers, hole)
+		if err != nil {
+			continue
+		}
+		var ended bool
+		if hole, ended = w.fillFrom(top.Block); ended {
+			return true
+		}
+	}
+	return false
+}
+
+// fillFrom walks down from a final block, until the next hole or the last block that is worth keeping.
+func (w *walk) fillFrom(top Block) (hole blockID, ended bool) {
+	at := gap{time: top.Time}
+	for at.next.Number, at.next.Hash = top.Number, top.Hash; w.ctx.Err() == nil; {
+		b, passed := w.pass(at)
+		if !passed {
+			break
+		} else if b.Number == 0 || w.endsWalk(w.chain, b.Number, b.Time) {
+			return hole, true
+		}
+		at.moveBelow(b)
+	}
+	return at.nextID(top.Chain), false
+}
