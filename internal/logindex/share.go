@@ -6,10 +6,11 @@ import "slices"
 // living chain's logs too, and a validator that starts is not ready until the backfill has taken its share of those.
 
 // hasPeersShare reports whether the backfill has nothing more to get from the peers.
+// No chain may count as served before [Filler.SetFinal] has been called for it.
 func (f *Filler) hasPeersShare(c *chainFiller) bool {
 	f.beginAgainIfDue()
-	gaps, started := c.backfill.remaining()
-	if !started || (f.index.wasEmpty && f.index.shortage.squeezed.Load()) {
+	gaps := c.backfill.remaining()
+	if f.index.wasEmpty && f.index.shortage.squeezed.Load() {
 		return false
 	}
 	if len(gaps) == 0 || gaps[0].lowest > 0 { // All has been walked that was final at the start.

@@ -50,7 +50,7 @@ func (k *Keeper) Follow(sources *Sources) { k.sources.Store(sources) }
 func (k *Keeper) Unserved(chain message.ChainID) bool {
 	f, snapshot := k.sources.Load(), k.Replica.Load()
 	i, known := snapshot.IndexOf(chain)
-	if f == nil || known && i >= len(f.Chains()) {
+	if f == nil || (known && (i >= len(f.Chains()) || !f.Filler.KnowsFinal(chain))) {
 		return true // Its nodes have yet to be asked.
 	}
 	return known && (snapshot.Chain(i).Abandoned() || withFinalHead(f.Chains()[i].Watcher.Nodes(), snapshot.Chain(i)) == 0)
