@@ -45,9 +45,17 @@ func furthestOf(b *block) (f furthest) {
 func (c *chain) indexEdges(b *block) {
 	var leaf *trie
 	if len(b.Edges) > 0 && b.Number <= c.live() {
-		leaf = &trie{first: b.Number, last: b.Number, furthest: furthestOf(b)}
+		leaf = &trie{first: b.Number, last: b.Number, furthest: furthestOf(b), edges: len(b.Edges), mostEdges: len(b.Edges)}
 	}
 	c.edged = c.edged.with(b.Number, leaf)
+}
+
+// EdgesUpTo counts the edges of the live blocks above the cross-unsafe head, and up to a number.
+func (v Chain) EdgesUpTo(number uint64) int {
+	if u := v.c.edged.within(0, number); u != nil {
+		return u.edges
+	}
+	return 0
 }
 
 func (u *trie) furthestEdges() furthest {

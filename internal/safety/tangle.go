@@ -13,11 +13,19 @@ import (
 // tangleBlocks is far more than an honest chain builds in one second.
 const tangleBlocks = 64
 
+// fewEdges take less memory than the rest of their block.
+const fewEdges = 64
+
 // dropEdgesUpTo is called as blocks become cross-unsafe. They can never be on a cycle now, and edges would be most of
-// a checkpoint. If very many rise at once, they leave the index but keep their edges until they are final.
+// a checkpoint. If very many rise at once, they leave the index, and those with few edges keep them until they are final.
 func (s *State) dropEdgesUpTo(c *chain, height uint64) {
-	c.edged = c.edged.within(height, c.live())
+	edged := c.edged
+	c.edged = edged.within(height, c.live())
 	if height > c.Heads[api.CrossUnsafe]+tangleBlocks && s.rules >= Rules2 {
+		hasMany := func(u *trie) bool { return s.rules >= Rules3 && u.mostEdges > fewEdges }
+		for n, found := edged.find(0, height, hasMany); found; n, found = edged.find(n, height, hasMany) {
+			c.update(n, func(b *block) { b.Edges = nil })
+		}
 		return
 	}
 	for n := c.Heads[api.CrossUnsafe] + 1; n <= height; n++ {

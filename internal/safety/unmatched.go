@@ -23,9 +23,10 @@ type trie struct {
 	digested bool
 	// overtakable is set if any of them has declared a NextNotice.
 	overtakable bool
-	// furthest is set, in place of those, in the index of the blocks with edges.
-	furthest  furthest
-	low, high *trie
+	// These are set, in place of those, in the index of the blocks with edges. mostEdges is the most that one block has.
+	furthest         furthest
+	edges, mostEdges int
+	low, high        *trie
 }
 
 // index notes a block that has joined the branch, or has changed.
@@ -70,6 +71,7 @@ func joined(low, high *trie) *trie {
 	return &trie{
 		first: low.first, last: high.last, reach: higher(low.reach, high.reach), waits: higher(low.waits, high.waits),
 		furthest: slices.Clone(low.furthest).withAll(high.furthest), inVain: higher(low.inVain, high.inVain),
+		edges: low.edges + high.edges, mostEdges: max(low.mostEdges, high.mostEdges),
 		overtakable: low.overtakable || high.overtakable,
 		digested:    low.digested && high.digested && low.last+1 == high.first, low: low, high: high,
 	}
