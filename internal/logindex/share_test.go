@@ -1,0 +1,63 @@
+package logindex
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/eventually"
+)
+
+func TestAnOldRollbackExpiresNoNewLog(t *testing.T) {
+	x, final := manual(t, t.TempDir(), Options{ExpiryWindow: time.Minute}), newSample(chainA, 5, 0, 1)
+	final.Time += 3600
+	store(t, x, newSample(chainA, 12, 1, 1), final)
+	x.expiry.setFinal(chainA, final.Time)
+	x.prune()
+	expectOnDisk(t, x, true, final)
+}
+
+func TestOtherFilesPushNoLastCopyOffTheDisk(t *testing.T) {
+	x, blocks := manual(t, t.TempDir(), Options{}), run(chainA, 0, 2*segmentHeights, pageEntries)
+	store(t, x, blocks...)
+	x.disk.capacityBytes = fullSegmentBytes / 2
+	x.prune()
+	offerAll(x, newSample(chainA, 2*segmentHeights, 0, pageEntries))
+	expectOnDisk(t, x, true, blocks...)
+}
+
+// The chain is served, but its node has pruned the receipts. Nobody has the segment in between.
+func TestANewDiskIsNotReadyWithoutWhatOnlyItsPeersHave(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, 2*segmentHeights+5, 1), t.TempDir()
+	held := slices.Concat(blocks[200:segmentHeights], blocks[2*segmentHeights:])
+	finalizeIn(t, dir, held...)
+	holder := startNode(t, dir, Options{}, new(fakeChain))
+	holder.setFinal(held[len(held)-1])
+	eventually.Holds(t, "the holder's marks count", func() bool { return holder.isFinal(held[0]) })
+	servedOnceFinal := func(f *Filler) {
+		f.index.unserved = func(chain message.ChainID) bool { return !f.KnowsFinal(chain) }
+	}
+	n := startNodeWith(t, t.TempDir(), Options{}, new(fakeChain), servedOnceFinal, holder.addr)
+	n.setFinal(held[len(held)-1])
+	eventually.Holds(t, "it is ready", func() bool { return !n.Copying(chainA) })
+	expectOnDisk(t, n.index, true, held...)
+}
+
+// The budget is for two thirds of the history, and two voters are left. The other has every segment.
+func TestSecondCopiesMakeRoomBeforeTheOldestWhileAVoterIsBeingReplaced(t *testing.T) {
+	t.Parallel()
+	blocks := slowPast(8)
+	ranksFirst := func(self int, s sample) bool {
+		return len(newFormat([32]byte{}).rankedHigher(s.id().segment(), among(2, self))) == 0
+	}
+	self := slices.IndexFunc([]int{0, 1}, func(k int) bool { return ranksFirst(k, blocks[0]) })
+	x := manual(t, t.TempDir(), Options{
+		BudgetBytes: 7 * segmentHeights * (recordBytes + entryBytes + sumBytes),
+		Voters:      func() []Voter { return among(2, self) },
+		Replacing:   func() bool { return true },
+	})
+	store(t, x, blocks...)
+	expectOnDisk(t, x, true, slices.DeleteFunc(blocks, func(s sample) bool { return !ranksFirst(self, s) })...)
+}

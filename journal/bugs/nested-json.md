@@ -1,0 +1,15 @@
+# Nested JSON ran a validator out of memory
+
+**Found by** a model that was testing large and bad input.
+
+**How it showed.** A client with no key posted 50 kB, nested 9,990 deep, on each of 2,000 connections. Under a cap of 4 GB the validator died within 7 s.
+
+**Cause.** The decoder recurses, so each connection's goroutine kept a stack of 4 MB, which no budget counted.
+
+**Cure.** `internal/base/jsondepth` refuses more than 32 levels, by a loop. It guards requests over HTTP and WebSockets, and nodes' replies.
+
+**Tests.** `TestDeeplyNestedRequestsAreRefused`, `FuzzRefusesJustWhatTakesADecoderTooDeep`. Nodes' replies have none of their own.
+
+**Cost.** One more pass over each node's reply, and over each request that is not a plain check. It was not measured.
+
+**Not covered.** The agent's local listeners, and the body of a node's HTTP error.
