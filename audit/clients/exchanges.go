@@ -120,7 +120,7 @@ func (cs *Clients) TryWire(ctx context.Context) {
 	atEach(cs.voters, func(c *client) {
 		c.exchange(ctx, "the same key gives the same halt", fmt.Sprintf("%q", number), c.admin, "admin_halt", request)
 	})
-	first.exchange(ctx, "all chains are halted", "done", first.admin, "admin_halt", object{"reason": "all chains"})
+	first.exchange(ctx, "all chains are halted", "done", first.admin, "admin_setFailsafeEnabled", true)
 	halted(true, "-320602")
 	first.exchange(ctx, "the failsafe is cleared", "done", first.admin, "admin_setFailsafeEnabled", false)
 	lastHalted() // The chain's halt is left.
@@ -130,9 +130,13 @@ func (cs *Clients) TryWire(ctx context.Context) {
 	// The key is used again: after its resume, and then for every chain.
 	first.exchange(ctx, "an old key is acknowledged", "done", first.admin, "admin_halt", request)
 	lastHalted()
-	first.exchange(ctx, "a key of another halt is acknowledged", "done", first.admin, "admin_halt", object{"reason": "all chains", "key": "once"})
+	ofAll := object{"reason": "all chains", "key": "once"}
+	first.exchange(ctx, "a key of another halt is acknowledged", "done", first.admin, "admin_halt", ofAll)
 	halted(true, "-320602")
-	first.exchange(ctx, "the failsafe is cleared", "done", first.admin, "admin_setFailsafeEnabled", false)
+	first.exchange(ctx, "the failsafe lifts no operator's new halt", "-32011", first.admin, "admin_setFailsafeEnabled", false)
+	halted(true, "-320602")
+	first.admin.CallContext(ctx, &number, "admin_halt", ofAll) //nolint:errcheck // The halt stays, which fails the last exchange.
+	first.exchange(ctx, "all chains are resumed", "done", first.admin, "admin_resume", object{"halt": number})
 	first.admin.CallContext(ctx, &number, "admin_halt", request) //nolint:errcheck // The wrong halt is resumed, which fails the last exchange.
 	first.exchange(ctx, "the chain is resumed", "done", first.admin, "admin_resume", object{"halt": number})
 	halted(false, "null")

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -39,7 +40,7 @@ func (c Credential) Describe() api.Admin {
 	return api.Admin{Name: c.Name, Role: c.Role, Fingerprint: hex.EncodeToString(sum[:4])}
 }
 
-// SetCredentials replaces all the credentials, also for connections that are open. A zero secret lets nobody in.
+// SetCredentials replaces all the credentials, and closes the WebSockets of those that go. A zero secret lets nobody in.
 func (s *Server) SetCredentials(all ...Credential) {
 	s.credentials.Store(slices.DeleteFunc(slices.Clone(all), func(c Credential) bool { return c.Secret == [32]byte{} }))
 }
@@ -72,13 +73,25 @@ func (s *Server) authenticate(r *http.Request) (caller, error) {
 		return caller{}, err
 	}
 	s.metrics.adminRequests.WithLabelValues(credential.Name).Inc()
-	return caller{admin: cmp.Or(claims.Caller, r.RemoteAddr, "admin"), proof: &proof{credential, r.RemoteAddr}}, nil
+	proven := &proof{Credential: credential, address: r.RemoteAddr, signedAt: claims.IssuedAt.Time}
+	return caller{admin: cmp.Or(claims.Caller, r.RemoteAddr, "admin"), proof: proven}, nil
 }
 
-// proof is what the admin listener knows for itself of a caller.
+// proof is what the admin listener knows for itself of one HTTP request, or of one WebSocket.
 type proof struct {
 	Credential
 	address string
+	// signedAt is the time in its token, by the caller's clock.
+	signedAt time.Time
+	// lastFailsafe is the number of the last halt that it began as the failsafe.
+	lastFailsafe atomic.Uint64
+}
+
+// endWithCredential ends an admin's session once its credential is changed or removed. No limit binds such a session.
+func (c *session) endWithCredential() {
+	isGone := func(all []Credential) bool { return !slices.Contains(all, c.caller.proof.Credential) }
+	_, _ = c.server.credentials.Await(c.ctx, isGone) // It fails only if the session has ended.
+	c.end()
 }
 
 func (s *Server) verify(token string) (_ Credential, claims tokenClaims, _ error) {

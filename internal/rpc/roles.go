@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/meridian-network/belay/api"
 )
@@ -33,7 +32,7 @@ func unauthorized(format string, args ...any) *api.Error {
 	return &api.Error{Code: api.CodeUnauthorized, Message: fmt.Sprintf(format, args...)}
 }
 
-// authorize fails unless a caller may use an admin method or page. A WebSocket may have outlasted its credential.
+// authorize fails unless a caller may use an admin method or page. A request may have outlasted its credential.
 func (s *Server) authorize(from *proof, what string) *api.Error {
 	switch least := cmp.Or(leastRoles[what], api.RoleAdmin); {
 	case !slices.Contains(s.credentials.Load(), from.Credential):
@@ -51,26 +50,10 @@ func MayRead(ctx context.Context) bool {
 	return x.caller.proof != nil && x.server.authorize(x.caller.proof, "admin_admins") == nil
 }
 
-// limitOwnHalts enforces maxOwnHalts.
-func (s *Server) limitOwnHalts(ctx context.Context, request api.HaltRequest) error {
-	from := exchangeOf(ctx).caller.proof
-	if from.Role.Includes(api.RoleOperate) {
-		return nil
+// MaxOwnHalts returns how many halts a method's caller may have in force, or zero for any number.
+func MaxOwnHalts(ctx context.Context) uint64 {
+	if x, isCall := ctx.Value(exchangeKey{}).(*exchange); isCall && !x.caller.proof.Role.Includes(api.RoleOperate) {
+		return maxOwnHalts
 	}
-	halts, err := s.backend.Halts(ctx)
-	own := 0
-	for _, halt := range halts {
-		if name, _, _ := strings.Cut(halt.By, " "); name != from.Name || halt.Resumed != nil {
-			continue
-		}
-		sameScope := halt.ChainID == request.ChainID && halt.From == request.From && halt.To == request.To
-		if sameScope && halt.Key == request.Key {
-			return nil // A repeat begins no halt, and must not be told that it failed.
-		}
-		own++
-	}
-	if own >= maxOwnHalts {
-		return Refused("%s has %d halts in force, and may begin no more until some are resumed", from.Name, own)
-	}
-	return err
+	return 0
 }

@@ -113,6 +113,9 @@ func (s *Server) serveWebSocket(w http.ResponseWriter, r *http.Request, from cal
 	c.ctx, c.end = context.WithCancel(from.conn.Context())
 	from.session = c
 	c.caller = from
+	if from.proof != nil {
+		c.running.Go(c.endWithCredential)
+	}
 	if conn.Subprotocol() == checkstream.Protocol {
 		c.sends = websocket.MessageBinary
 		conn.SetReadLimit(checkstream.MaxFrameBytes)

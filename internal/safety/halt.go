@@ -39,7 +39,26 @@ func (h *Halt) apply(t *step) error {
 	if slices.ContainsFunc(since, func(begun api.Halt) bool { return begun.Key == h.Key }) {
 		return ErrNoNews
 	}
+	if err := t.RoomForHalt(h.By, h.MaxOwn); err != nil {
+		return fmt.Errorf("%w: %w", ErrStale, err)
+	}
 	t.beginHalt(h)
+	return nil
+}
+
+// RoomForHalt fails if a credential has limit halts in force, unless that is zero. An act's By begins with the
+// credential's name.
+func (s *State) RoomForHalt(by string, limit uint64) error {
+	credential, _, _ := strings.Cut(by, " ")
+	var own uint64
+	for _, halt := range s.inForce {
+		if name, _, _ := strings.Cut(halt.By, " "); name == credential {
+			own++
+		}
+	}
+	if limit > 0 && own >= limit {
+		return fmt.Errorf("%s has %d halts in force, and may begin no more until some are resumed", credential, own)
+	}
 	return nil
 }
 

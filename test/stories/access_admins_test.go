@@ -99,9 +99,8 @@ func TestAccess_ACredentialThatIsRemovedLosesItsOpenWebSocketToo(t *testing.T) {
 	_, v := alone(t, withOnCall)
 	socket := v.adminSocket(onCallSecret)
 	isLetIn := func() bool {
-		must(t, socket.Write(t.Context(), websocket.MessageText, []byte(`{"jsonrpc":"2.0","id":1,"method":"admin_admins"}`)))
-		_, reply, err := socket.Read(t.Context())
-		must(t, err)
+		_ = socket.Write(t.Context(), websocket.MessageText, []byte(`{"jsonrpc":"2.0","id":1,"method":"admin_admins"}`))
+		_, reply, _ := socket.Read(t.Context()) // There is none once the socket has been closed.
 		return strings.Contains(string(reply), `"result"`)
 	}
 

@@ -39,8 +39,13 @@ func TestAccess_ACredentialThatMostVotersHaveDroppedHaltsAtNone(t *testing.T) {
 
 // adminSocket opens a WebSocket to the admin listener.
 func (v *node) adminSocket(secret config.Secret) *websocket.Conn {
-	claims := jwt.RegisteredClaims{IssuedAt: jwt.NewNumericDate(time.Now())}
-	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(secret.Bytes().Bytes())
+	return v.adminSocketAt(secret.Bytes(), time.Now())
+}
+
+// adminSocketAt opens one with a token that was signed at some time.
+func (v *node) adminSocketAt(secret [32]byte, signed time.Time) *websocket.Conn {
+	claims := jwt.RegisteredClaims{IssuedAt: jwt.NewNumericDate(signed)}
+	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(secret[:])
 	must(v.t, err)
 	options := &websocket.DialOptions{HTTPHeader: http.Header{"Authorization": {"Bearer " + token}}}
 	socket, _, err := websocket.Dial(v.t.Context(), "ws://"+v.config.Listen.Admin, options) //nolint:bodyclose // Dial does.
@@ -51,14 +56,12 @@ func (v *node) adminSocket(secret config.Secret) *websocket.Conn {
 
 // The admin listener counts no client's memory, so the checks of such a socket have no bound.
 func TestAccess_ARemovedCredentialsSocketGetsNoChecks(t *testing.T) {
-	if known.Bug(t, "removed-credentials-socket", `its check is answered`) {
-		return
-	}
 	n, v := alone(t, withOnCall)
 	socket, onCall := v.adminSocket(onCallSecret), v.adminWith(onCallSecret)
 	v.config.Admins = nil
 	v.writeConfig()
 	waitFor(t, "the removal", func() bool { return onCall.Call(t.Context(), nil, "admin_admins") != nil })
+	time.Sleep(time.Second) // Of the 2 s that a revocation may take, rereading the file has used one.
 
 	check := checkOf(n.A.Add(hello).Message(0), api.LocalUnsafe)
 	call, _ := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": "belay_check", "params": []any{check}})
@@ -69,9 +72,6 @@ func TestAccess_ARemovedCredentialsSocketGetsNoChecks(t *testing.T) {
 }
 
 func TestAccess_HaltsThatAreSentAtOnceKeepToTheCredentialsLimit(t *testing.T) {
-	if known.Bug(t, "halts-at-once", `halts are in force`) {
-		return
-	}
 	const sockets, each = 40, 50
 	_, v := alone(t, withOnCall)
 	call := []byte(`{"jsonrpc":"2.0","id":1,"method":"admin_haltRoute","params":[{"reason":"a story","from":"0x3","to":"0x3"}]}`)
@@ -97,7 +97,7 @@ func TestAccess_HaltsThatAreSentAtOnceKeepToTheCredentialsLimit(t *testing.T) {
 		halts, err = v.client.Halts(t.Context())
 		return err == nil
 	})
-	if len(halts) > 128 {
+	if len(halts) != 128 {
 		t.Errorf("%d halts are in force", len(halts))
 	}
 }

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -10,16 +11,13 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/test/known"
+	"github.com/meridian-network/belay/internal/config"
 )
 
 func haltsAtTwoBlocks(v *node) { v.config.AutoHalt.CascadeBlocks = 2 }
 
 // The voters are far apart, so that the halt's record follows the notice by some time.
 func TestHalt_NoCheckIsValidBetweenANoticeAndItsAutomaticHalt(t *testing.T) {
-	if known.Bug(t, "gap-before-auto-halt", `valid after the notice`) {
-		return
-	}
 	n := newNetwork(t)
 	voters, between := n.foundLinked(3, 0)
 	for _, v := range voters {
@@ -51,20 +49,14 @@ func TestHalt_NoCheckIsValidBetweenANoticeAndItsAutomaticHalt(t *testing.T) {
 			return
 		}
 		v.shows("cross-unsafe", replace(b))
+		waitFor(t, "the halt", func() bool { return len(v.status().Halts) > 0 })
 		v.resumeEveryHalt()
 	}
 }
 
 // The credential halts an idle route, under a key such as the automatic halts have.
 func TestHalt_NoCallersKeyTurnsTheAutomaticHaltOff(t *testing.T) {
-	open := known.Table{
-		"auto-halt-notice-":  {Bug: "auto-halt-key", Failure: `a check gets valid`},
-		"auto-halt-notice-1": {Bug: "auto-halt-key", Failure: `a check gets valid`},
-	}
 	eachCase(t, []string{"control", "auto-halt-notice-", "auto-halt-notice-1"}, func(t *testing.T, key string) {
-		if open.Bug(t) {
-			return
-		}
 		n, v := alone(t, haltsAtTwoBlocks, withOnCall)
 		request := api.HaltRequest{Reason: "a story", From: n.C.ID, To: n.C.ID, Key: key}
 		if halt, err := v.adminWith(onCallSecret).Halt(t.Context(), request); err == nil && strings.HasSuffix(key, "1") {
@@ -81,4 +73,25 @@ func TestHalt_NoCallersKeyTurnsTheAutomaticHaltOff(t *testing.T) {
 			return "a check gets " + got, got == "retry halted"
 		})
 	})
+}
+
+func TestHalt_EachTurnBetweenTwoBranchesCountsAsARollback(t *testing.T) {
+	n, v := alone(t, func(v *node) { v.config.AutoHalt = config.AutoHalt{Rollbacks: 3, Within: time.Hour} })
+	one := n.A.Add(hello)
+	other := one.Parent.Child(hello)
+	for _, head := range []*block{one, other, one, other} {
+		v.shows("cross-unsafe", n.A.Move(head))
+	}
+	inTime(t, "three rollbacks", func() (string, bool) { return "there is no halt", len(v.status().Halts) == 1 })
+}
+
+func TestHalt_ALateConsumerOfARollbackHaltsNoSecondTime(t *testing.T) {
+	n, v := alone(t, func(v *node) { v.config.AutoHalt = config.AutoHalt{Rollbacks: 1, Within: time.Hour} })
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	replace(a1)
+	waitFor(t, "the halt", func() bool { return len(v.status().Halts) == 1 })
+	v.resumeEveryHalt()
+	v.shows("invalid", n.B.Add(use(a1)))
+	neverFor(t, time.Second, "the count of halts", "1", func() string { return strconv.Itoa(len(v.status().Halts)) })
 }

@@ -3,11 +3,14 @@ package stories
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 	"time"
+
+	"github.com/coder/websocket"
 
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/test/known"
@@ -45,11 +48,7 @@ func (v *node) givesUpBehindAProxy(method string, params ...any) (deliver func()
 }
 
 func TestHalt_ALateFailsafeCallLiftsNoLaterHalt(t *testing.T) {
-	open := known.Table{"failsafe": {Bug: "late-failsafe-call", Failure: `says valid cross-unsafe, and not retry halted`}}
 	withAndWithout(t, "failsafe", func(t *testing.T, failsafe bool) {
-		if open.Bug(t) {
-			return
-		}
 		n, v := alone(t)
 		a1 := n.A.Add(hello)
 		v.shows("cross-unsafe", a1)
@@ -64,4 +63,47 @@ func TestHalt_ALateFailsafeCallLiftsNoLaterHalt(t *testing.T) {
 		deliver()
 		v.says(a1.Message(0), "retry halted")
 	})
+}
+
+// A token tells the time only in whole seconds.
+func TestHalt_ALateFailsafeCallLiftsNoLaterFailsafe(t *testing.T) {
+	open := known.Table{"within-a-second": {Bug: "late-failsafe-call", Failure: `the later failsafe was lifted`}}
+	withAndWithout(t, "within-a-second", func(t *testing.T, quick bool) {
+		if open.Bug(t) {
+			return
+		}
+		_, v := alone(t)
+		must(t, v.admin.Call(t.Context(), nil, "admin_setFailsafeEnabled", true))
+		sent := v.status().Halts[0].At.Truncate(time.Second)
+		if !quick {
+			sent = sent.Add(-time.Second)
+		}
+		secret, err := client.ReadSecret(v.config.JWTSecretFile)
+		must(t, err)
+		socket := v.adminSocketAt(secret, sent)
+		call := `{"jsonrpc":"2.0","id":1,"method":"admin_setFailsafeEnabled","params":[false]}`
+		must(t, socket.Write(t.Context(), websocket.MessageText, []byte(call)))
+		_, reply, err := socket.Read(t.Context())
+		must(t, err)
+		if len(v.status().Halts) == 0 || !bytes.Contains(reply, []byte("belay resume 1")) {
+			t.Errorf("the later failsafe was lifted: %s", reply)
+		}
+	})
+}
+
+func TestHalt_AWebSocketClearsTheFailsafeThatItHasSet(t *testing.T) {
+	_, v := alone(t)
+	secret, err := client.ReadSecret(v.config.JWTSecretFile)
+	must(t, err)
+	socket := v.adminSocketAt(secret, time.Now().Add(-10*time.Second))
+	for _, enabled := range []bool{true, false} {
+		v.status() // It waits for a quorum.
+		call := fmt.Appendf(nil, `{"jsonrpc":"2.0","id":1,"method":"admin_setFailsafeEnabled","params":[%v]}`, enabled)
+		must(t, socket.Write(t.Context(), websocket.MessageText, call))
+		_, reply, err := socket.Read(t.Context())
+		must(t, err)
+		if halted := len(v.status().Halts) > 0; halted != enabled {
+			t.Fatalf("%s got %s", call, reply)
+		}
+	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
@@ -90,7 +89,7 @@ func TestOneIncidentTakesOneResume(t *testing.T) {
 	s.build(2, 3, 1)
 	s.wantDue("notice 5")
 
-	s.Done(&api.HaltRequest{})
+	s.Done(&Trip{})
 	s.wantDue("notice 5")
 	s.Done(s.Due())
 	s.wantDue("")
@@ -106,4 +105,30 @@ func TestTheRateIsByTheChainsTime(t *testing.T) {
 	s.build(2, 0, 1<<30) // One chain's clock cannot hide a rollback.
 	s.build(1, 1, 1)
 	s.wantDue("notice 6 makes 3 rollbacks within 10s")
+}
+
+func TestAFurtherNoticeOfARollbackIsNotAnother(t *testing.T) {
+	s := begin(t, config.AutoHalt{})
+	s.build(0, 1, 1)
+	notices, _ := s.state.Notices(0)
+	further := notices[0]
+	further.Number, further.Chains = 2, nil
+	if !beginsRollback(s.state, notices[0]) || beginsRollback(s.state, further) {
+		t.Error("only the first notice of a rollback must count")
+	}
+}
+
+func TestAHaltIsLackedOnlyInTheStatesBetweenItAndItsNotice(t *testing.T) {
+	s := begin(t, config.AutoHalt{CascadeBlocks: 2})
+	before := s.state
+	s.build(0, 2, 1)
+	s.pass(5)
+	between := s.state
+	s.apply(&safety.Halt{Key: s.Due().Key})
+	s.apply(&safety.Resume{Halt: 1})
+	for _, state := range []*safety.State{before, between, s.state} {
+		if lackedFor, lacks := s.LackedIn(state); lacks != (state == between) || (lacks && lackedFor != 5*time.Second) {
+			t.Errorf("at notice %d and halt %d, it is lacked: %v, for %v", state.LatestNotice(), len(state.Halts()), lacks, lackedFor)
+		}
+	}
 }

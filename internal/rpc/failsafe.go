@@ -1,0 +1,74 @@
+package rpc
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// failsafeReason marks the halts that the OP Stack's failsafe begins, and its resumes.
+const failsafeReason = "admin_setFailsafeEnabled"
+
+// networkHalts returns the halts in force that cover every chain. Only they count
+// as the failsafe, on which a client drops all its cross-chain transactions.
+func (s *Server) networkHalts(ctx context.Context) ([]api.Halt, error) {
+	halts, err := s.halts(ctx)
+	return slices.DeleteFunc(halts, func(halt api.Halt) bool {
+		return halt.Resumed != nil || halt.Scope() != api.HaltScope{}
+	}), err
+}
+
+func (s *Server) failsafeEnabled(ctx context.Context) (bool, error) {
+	halts, err := s.networkHalts(ctx)
+	return len(halts) > 0, err
+}
+
+func (s *Server) setFailsafe(ctx context.Context, enabled bool) (any, error) {
+	from := exchangeOf(ctx).caller.proof
+	if !enabled {
+		return nil, s.clearFailsafe(ctx, from)
+	}
+	// No halt that is in force will do, as its resume may be on its way.
+	number, err := s.halt(ctx, api.HaltRequest{Reason: failsafeReason, Key: rand.Text()})
+	if err == nil {
+		from.lastFailsafe.Store(uint64(number))
+	}
+	return nil, err
+}
+
+// clearFailsafe lifts every halt that counts as the failsafe, or none. The call names no halt, and may have been
+// delayed, so it must be seen to be later than each.
+func (s *Server) clearFailsafe(ctx context.Context, from *proof) error {
+	if refusal := s.authorize(from, "admin_resume"); refusal != nil {
+		return refusal
+	}
+	setByCaller := from.lastFailsafe.Load()
+	halts, err := s.networkHalts(ctx)
+	if err != nil {
+		return err
+	}
+	for _, halt := range halts {
+		if uint64(halt.Number) > setByCaller && from.signedAt.Before(earliestClearing(halt)) {
+			return Refused("halt %d may have begun after this call was sent, so none was lifted; "+
+				"lift it with `belay resume %[1]d`", halt.Number)
+		}
+	}
+	for _, halt := range halts {
+		if _, err := s.resume(ctx, api.ResumeRequest{Halt: halt.Number, Reason: failsafeReason}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// earliestClearing is the least time that a token must show to lift a halt unnamed. A tool may clear the failsafe
+// as soon as it has set it. For any other halt, its clock is taken to be as far ahead as the listener allows.
+func earliestClearing(halt api.Halt) time.Time {
+	if halt.Reason == failsafeReason {
+		return halt.At.Truncate(time.Second) // Tokens count whole seconds.
+	}
+	return halt.At.Add(maxTokenAge)
+}
