@@ -154,3 +154,28 @@ func TestVotersAreReplacedAndRenewedAgainAndAgainWithTheirFoldersMoved(t *testin
 	must(t, os.RemoveAll(filepath.Join(dir, ".members"))) // as an earlier version left it
 	outcome{exitFailed, "neither the folder of validator-0 nor a record"}.of(t, "certs", "renew", dir)
 }
+
+func TestAVoidThatIsRepeatedUnaskedSparesTheRebuiltBlock(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	path := n.shortFile(t)
+	background(t, "serve", "--config", path)
+	a1 := n.a.Add()
+	outcome{0, "is cross-unsafe"}.eventuallyOf(t, "why", "901", "1", "--config", path)
+	void := func(block string) []string {
+		return []string{"void", "901", block, "--yes", "--reason", "a drill", "--config", path}
+	}
+	for _, changing := range []string{"1", "cross-unsafe"} {
+		outcome{exitUsage, "is now " + a1.Block.String()}.eventuallyOf(t, void(changing)...)
+	}
+	outcome{0, "is void"}.eventuallyOf(t, void(a1.Block.String())...)
+}
+
+func TestAKeysNameSteersNoTerminal(t *testing.T) {
+	t.Parallel()
+	path := newNetwork(t).shortFile(t)
+	background(t, "serve", "--config", path)
+	outcome{0, "belay_"}.eventuallyOf(t, "keys", "issue", "gw\u202e", "--config", path)
+	outcome{0, `gw\u202e`}.eventuallyOf(t, "keys", "list", "--config", path)
+	outcome{exitFailed, "control character"}.of(t, "keys", "issue", "gw\x1b[2J\r", "--config", path)
+}

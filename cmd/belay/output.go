@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"regexp"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -53,9 +55,16 @@ func (o *output) showThen(outcome exit, value any, describe func()) error {
 func (o *output) row(cells ...any) {
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
-		texts[i] = fmt.Sprint(cell)
+		texts[i] = escaped(fmt.Sprint(cell))
 	}
 	o.line("%s", strings.TrimRight(strings.Join(texts, "\t"), "\t"))
+}
+
+// unprintable matches a character that could begin a line or a column, or steer a terminal.
+var unprintable = regexp.MustCompile(`[\pC\p{Zl}\p{Zp}]`)
+
+func escaped(text string) string {
+	return unprintable.ReplaceAllStringFunc(text, func(c string) string { return strings.Trim(strconv.Quote(c), `"`) })
 }
 
 func (o *output) line(format string, args ...any) { _, _ = fmt.Fprintf(o.table, format+"\n", args...) }

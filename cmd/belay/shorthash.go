@@ -19,6 +19,10 @@ const noticesSearched = 100
 // shortBlock is a block as the commands print it, 382:a5f5508d, or only its hash.
 var shortBlock = regexp.MustCompile(`^(?:(\d+):)?(?:0x)?([0-9a-fA-F]{8,63})$`)
 
+func hashBegins(hash common.Hash, digits string) bool {
+	return strings.HasPrefix(hash.Hex()[2:], strings.ToLower(digits))
+}
+
 // askBlock asks about a block that is given by its number, its hash, or in short.
 func askBlock(ctx context.Context, c *client.Client, chain message.ChainID, text string) (api.BlockReport, error) {
 	if common.IsHexHash(text) {
@@ -38,7 +42,7 @@ func askBlock(ctx context.Context, c *client.Client, chain message.ChainID, text
 		if err != nil {
 			return api.BlockReport{}, err
 		}
-		if k := slices.IndexFunc(candidates, func(b api.Block) bool { return strings.HasPrefix(b.Hash.Hex()[2:], strings.ToLower(short[2])) }); k >= 0 {
+		if k := slices.IndexFunc(candidates, func(b api.Block) bool { return hashBegins(b.Hash, short[2]) }); k >= 0 {
 			return c.BlockByHash(ctx, chain, candidates[k].Hash)
 		}
 		if notNumber != nil { // Otherwise it was a number of eight digits or more.

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -20,7 +21,8 @@ func voidCommand() *cobra.Command {
 It falls for good, with every block that rests on it, and its batch is skipped.
 This shows what would be undone, and asks.
 
-Give the block's hash, its number, or both as the other commands print them.`,
+Give the block's hash, its number, or both as the other commands print them.
+With --yes a number will not do, as the chain may have rebuilt that block since.`,
 		Example: `  belay void 912 382:a5f5508d --reason "posted, and lost in a rewind" --config belay.yaml`,
 		Args:    cobra.ExactArgs(2),
 	}, func(ctx context.Context, d decree, args []string) error {
@@ -45,8 +47,10 @@ Give the block's hash, its number, or both as the other commands print them.`,
 			}
 		}, func(ctx context.Context) error {
 			notice, err := d.admin.VoidBlock(ctx, request)
-			if err != nil {
+			if client.IsRefusal(err) {
 				return err
+			} else if err != nil {
+				return fmt.Errorf("%w; to repeat it, name the block as %v", err, request.Hash)
 			}
 			return d.decreed("Block "+block+" is void", notice)
 		})
@@ -59,8 +63,13 @@ func (d decree) hashOf(ctx context.Context, chain message.ChainID, text string) 
 		return common.HexToHash(text), nil
 	}
 	report, err := askBlock(ctx, d.public, chain, text)
-	if err == nil && report.Standing == api.Unknown {
+	hash, short := report.Block.Hash, shortBlock.FindStringSubmatch(text)
+	switch unasked, _ := d.cmd.Flags().GetBool("yes"); {
+	case err != nil:
+	case report.Standing == api.Unknown:
 		err = fmt.Errorf("block %s of chain %v is not known; give its whole hash", text, chain)
+	case unasked && (short == nil || !hashBegins(hash, short[2])):
+		err = misuse("--yes needs the block's hash, or a second run could void its replacement; %s is now %v", text, report.Block)
 	}
-	return report.Block.Hash, err
+	return hash, err
 }

@@ -28,7 +28,9 @@ type Question struct {
 	Wait     time.Duration
 	MinLevel api.Level
 	// Posted asks for the OP Stack's local-safe: each claim's own block must also be posted.
-	Posted   bool
+	Posted bool
+	// Unbound asks how the messages stand, whatever halts and routes demand. It is for reports, and never for a client's check.
+	Unbound  bool
 	GiveBack GiveBack
 
 	// waiter is set once the check waits.

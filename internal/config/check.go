@@ -152,6 +152,11 @@ func (p *problems) network(n Network) {
 	for i, chain := range n.Chains {
 		p.chain(fmt.Sprintf("network.chains[%d]", i), chain, ids)
 	}
+	for _, chain := range n.All() {
+		id, err := message.ParseChainID(chain.Name)
+		p.require(err != nil || id == chain.ID || !ids[id], "network",
+			"chain %v is named %s, which is another chain's ID; give it another name", chain.ID, chain.Name)
+	}
 }
 
 func (p *problems) chain(field string, chain Chain, ids map[message.ChainID]bool) {

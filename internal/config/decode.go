@@ -12,7 +12,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
+	"github.com/goccy/go-yaml/lexer"
 	"github.com/goccy/go-yaml/parser"
+	"github.com/goccy/go-yaml/token"
 	"github.com/prometheus/common/model"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -23,10 +25,14 @@ import (
 // decode reads a file's text as it stands, with no defaults and no checks.
 func decode[File any](text []byte, options ...yaml.DecodeOption) (*File, error) {
 	c, text := new(File), PlainText(text)
+	if line := secondDocument(text); line > 0 {
+		return nil, fmt.Errorf("line %d: a second document begins here, and a file has only one; delete the --- or ... above it", line)
+	}
 	var root ast.Node
 	err := yaml.UnmarshalWithOptions(text, &root, options...)
 	if err == nil && root != nil {
 		unlinkTokens(root)
+		ast.Walk(numbersAsText{}, root)
 		err = yaml.NodeToValue(root, c, decoding...)
 	}
 	if err != nil {
@@ -35,17 +41,34 @@ func decode[File any](text []byte, options ...yaml.DecodeOption) (*File, error) 
 	return c, nil
 }
 
+// secondDocument returns the line of the first setting that follows the end of a document, or zero.
+func secondDocument(text []byte) (line int) {
+	begun, ended := false, false
+	for _, t := range lexer.Tokenize(string(text)) {
+		switch {
+		case t.Type == token.CommentType:
+		case t.Type == token.DocumentHeaderType, t.Type == token.DocumentEndType:
+			ended = begun
+		case ended:
+			return t.Position.Line
+		case t.Type == token.MappingValueType:
+			begun = true
+		}
+	}
+	return 0
+}
+
 // unlinkTokens keeps the library from walking the whole file for each ID, hash and time, which would take minutes with
 // a thousand chains.
 func unlinkTokens(root ast.Node) {
-	token := root.GetToken()
-	for token != nil && token.Prev != nil {
-		token = token.Prev
+	t := root.GetToken()
+	for t != nil && t.Prev != nil {
+		t = t.Prev
 	}
-	for token != nil {
-		next := token.Next
-		token.Prev, token.Next = nil, nil
-		token = next
+	for t != nil {
+		next := t.Next
+		t.Prev, t.Next = nil, nil
+		t = next
 	}
 }
 
@@ -57,6 +80,7 @@ func PlainText(text []byte) []byte {
 
 var decoding = []yaml.DecodeOption{
 	yaml.Strict(), verbatim[common.Hash](), verbatim[common.Address](), verbatim[message.ChainID](), verbatim[Secret](),
+	wholeNumber[int](), wholeNumber[int64](), wholeNumber[uint](), wholeNumber[uint16](), wholeNumber[uint32](), wholeNumber[uint64](),
 	yaml.CustomUnmarshaler(func(to *time.Duration, text []byte) (err error) {
 		*to, err = ParseDuration(string(bare(text)))
 		return err

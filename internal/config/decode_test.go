@@ -83,3 +83,34 @@ func TestAValidatorListensAtOneAddressAndAdvertisesAnother(t *testing.T) {
 		t.Errorf("a peer port that is open to all, with no TLS, gives %v", err)
 	}
 }
+
+func TestNamesAndNumbersAreReadAsTheyWereTyped(t *testing.T) {
+	for _, name := range []string{"1.10", "007", "010", "0x1F", "1e3"} {
+		for _, number := range []string{"0200", "200", "0xc8", "2e2", "2_00", "200.0", "'200' # blocks"} {
+			c, err := Parse([]byte(shortest+"      name: "+name+"\nauto_halt:\n  cascade_blocks: "+number+"\n"), "/srv")
+			if err != nil {
+				t.Fatal(name, number, err)
+			}
+			if got := c.Network.Chains[0].Name; got != name || c.AutoHalt.CascadeBlocks != 200 {
+				t.Errorf("%s and %s became %s and %d", name, number, got, c.AutoHalt.CascadeBlocks)
+			}
+		}
+	}
+}
+
+func TestAFileThatWouldBeMisreadIsRefused(t *testing.T) {
+	c, err := Parse([]byte("---"+shortest+"---\n# the end\n"), "/srv")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for text, want := range map[string]string{
+		"---\nauto_halt: {cascade_blocks: 2}":             "line 13: a second document",
+		"auto_halt: {cascade_blocks: 1.000}":              "cascade_blocks: want a whole number",
+		"auto_halt: {cascade_blocks: 65.5}":               "cascade_blocks: want a whole number",
+		"      name: " + c.Network.Settlement.ID.String(): "which is another chain's ID",
+	} {
+		if _, err := Parse([]byte(shortest+text), "/srv"); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", text, err, want)
+		}
+	}
+}

@@ -5,7 +5,10 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"strings"
+	"unicode"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -32,15 +35,25 @@ func unknownField(name string) error {
 	return &api.Error{Code: api.CodeMalformed, Message: fmt.Sprintf("parameter 0: unknown field %q", name)}
 }
 
+var errKeyUnknown = &api.Error{
+	Code:    api.CodeRetry,
+	Message: "no quorum acknowledged the key; it may yet take effect, and then its name must be revoked before it is issued again",
+}
+
 // issueKey makes a key of 128 random bits, which is why a plain hash can stand for it.
 func (o *Operator) issueKey(ctx context.Context, request api.KeyRequest) (api.IssuedKey, error) {
 	if request.Hash != (common.Hash{}) {
 		return api.IssuedKey{}, unknownField("hash")
 	}
+	if strings.ContainsFunc(request.Name, unicode.IsControl) {
+		return api.IssuedKey{}, rpc.Refused("the name %.64q has a control character", request.Name)
+	}
 	token := "belay_" + rand.Text()
 	act := quorum.Act(rpc.Credit(ctx, request.By), request.Reason)
 	record := &safety.IssueKey{Name: request.Name, ChainID: request.ChainID, Hash: sha256.Sum256([]byte(token)), Act: act}
-	if _, err := o.Quorum.Change(ctx, record); err != nil {
+	if _, err := o.Quorum.Change(ctx, record); errors.Is(err, quorum.ErrOutcomeUnknown) {
+		return api.IssuedKey{}, errKeyUnknown
+	} else if err != nil {
 		return api.IssuedKey{}, err
 	}
 	return api.IssuedKey{Name: request.Name, ChainID: request.ChainID, Key: token}, nil

@@ -212,7 +212,10 @@ func explainSent(m message.Message, in *api.BlockReport) api.MessageReport {
 // explainConsumed checks a message as of the block that consumed it, and adds what is known of its source.
 func (q *inquiry) explainConsumed(m message.Message, by *api.BlockReport) api.MessageReport {
 	claim := m.Claim()
-	answer := q.Check(&check.Question{Claims: []message.Claim{claim}, MinLevel: api.LocalUnsafe, Executing: api.Executing{ChainID: by.ChainID, Timestamp: by.Timestamp}})
+	answer := q.Check(&check.Question{
+		Claims: []message.Claim{claim}, MinLevel: api.LocalUnsafe, Unbound: true,
+		Executing: api.Executing{ChainID: by.ChainID, Timestamp: by.Timestamp},
+	})
 	report := api.MessageReport{Role: api.Consumed, Message: &m, Standing: api.Unknown, Level: answer.Level, Reason: answer.Reason}
 	i, _ := q.State.IndexOf(claim.ChainID)
 	switch source := q.State.Chain(i); {

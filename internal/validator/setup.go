@@ -25,7 +25,14 @@ func (v *Validator) reportSetup() {
 				Kind: api.TroubleConfigIgnored, Warning: true, Name: v.config.Name,
 				Text: "The configuration has been changed, and no longer loads. " +
 					"Its earlier credentials and nodes stay in force, and a restart would fail.",
-				Advice: "Run `belay doctor`, and mend what it names.",
+				Advice: "Run `belay doctor` as the validator's user, and mend what it names.",
+			})
+		} else if v.networkIgnored.Load() {
+			troubles = append(troubles, api.Trouble{
+				Kind: api.TroubleConfigIgnored, Warning: true, Name: v.config.Name,
+				Text: "The configuration has been changed, and no longer describes the cluster's network. " +
+					"Its earlier nodes stay in force, and a restart would fail.",
+				Advice: `Undo the change that the validator's log names, after "the changed configuration is ignored".`,
 			})
 		}
 		return troubles

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"net/http"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -100,4 +101,17 @@ func TestAccess_HaltsThatAreSentAtOnceKeepToTheCredentialsLimit(t *testing.T) {
 	if len(halts) != 128 {
 		t.Errorf("%d halts are in force", len(halts))
 	}
+}
+
+func TestAccess_AConfigurationThatIsNotAppliedShowsInTheStatus(t *testing.T) {
+	eachCase(t, []string{"unreadable", "another-network"}, func(t *testing.T, fault string) {
+		_, v := alone(t)
+		if fault == "unreadable" {
+			must(t, os.Remove(v.configPath))
+		} else {
+			v.config.Network.ExpiryWindow += time.Hour
+			v.writeConfig()
+		}
+		v.warnsOf(api.TroubleConfigIgnored)
+	})
 }

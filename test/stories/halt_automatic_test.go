@@ -92,6 +92,6 @@ func TestHalt_ALateConsumerOfARollbackHaltsNoSecondTime(t *testing.T) {
 	replace(a1)
 	waitFor(t, "the halt", func() bool { return len(v.status().Halts) == 1 })
 	v.resumeEveryHalt()
-	v.shows("invalid", n.B.Add(use(a1)))
+	v.shows("invalid", n.B.Add(consume(a1.Message(0))))
 	neverFor(t, time.Second, "the count of halts", "1", func() string { return strconv.Itoa(len(v.status().Halts)) })
 }

@@ -67,13 +67,11 @@ func TestReport_AFinalizedBlockKeepsItsHeight(t *testing.T) {
 }
 
 func TestReport_AHaltHidesNoMessagesFate(t *testing.T) {
-	if known.Bug(t, "halt-hides-fate", `the messages differ`) {
-		return
-	}
 	n, v := alone(t)
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
 	replace(a1)
+	v.shows("invalid", b1)
 	v.says(a1.Message(0), "invalid rolled-back")
 	messages := func() any {
 		var report api.TransactionReport
