@@ -73,6 +73,9 @@ Its secret is in admin-NAME.hex, beside the configuration. If there is no such f
 		if err := provision.WriteSecret(file); err != nil {
 			return err
 		}
+		if err := config.GiveToOwnerOf(cfg.Path, file); err != nil {
+			return err
+		}
 		return say(cmd, "%s, with a NEW secret. Its holder gives a copy of %s to --jwt-secret.\n"+
 			"Copy that file beside each other voter's configuration, and then run this there too.\n"+
 			"If another voter has this credential already, copy its file over this one instead.", added, file)

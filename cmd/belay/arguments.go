@@ -6,6 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/meridian-network/belay/internal/config"
 )
 
 func parseNumber(what, text string) (uint64, error) {
@@ -18,6 +20,31 @@ func parseNumber(what, text string) (uint64, error) {
 		return 0, misuse("%q is not a %s", text, what)
 	}
 	return n, nil
+}
+
+// asTyped is a flag that takes its value as a file does: a time may be in days, and a leading zero is not octal.
+type asTyped struct{ pflag.Value }
+
+func (f asTyped) Set(text string) error {
+	if d, err := config.ParseDuration(text); err == nil && f.Type() == "duration" {
+		text = d.String()
+	} else if n, err := parseNumber("number", text); err == nil {
+		text = strconv.FormatUint(n, 10)
+	}
+	return f.Value.Set(text)
+}
+
+// takeFlagsAsTyped applies [asTyped] to the times and whole numbers of a command, and of all under it.
+func takeFlagsAsTyped(cmd *cobra.Command) {
+	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
+		switch flag.Value.Type() {
+		case "duration", "int", "uint", "uint64":
+			flag.Value = asTyped{flag.Value}
+		}
+	})
+	for _, under := range cmd.Commands() {
+		takeFlagsAsTyped(under)
+	}
 }
 
 // flagValues says what each of pflag's own kinds of flag takes.

@@ -20,6 +20,9 @@ import (
 // rationPause lets the nodes' ration of lookups grow again.
 const rationPause = 500 * time.Millisecond
 
+// lastLookTimeout bounds the reading of a report, once a wait has taken all of --timeout.
+const lastLookTimeout = 3 * time.Second
+
 func txCommand() *cobra.Command {
 	var level api.Level
 	cmd := asking(&cobra.Command{
@@ -45,9 +48,15 @@ or has not reached the level in time, and if the answer is incomplete.`,
 		if err != nil {
 			return err
 		}
-		report, err := searchChains(ctx, c, chains, hash)
+		report, err := searchChains(ctx, c, chains, hash, level != 0)
 		if level != 0 && err == nil {
-			report, err = awaitLevel(ctx, c, chains, report, level)
+			report, err = awaitLevel(ctx, c, report, level)
+		}
+		if level != 0 && ctx.Err() != nil { // The last report may be from before an outage.
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(r.cmd.Context(), lastLookTimeout)
+			defer cancel()
+			report, err = searchChains(ctx, c, chains, hash, false)
 		}
 		for err == nil && report.Next != 0 {
 			report, err = withNextPage(ctx, c, report)
@@ -71,14 +80,7 @@ or has not reached the level in time, and if the answer is incomplete.`,
 }
 
 // awaitLevel follows a transaction from its first report. When the time is up, it returns the latest.
-func awaitLevel(
-	ctx context.Context, c *client.Client, chains []message.ChainID, report api.TransactionReport, level api.Level,
-) (_ api.TransactionReport, err error) {
-	for len(chains) > 1 && report.Block == nil && sleep.For(ctx, rationPause) {
-		if report, err = searchChains(ctx, c, chains, report.Hash); client.IsRefusal(err) {
-			return report, err
-		}
-	}
+func awaitLevel(ctx context.Context, c *client.Client, report api.TransactionReport, level api.Level) (api.TransactionReport, error) {
 	if report.Settles(level) || ctx.Err() != nil {
 		return report, nil
 	}
@@ -112,30 +114,44 @@ func chainsToSearch(ctx context.Context, c *client.Client, named []string) (chai
 	return chains, err
 }
 
-// searchChains asks about each chain in turn. It comes back to those that
-// said retry only after the rest, so that one dead chain hides no other's transaction.
-func searchChains(ctx context.Context, c *client.Client, chains []message.ChainID, hash common.Hash) (api.TransactionReport, error) {
+// searchChains asks about each chain in turn. It comes back to those that said retry only after the rest, so that one
+// dead chain hides no other's transaction. For one that is awaited, it goes on asking all of them.
+func searchChains(
+	ctx context.Context, c *client.Client, chains []message.ChainID, hash common.Hash, awaited bool,
+) (report api.TransactionReport, err error) {
 	missing := api.TransactionReport{Hash: hash, Standing: api.Unknown, Messages: []api.MessageReport{}}
 	if len(chains) == 1 {
-		missing.ChainID = chains[0]
+		missing.ChainID, awaited = chains[0], false // The validator can do the waiting.
 	}
-	return insist(ctx, func() (api.TransactionReport, error) {
-		var again []message.ChainID
-		var why error
-		for _, chain := range chains {
-			switch report, err := c.Transaction(ctx, chain, hash, 0); {
-			case err != nil:
-				again, why = append(again, chain), cmp.Or(why, err)
-			case report.Block != nil:
-				return report, nil
-			default:
-				missing.Unsearched += report.Unsearched
-				missing.Incomplete = missing.Incomplete || report.Incomplete
-			}
+	report, failed, err := searchEach(ctx, c, chains, missing)
+	for report.Block == nil && (isRetry(err) || (awaited && !client.IsRefusal(err))) && sleep.For(ctx, rationPause) {
+		if !awaited {
+			chains, missing = failed, report
 		}
-		chains = again
-		return missing, why
-	})
+		next, stillFailed, why := searchEach(ctx, c, chains, missing)
+		if ctx.Err() == nil { // A round that was cut short says nothing.
+			report, failed, err = next, stillFailed, why
+		}
+	}
+	return report, err
+}
+
+// searchEach asks about each chain once. If none has the transaction, it adds to what is known, and says which failed.
+func searchEach(
+	ctx context.Context, c *client.Client, chains []message.ChainID, missing api.TransactionReport,
+) (_ api.TransactionReport, failed []message.ChainID, why error) {
+	for _, chain := range chains {
+		switch report, err := c.Transaction(ctx, chain, missing.Hash, 0); {
+		case err != nil:
+			failed, why = append(failed, chain), cmp.Or(why, err)
+		case report.Block != nil:
+			return report, nil, nil
+		default:
+			missing.Unsearched += report.Unsearched
+			missing.Incomplete = missing.Incomplete || report.Incomplete
+		}
+	}
+	return missing, failed, why
 }
 
 // insist repeats a lookup for as long as it gets retry, and there is time.

@@ -2,7 +2,10 @@ package main
 
 import (
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/chaintest"
@@ -61,4 +64,40 @@ func TestTxWaitsForALevelAndFollowsATransferUntilItIsUndone(t *testing.T) {
 	n.b.Move(delivery.Parent.Child())
 	outcome{exitInvalid, "UNDONE"}.eventuallyOf(t, with("tx", "902", delivered, "--wait-for", "finalized")...)
 	outcome{0, "To relay it"}.eventuallyOf(t, with("tx", "901", sent)...)
+}
+
+func TestTxSaysWhatIsTrueWhenItsWaitIsOver(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	path := n.shortFile(t)
+	with := func(args ...string) []string { return append(args, "--config", path) }
+	validator := background(t, with("serve")...)
+	long := n.b.Add(slices.Repeat([]chaintest.Log{chaintest.Emit("hello")}, 187)...)
+	outcome{0, "Log 186"}.eventuallyOf(t, with("tx", long.Hash.Hex(), "--timeout", "1d")...)
+	outcome{exitRetry, "Log 186"}.eventuallyOf(t, with("tx", long.Hash.Hex(), "--wait-for", "finalized", "--timeout", "1s")...)
+
+	pending := long.Child(chaintest.Emit("hello"))
+	waiter := launch(t, with("tx", pending.Hash.Hex(), "--wait-for", "cross-unsafe", "--timeout", "10s")...)
+	time.Sleep(2 * time.Second)
+	_ = validator.Process.Signal(syscall.SIGTERM)
+	if code := waiter.wait(); code == 0 || strings.Contains(waiter.said.String(), "was not found") {
+		t.Errorf("in an outage it exited %d, having said:\n%s", code, waiter.said.String())
+	}
+}
+
+func TestTxAwaitsAPendingTransactionBesideADeadChain(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	path := n.shortFile(t)
+	with := func(args ...string) []string { return append(args, "--config", path) }
+	background(t, with("serve")...)
+	pending := n.b.Add().Child(chaintest.Emit("hello"))
+	outcome{exitRetry, "was not found"}.eventuallyOf(t, with("tx", pending.Hash.Hex())...)
+	n.a.endpoint.Fail(chaintest.Everything)
+	waiter := launch(t, with("tx", pending.Hash.Hex(), "--wait-for", "cross-unsafe", "--timeout", "30s")...)
+	time.Sleep(2 * time.Second)
+	n.b.Move(pending)
+	if err := (outcome{exitRetry, "The transaction stands"}).mismatchOf(waiter); err != nil {
+		t.Error(err)
+	}
 }

@@ -32,8 +32,11 @@ func (r *chainReader) read(decoder *jsontext.Decoder, chain *message.ChainID) (e
 		return err
 	}
 	*chain, err = message.ParseChainID(*text)
-	if mayBeName := r.names != nil && !strings.HasPrefix(*text, "0x"); err != nil && mayBeName {
-		*chain, err = api.FindChain(r.names(), *text)
+	if err != nil && r.names != nil {
+		// A number that is mistyped keeps its own error.
+		if named, unknown := api.FindChain(r.names(), *text); unknown == nil || !strings.HasPrefix(*text, "0x") {
+			*chain, err = named, unknown
+		}
 	}
 	if err == nil && *chain == (message.ChainID{}) {
 		return errors.New("no chain has the ID 0")

@@ -80,7 +80,7 @@ func TestHalt_EachTurnBetweenTwoBranchesCountsAsARollback(t *testing.T) {
 	one := n.A.Add(hello)
 	other := one.Parent.Child(hello)
 	for _, head := range []*block{one, other, one, other} {
-		v.shows("cross-unsafe", n.A.Move(head))
+		v.shows("cross-unsafe", n.A.Move(head.Child()))
 	}
 	inTime(t, "three rollbacks", func() (string, bool) { return "there is no halt", len(v.status().Halts) == 1 })
 }

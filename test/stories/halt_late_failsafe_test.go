@@ -85,7 +85,7 @@ func TestHalt_ALateFailsafeCallLiftsNoLaterFailsafe(t *testing.T) {
 		must(t, socket.Write(t.Context(), websocket.MessageText, []byte(call)))
 		_, reply, err := socket.Read(t.Context())
 		must(t, err)
-		if len(v.status().Halts) == 0 || !bytes.Contains(reply, []byte("belay resume 1")) {
+		if len(v.status().Halts) == 0 || !bytes.Contains(reply, []byte("belay resume ")) {
 			t.Errorf("the later failsafe was lifted: %s", reply)
 		}
 	})

@@ -112,12 +112,12 @@ async function pollTimeline() {
   setTimeout(pollTimeline, timelinePollMs);
 }
 
-// follow repeats a search until another replaces it, or nothing more can change.
+// follow repeats a search until another replaces it. Even a finalized transaction's messages may yet be delivered.
 async function follow(quest) {
   if (state.status) await search(quest, state.status);
   if (quest.dropped) return;
   drawAll();
-  const over = quest.chains?.length === 0 || quest.found?.report?.block.level === "finalized";
+  const over = quest.chains?.length === 0;
   if (!over) setTimeout(follow, state.status ? transactionPollMs : pollMs, quest);
 }
 

@@ -59,7 +59,7 @@ export function learnNames({ chains, settlement }) {
 }
 export const nameOf = (chainID) => names.get(chainID) ?? "";
 export const label = (chainID) => decimal(chainID) + (nameOf(chainID) && ` (${nameOf(chainID)})`);
-export const chainNamed = (text) => [...names].find(([, name]) => name === text)?.[0];
+export const chainNamed = (text) => [...names].find(([, name]) => name?.toLowerCase() === text.toLowerCase())?.[0];
 
 // What is chosen lives in the address, so that a link shows a colleague the same.
 export const blockHref = (chainID, numberOrHash) => `#block/${decimal(chainID)}/${numberOrHash}`;
