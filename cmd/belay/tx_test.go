@@ -93,7 +93,7 @@ func TestTxAwaitsAPendingTransactionBesideADeadChain(t *testing.T) {
 	background(t, with("serve")...)
 	pending := n.b.Add().Child(chaintest.Emit("hello"))
 	outcome{exitRetry, "was not found"}.eventuallyOf(t, with("tx", pending.Hash.Hex())...)
-	n.a.endpoint.Fail(chaintest.Everything)
+	n.a.endpoint.Tamper(chaintest.Everything, func(string) string { return "" })
 	waiter := launch(t, with("tx", pending.Hash.Hex(), "--wait-for", "cross-unsafe", "--timeout", "30s")...)
 	time.Sleep(2 * time.Second)
 	n.b.Move(pending)
