@@ -648,7 +648,7 @@ methods:
     params: []
     result: { name: enabled, schema: { type: boolean } }
   - name: admin_setFailsafeEnabled
-    summary: Begins a halt of all chains, or lifts every such halt.
+    summary: Begins a halt of all chains, or lifts every such halt if the call is seen to be later than each.
     tags: [{ name: admin }, { name: op-stack }]
     paramStructure: by-position
     params: [{ name: enabled, required: true, schema: { type: boolean } }]
