@@ -63,7 +63,6 @@ type Options struct {
 type Sources struct {
 	Settlement    *watch.Watcher
 	SettlementRPC *ethrpc.Chain
-	Digester      *digest.Digester
 	Index         *logindex.Index
 	// Chains returns the chains followed so far, by index.
 	Chains func() []digest.Chain

@@ -36,6 +36,8 @@ type RelayedReply struct {
 	Tip  api.Block
 	// Stood is for how long the peer has seen that head.
 	Stood time.Duration
+	// Came, unless zero, is how long ago the node came to it, at most.
+	Came time.Duration `json:",omitempty"`
 	// Headers is the top of the node's branch, newest first.
 	Headers []ethrpc.Header
 	// moved, unless zero, is a time of the asker's after which the node came to that head.
@@ -63,6 +65,9 @@ func (n *Nodes) Relay(agreed Agreed, since time.Time) Relayed {
 		reply := RelayedReply{Node: r.Node}
 		if !r.Asked.Before(since) && len(r.headers) > 0 {
 			reply.Tip, reply.Stood = r.Tip, max(0, r.Asked.Sub(r.stay.shown))
+			if moved := n.movedAfter(&r.stay); !moved.IsZero() && !r.stay.undated {
+				reply.Came = max(time.Nanosecond, Age(moved, since))
+			}
 			base := r.base(agreed, agreed.known).Number
 			reply.Headers = r.downTo(max(r.first, base-min(base, relaySlackBlocks)))
 		}
@@ -121,6 +126,9 @@ func (r *Reading) withRelayed(reply RelayedReply, asked, answered time.Time, agr
 	next := r.Next(Reply{Branch: branch, Tip: reply.Tip, Asked: asked, Answered: answered}, agreed)
 	if reply.Tip != r.Tip && !r.returnsTo(reply.Tip, agreed) {
 		next.stay.moved = later(next.stay.moved, reply.moved)
+	}
+	if reply.Came > 0 {
+		next.stay.relayed = asked.Add(-reply.Came)
 	}
 	// Without this, nodes that the peer knows to be frozen would count again for four block times.
 	next.stay.shown = earlier(next.stay.shown, later(next.stay.moved, answered.Add(-reply.Stood)))
