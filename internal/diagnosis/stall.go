@@ -86,10 +86,10 @@ func noteStall(stalls []stall, id message.ChainID, cause Cause, since time.Time)
 }
 
 // addTo tells of the stall, and of its way out. If its root has another trouble, that is likely the reason, and they go together.
-func (s stall) addTo(all []api.Trouble, status api.Status, blind, busy bool) []api.Trouble {
+func (s stall) addTo(all []api.Trouble, status api.Status, blind, busy, derived bool) []api.Trouble {
 	text, first, command := s.words(status)
 	switch {
-	case blind:
+	case blind, derived && s.Void == api.ChainBlock{}:
 		command = ""
 	case busy && s.Lacks == Receipts:
 		first, command = "This validator is overloaded, so the wait may be its own. Ask another.", ""

@@ -38,6 +38,8 @@ type Survey struct {
 	Fell func(chain int, b api.Block) bool
 	// NeverPosted has the chains that have posted nothing above their anchors.
 	NeverPosted []message.ChainID
+	// Derived has the chains that are derived, and so cannot be abandoned.
+	Derived []message.ChainID
 	// Reported has the troubles that other parts of the validator have found.
 	Reported []api.Trouble
 	// Present has those that the validator finds anew for each status, and gives to [Timeline.Explain].
@@ -52,6 +54,7 @@ type Timeline struct {
 	busy       bool
 	settlement settlementRead
 	chains     []progress
+	derived    []message.ChainID
 	finality   pace
 	// overdue has the troubles that only time shows.
 	overdue   []api.Trouble
@@ -115,6 +118,7 @@ func (h *Timeline) Observe(now time.Time, s Survey) *Timeline {
 	next := h.ObserveValidators(now, s)
 	next.chains = make([]progress, len(s.Status.Chains))
 	copy(next.chains, h.chains)
+	next.derived = s.Derived
 	settlement := s.Status.Settlement
 	next.settlement = h.settlement.observe(now, settlement)
 	next.finality = h.finality.observe(now, settlement.Finalized.Number, min(settlement.Head.Number, settlement.Finalized.Number+1))
@@ -188,6 +192,9 @@ func (h *Timeline) findOverdue(now time.Time, s Survey) {
 	}
 	// An abandon is of use only to a chain that waits, and has posted its own blocks in time.
 	for k, t := range h.overdue {
+		if slices.Contains(h.derived, t.ChainID) {
+			continue
+		}
 		for i, c := range status.Chains {
 			if wait := h.chains[i].waitsFor; late[t.ChainID] && !late[c.ChainID] && wait != nil && wait.ChainID == t.ChainID {
 				h.overdue[k].Advice += " " + sentence("failing that, `%s` frees those that wait for it", abandonCommand(t.ChainID, true))

@@ -26,27 +26,29 @@ func (h *Timeline) troubles(status api.Status, present []api.Trouble) (all []api
 		all = append(all, halted(name, halt))
 	}
 	blind := h.blind(status)
-	all = append(all, sourceTroubles(name, status.Settlement.ChainID, status.Settlement.Source, blind)...)
+	all = append(all, sourceTroubles(name, status.Settlement.ChainID, status.Settlement.Source, blind, false)...)
 	for _, c := range status.Chains {
+		derived := slices.Contains(h.derived, c.ChainID)
 		switch {
-		case c.Retired:
-			continue
-		case c.Abandoned:
-			all = append(all, abandoned(name, c))
+		case c.Retired && !derived:
+		case c.Abandoned || c.Retired:
+			if !c.Retired {
+				all = append(all, abandoned(name, c))
+			}
 			for _, problem := range c.Problems {
 				if problem.Block != nil { // It is posted, so the abandon leaves it.
-					all = append(all, cannotFollow(name, c.ChainID, c.Source, problem, blind))
+					all = append(all, cannotFollow(name, c.ChainID, c.Source, problem, blind, derived))
 				}
 			}
 		default:
-			all = append(all, sourceTroubles(name, c.ChainID, c.Source, blind)...)
+			all = append(all, sourceTroubles(name, c.ChainID, c.Source, blind, derived)...)
 		}
-		if c.Rebuild != nil {
+		if c.Rebuild != nil && !c.Retired {
 			all = append(all, rebuildOwed(name, c))
 		}
 	}
 	for _, s := range h.stalls {
-		all = s.addTo(all, status, blind, h.busy)
+		all = s.addTo(all, status, blind, h.busy, slices.Contains(h.derived, s.Root))
 	}
 	for _, t := range h.overdue {
 		if !blind || t.Kind != api.TroubleNotPosting { // The status may be a second newer than the last survey.
@@ -159,8 +161,7 @@ var problemAdvice = map[api.ProblemKind]string{
 	api.ProblemOversize:   "raise tuning.max_block_logs and limits.memory_mb on every validator, or have the chain drop that block",
 	api.ProblemAwaitsSettlement: "see that settlement makes blocks, and that its nodes serve their receipts, which `belay doctor` tests. " +
 		"Until then Belay cannot see whether the block is posted",
-	api.ProblemAwaitsNextBlock: "wait for that block. If the chain will build none, " +
-		"`belay chains abandon CHAIN --force --reason TEXT` frees the other chains",
+	api.ProblemAwaitsNextBlock: "wait for that block",
 	api.ProblemInDoubt: "compare the heads in `belay nodes`. If the chain has dropped those blocks, " +
 		"its sequencer can say so with `belay_announceRewind`, or an operator can void the first",
 	api.ProblemNoSafeHead: "repair its rollup nodes, which `belay doctor` tests",
@@ -171,9 +172,9 @@ var problemAdvice = map[api.ProblemKind]string{
 }
 
 // sourceTroubles lists what keeps Belay from following a chain, and then its nodes that are unwell.
-func sourceTroubles(name names, id message.ChainID, source api.Source, blind bool) (all []api.Trouble) {
+func sourceTroubles(name names, id message.ChainID, source api.Source, blind, derived bool) (all []api.Trouble) {
 	for _, problem := range source.Problems {
-		all = append(all, cannotFollow(name, id, source, problem, blind))
+		all = append(all, cannotFollow(name, id, source, problem, blind, derived))
 	}
 	for _, node := range source.Nodes {
 		// A silent chain's own trouble names its nodes, but a liar among them needs its own entry.
@@ -184,7 +185,7 @@ func sourceTroubles(name names, id message.ChainID, source api.Source, blind boo
 	return append(all, agentTroubles(name, id, source.Agent)...)
 }
 
-func cannotFollow(name names, id message.ChainID, source api.Source, problem api.Problem, blind bool) api.Trouble {
+func cannotFollow(name names, id message.ChainID, source api.Source, problem api.Problem, blind, derived bool) api.Trouble {
 	text := sentence("Belay cannot follow %s: %s", name(id), problem.Detail)
 	advice := strings.ReplaceAll(cmp.Or(problemAdvice[problem.Kind], "see the runbook's BelayCannotFollow"), "CHAIN", id.String())
 	if problem.Kind == api.ProblemSilent {
@@ -195,7 +196,12 @@ func cannotFollow(name names, id message.ChainID, source api.Source, problem api
 	switch {
 	case problem.Kind == api.ProblemAwaitsSettlement && problem.Block != nil:
 		advice += fmt.Sprintf(". Only if you know that it is not, and never will be, `%s` ends the wait", voidCommand(id, *problem.Block))
+	case problem.Kind == api.ProblemAwaitsNextBlock && !derived:
+		advice += fmt.Sprintf(". If the chain will build none, `%s` frees the other chains", abandonCommand(id, true))
 	case name(id) == "settlement" || blind:
+	case problem.Kind == api.ProblemSilent && derived:
+		advice += fmt.Sprintf(". If the chain itself is dead, `belay chains retire %v --reason TEXT` "+
+			"once its blocks are finalized or voided", id)
 	case problem.Kind == api.ProblemSilent:
 		advice += fmt.Sprintf(". If the chain itself is dead, `%s` frees those that wait for its unposted blocks", abandonCommand(id, false))
 	case problem.Kind == api.ProblemUnreadRival && problem.Block != nil:

@@ -44,12 +44,12 @@ func TestARollupNodeGivesItsSyncStatus(t *testing.T) {
 	a1, a2, s1, s2 := c.Add(), c.Add(), settlement.Add(), settlement.Add()
 
 	rollup.Distort(func(s *chaintest.SyncStatus) { s.CurrentL1, s.Safe, s.LocalSafe = s1, a1, a2 })
-	wantSafeHead(t, n, SafeHead{Posted: a2.Block, Verified: a1.Block, Origin: s1.Block, SettlementHead: s2.Block})
+	wantSafeHead(t, n, SafeHead{Posted: a2.Block, Verified: a1.Block, Origin: s1.Block})
 
 	rollup.Tamper("syncStatus", func(reply string) string {
 		return strings.Replace(reply, "local_safe_l2", "other", 1)
 	})
-	wantSafeHead(t, n, SafeHead{Posted: a1.Block, Verified: a1.Block, Origin: s1.Block, SettlementHead: s2.Block})
+	wantSafeHead(t, n, SafeHead{Posted: a1.Block, Verified: a1.Block, Origin: s1.Block})
 
 	rollup.Tamper("syncStatus", func(reply string) string { return strings.ReplaceAll(reply, "safe_l2", "other") })
 	if _, err := n.SafeHead(t.Context()); !errors.Is(err, ErrBadReply) {

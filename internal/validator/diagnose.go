@@ -85,7 +85,10 @@ func (v *Validator) surveyOf(state *safety.State) (survey diagnosis.Survey) {
 	for i := range chains {
 		c := state.Chain(i)
 		survey.Restoring = survey.Restoring || (c.Behind() && !c.Retired())
-		if c.Posted() == state.Network().Chains[i].Anchor.Number && !c.Behind() {
+		if c.Derived() {
+			survey.Derived = append(survey.Derived, c.ID())
+		}
+		if c.Safe() == state.Network().Chains[i].Anchor.Number && !c.Behind() {
 			survey.NeverPosted = append(survey.NeverPosted, c.ID())
 		}
 		status.Chains = append(status.Chains, api.ChainStatus{

@@ -29,7 +29,8 @@ func (l *look) announced() (ready *safety.Rewind, falls api.Block) {
 		r, first := a.Rewind, c.FirstUnposted(a.Rewind)
 		a.wait.About = first
 		l.warn(first)
-		unposted := l.unposted(&a.wait) && !c.MayBePosted(first)
+		credited := c.Derived() && first.Number <= l.agreed.Posted
+		unposted := l.unposted(&a.wait) && (credited || !c.MayBePosted(first))
 		// A restore may have lost the number that this one has, and the child by which its blocks came to stand.
 		if !unposted || c.Stale() {
 			continue

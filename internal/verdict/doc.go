@@ -11,9 +11,10 @@
 //	new blocks              new_blocks.go
 //	a rollback              rival.go or low_head.go, then drops.go; or announced.go
 //	"it is unposted"        posting.go, by unposted.go, agent.go or derived.go
+//	"it is posted"          credit.go, for a derived chain
 //	a batch differs         astray.go, resume.go
 //	a notice's moment       moment.go, retraction.go
-//	what is no proof        doubt.go, sequencer.go, warning.go
+//	what is no proof        doubt.go, sequencer.go, warning.go, hearing.go
 //	a message and its log   compare.go, table.go, proof.go; hope.go and failure.go for a derived chain
 //	after a restore         restored.go, takeover.go
 //	for an operator         node_state.go
@@ -25,7 +26,8 @@
 //
 //	the answer                rests on                                      allowance
 //	any                       the agreed log                                0
-//	cross-safe                settlement's head stands                      0
+//	cross-safe                settlement's head stands, and so do the       0
+//	                          derived blocks that it depends on
 //	invalid, by comparison    the block compared stands, and settlement     0
 //	                          has no batch that is not yet agreed
 //	valid, below cross-safe   the block stands                              1 s

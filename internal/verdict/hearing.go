@@ -1,0 +1,140 @@
+package verdict
+
+import (
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// Whether a block is proof may depend on other chains than its own. Checks, refutations and a sending back all ask
+// that here, and differ only in which replies they count.
+//
+//   - A batch counts only up to its first invalid block. Example: B5 is posted, and consumes from A7, which A has just
+//     replaced. B5 proves nothing against B5'. It does once it is [hearing.sound].
+//   - A derived chain's invalid block stands again if it is safe, and its logs have reappeared. Example: B5 fell with
+//     A7, and A is unheard. B5 proves nothing against its consumers. It does once it [hearing.staysFallen].
+
+// Chains gives what the nodes of any chain have shown. With the zero Chains, none is heard.
+type Chains struct {
+	// Readings may give nil for a chain that is not followed yet.
+	Readings Readings
+	// Want, unless nil, is told of each chain, or [OfSettlement], of which a new reading may bring proof.
+	Want func(chain int)
+}
+
+func (c Chains) nodes(chain int) (nodes *Nodes) {
+	if c.Readings != nil {
+		nodes = c.Readings.Nodes(chain)
+	}
+	return nodes
+}
+
+// needs reports whether something holds, and wants a chain read if it does not.
+func (c Chains) needs(chain int, holds bool) bool {
+	if !holds && c.Want != nil {
+		c.Want(chain)
+	}
+	return holds
+}
+
+// hearing is the replies of every chain's nodes that count for one conclusion.
+type hearing struct {
+	Chains
+	state      *safety.State
+	settlement Settlement
+	w          Window
+	// movedSince, unless zero, is a time since which each chain's nodes must have moved.
+	movedSince time.Time
+}
+
+func (s Settlement) hearing(w Window, movedSince time.Time) hearing {
+	return hearing{s.Chains, s.Agreed.settlement, s, w, movedSince}
+}
+
+// sound reports whether a block's messages have all matched, at any distance, and what they name stands.
+func (h hearing) sound(c safety.Chain, number uint64) bool {
+	if number <= c.Height(api.Finalized) {
+		return true
+	}
+	index, _ := h.state.IndexOf(c.ID())
+	return number <= c.Height(api.CrossUnsafe) && h.stands(h.state.Support(index, number))
+}
+
+// stands reports whether all the blocks of a cut stand.
+func (h hearing) stands(cut safety.Cut) bool {
+	all, posted, unposted := true, false, false
+	for i, height := range cut {
+		c := h.state.Chain(i)
+		if height <= c.Firm() {
+			posted = posted || height > c.Height(api.Finalized)
+			continue
+		}
+		nodes := h.nodes(i)
+		heard := nodes != nil && Observe(c, nodes, false, nodes.moving(h.w, h.movedSince)).Through >= height
+		all, unposted = h.needs(i, heard) && all && !c.InDoubt(height), unposted || !c.Derived()
+	}
+	borneOut := (!posted || h.settlement.HeadStands(h.w)) && (!unposted || h.settlement.IsRecorded(h.w))
+	return h.needs(OfSettlement, borneOut) && all
+}
+
+// proves reports whether an absence is proof, given whether its chain's nodes show it, and whether settlement's hold
+// the agreed batches.
+//
+// The batch alone is enough for a block that is sound. The nodes alone are enough unless the log would come as a posted
+// block proved invalid: in a later batch that has its sibling, or in the blocks that the chain was told to leave for it.
+func (h hearing) proves(c safety.Chain, f Finding, byNodes, byBatch bool) bool {
+	height := max(f.Block.Number, f.Unbuilt)
+	switch {
+	case !byNodes:
+		return f.Unbuilt == 0 && height <= c.Firm() && byBatch && h.sound(c, height)
+	case c.HasStandIn(height):
+		return h.sound(c, min(height, c.Firm()))
+	case f.Unbuilt > 0 && AgreedChain(c).astray():
+		return h.sound(c, c.Owed().FirstReplaced.Number)
+	}
+	return true
+}
+
+// bearsOut reports whether the nodes of an absence's own chain, and settlement's, show it.
+type bearsOut func(Finding, safety.Chain, *Nodes) bool
+
+// staysFallen reports whether a block, which may be zero, is known not to stand afresh. Either it is not safe, or a log
+// that it needs is absent. asked has the chains that this is being asked of already, as a ring proves nothing.
+func (h hearing) staysFallen(c safety.Chain, lost api.Block, shown bearsOut, asked *[]int) bool {
+	index, _ := h.state.IndexOf(c.ID())
+	if !c.Has(lost) || c.IsLive(lost) || h.state.InvalidForGood(index, lost.Number) {
+		return true
+	}
+	nodes, first := h.nodes(index), firstInvalid(c)
+	if nodes == nil || slices.Contains(*asked, index) {
+		return false
+	}
+	*asked = append(*asked, index)
+	denied := nodes.deniedSafe(AgreedChain(c), first, func(r SafeReading, height uint64) bool {
+		return height >= c.Safe() && !r.derivesFromRival(h.settlement.Agreed)
+	})
+	proven := func(a absence) bool {
+		if a.source >= len(h.state.Network().Chains) {
+			return false
+		}
+		source, nodes := h.state.Chain(a.source), h.nodes(a.source)
+		absent := nodes != nil && a.holds(source) && h.needs(a.source, h.needs(OfSettlement, shown(a.Finding, source, nodes)))
+		return absent && h.staysFallen(source, a.Lost, shown, asked)
+	}
+	notSafe := !denied.IsZero() && !denied.Before(h.w.Since)
+	return h.needs(index, notSafe || h.groundsStand(c, proven) || slices.ContainsFunc(nodes.failures(first), proven))
+}
+
+// groundsStand reports whether a chain's first invalid block was refuted, and all that it was refuted against is proven.
+func (h hearing) groundsStand(c safety.Chain, proven func(absence) bool) bool {
+	for _, ground := range c.Grounds() {
+		i, _ := h.state.IndexOf(ground.ChainID)
+		source := h.state.Chain(i)
+		if !source.Has(ground.Block) || !proven(absence{i, Finding{Outcome: Absent, Block: source.At(ground.Block.Number)}}) {
+			return false
+		}
+	}
+	return len(c.Grounds()) > 0
+}
