@@ -27,13 +27,14 @@ func wantSafeHead(t *testing.T, n *Node, want SafeHead) {
 func TestAnExecutionNodeGivesItsSafeTag(t *testing.T) {
 	c := chaintest.New("A", 1, 1000)
 	n := safeNodeOf(t, config.Chain{ID: c.ID, Nodes: []string{c.Serve(t).URL}})
-	safe := c.Add()
+	final, safe := c.Add(), c.Add()
+	c.Finalize(final)
 	c.MakeSafe(safe)
 	c.Add()
-	wantSafeHead(t, n, SafeHead{Posted: safe.Block, Verified: safe.Block})
+	wantSafeHead(t, n, SafeHead{Posted: safe.Block, Verified: safe.Block, Finalized: final.Block})
 
 	c.MakeSafe(nil)
-	wantSafeHead(t, n, SafeHead{})
+	wantSafeHead(t, n, SafeHead{Finalized: final.Block})
 }
 
 func TestARollupNodeGivesItsSyncStatus(t *testing.T) {
@@ -41,7 +42,8 @@ func TestARollupNodeGivesItsSyncStatus(t *testing.T) {
 	rollup := c.ServeRollupNode(t, settlement)
 	configured := config.Chain{ID: c.ID, Nodes: []string{c.Serve(t).URL}, RollupNodes: []string{rollup.URL}}
 	n := safeNodeOf(t, configured)
-	a1, a2, s1, s2 := c.Add(), c.Add(), settlement.Add(), settlement.Add()
+	a1, a2, s1 := c.Add(), c.Add(), settlement.Add()
+	settlement.Add()
 
 	rollup.Distort(func(s *chaintest.SyncStatus) { s.CurrentL1, s.Safe, s.LocalSafe = s1, a1, a2 })
 	wantSafeHead(t, n, SafeHead{Posted: a2.Block, Verified: a1.Block, Origin: s1.Block})

@@ -20,16 +20,19 @@ type Rules uint64
 const (
 	// Rules1 are those of release de916af3, whose logs and checkpoints name none.
 	Rules1 Rules = 1
-	// Rules2 are those of the release after it.
+	// Rules2 are those of release 659892ff.
 	Rules2 Rules = 2
+	// Rules3 are those of the release after it.
+	Rules3 Rules = 3
 
 	// CommonRules are supported by every validator that can be this one's peer. So a cluster takes them without
 	// asking its members, whenever all its voters start or it is restored.
 	CommonRules = Rules2
 )
 
-// LatestRules are the latest that this build supports. Only a test changes them, to play a later release.
-var LatestRules = Rules2
+// LatestRules are the latest that this build supports. A cluster that it founds or restores begins with them.
+// Only a test changes them, to play a later release.
+var LatestRules = Rules3
 
 // Activate raises the rules by which the records after it are applied.
 type Activate struct{ Rules Rules }
