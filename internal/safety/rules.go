@@ -26,7 +26,7 @@ const (
 	Rules3 Rules = 3
 
 	// CommonRules are supported by every validator that can be this one's peer. So a cluster takes them without
-	// asking its members, whenever all its voters start or it is restored.
+	// asking its members, whenever all its voters start.
 	CommonRules = Rules2
 )
 
@@ -57,10 +57,10 @@ func (r Rules) check() error {
 	return nil
 }
 
-// WithCommonRules returns the state from which a restore goes on.
-func (s *State) WithCommonRules() *State {
+// WithLatestRules returns the state from which a restore goes on.
+func (s *State) WithLatestRules() *State {
 	next := s.clone()
-	next.rules = max(s.rules, CommonRules)
+	next.rules = max(s.rules, LatestRules)
 	return next
 }
 
