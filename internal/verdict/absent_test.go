@@ -187,6 +187,7 @@ func TestNodesThatAreAstrayShowALogAbsentOnlyIfTheyMove(t *testing.T) {
 		s.apply(s.posting(s.blocks[1], s.heads["2'"]))
 		posted, _ := s.state.Chain(0).Conflict()
 		s.apply(&safety.Fall{Settlement: s.state.Basis(0).Settlement, First: s.blocks[2].Block(), Posted: posted, Newest: s.state.Newest()})
+		s.digestPosted()
 		s.nodes.BlockTime = quickBlockTime
 	})
 	if s.refutes([3]string{"2'", "4", "4"}) {

@@ -22,6 +22,8 @@ type facts struct {
 	log common.Hash
 	// unserved is set while no node can give a posted block.
 	published, batched, voided, unserved bool
+	// turned is set if a reorganization of settlement has brought it.
+	turned bool
 	// A block of settlement has batches. After them, settled is the chain's settled head.
 	batches []safety.Batch
 	settled *treeBlock
@@ -223,7 +225,7 @@ func (m *model) moveSettlement() {
 		parent = parent.at(max(m.final.Number, parent.below(1+m.random.IntN(3)).Number))
 	}
 	m.settlement, m.due[ofSettlement] = m.make(parent), m.now.Add(m.pace[ofSettlement])
-	m.settlement.born, m.settlement.settled = m.now, parent.settled
+	m.settlement.born, m.settlement.settled, m.settlement.turned = m.now, parent.settled, reorganizes
 	m.inFlight = slices.DeleteFunc(m.inFlight, m.land)
 	m.trace("settlement builds %v on %v, and has settled %v", m.settlement, parent, m.settlement.settled)
 	if m.settlement.settled != parent.settled && m.chance(0.15) {
