@@ -86,15 +86,31 @@ func (h hearing) stands(cut safety.Cut) bool {
 // block proved invalid: in a later batch that has its sibling, or in the blocks that the chain was told to leave for it.
 func (h hearing) proves(c safety.Chain, f Finding, byNodes, byBatch bool) bool {
 	height := max(f.Block.Number, f.Unbuilt)
+	counts := func(number uint64) bool { return h.sound(c, number) || h.tiesWith(f.Consumer, c, number) }
 	switch {
 	case !byNodes:
-		return f.Unbuilt == 0 && height <= c.Firm() && byBatch && h.sound(c, height)
+		return f.Unbuilt == 0 && height <= c.Firm() && byBatch && counts(height)
 	case c.HasStandIn(height):
-		return h.sound(c, min(height, c.Firm()))
+		return counts(min(height, c.Firm()))
 	case f.Unbuilt > 0 && AgreedChain(c).astray():
-		return h.sound(c, c.Owed().FirstReplaced.Number)
+		return counts(c.Owed().FirstReplaced.Number)
 	}
 	return true
+}
+
+// tiesWith reports whether a block cannot be judged before a consumer is, nor the consumer before it. That is so only
+// if the consumer too is a posted block that its chain has left. Their batches then count, and the first judged falls.
+func (h hearing) tiesWith(consumer *safety.Link, c safety.Chain, number uint64) bool {
+	if consumer == nil {
+		return false
+	}
+	own, nodes, b := h.state.Chain(int(consumer.Chain)), h.nodes(int(consumer.Chain)), consumer.Block
+	left := nodes != nil && nodes.Concur(h.w, func(r *Reading) bool { return !r.Has(b) })
+	if b.Number > own.Firm() || (!left && !own.HasStandIn(b.Number)) {
+		return false
+	}
+	index, _ := h.state.IndexOf(c.ID())
+	return h.state.Awaited(index, number)[consumer.Chain] >= b.Number
 }
 
 // bearsOut reports whether the nodes of an absence's own chain, and settlement's, show it.
