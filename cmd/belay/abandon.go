@@ -22,7 +22,9 @@ waits for it is undone, for good. This shows what would be undone, and asks.
 It is refused while any voter hears the chain, and while settlement is silent.
 If the chain returns, Belay follows it again.
 
-With --force it needs only a quorum, and lasts until "belay chains readmit".`,
+With --force it works on a chain that is heard, and lasts until "belay chains readmit".
+
+A derived chain cannot be abandoned. Void its first block that is not final, and retire it.`,
 		Example: `  belay chains abandon 912 --reason "its data centre is down" --config belay.yaml
   belay chains abandon 912 --force --reason "its nodes serve no receipts" --config belay.yaml`,
 	})

@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"strings"
 	"testing"
@@ -60,5 +61,24 @@ func TestARollupNodeGivesItsSyncStatus(t *testing.T) {
 	configured.ID = settlement.ID
 	if _, err := safeNodeOf(t, configured).SafeHead(t.Context()); !errors.Is(err, ErrWrongChain) {
 		t.Errorf("another chain's rollup node gave %v", err)
+	}
+}
+
+func TestASafeHeadThatIsFinalizedAheadOfSettlementIsOnlyAssumed(t *testing.T) {
+	c, settlement := chaintest.New("A", 1, 1000), chaintest.New("S", 900, 1000)
+	rollup := c.ServeRollupNode(t, settlement)
+	n := safeNodeOf(t, config.Chain{ID: c.ID, Nodes: []string{c.Serve(t).URL}, RollupNodes: []string{rollup.URL}})
+	const status = `"result":{"safe_l2":{"number":%d},"finalized_l2":{"number":5,"timestamp":100},` +
+		`"finalized_l1":{"timestamp":%d}},"was":`
+	for _, one := range []struct {
+		safe, settlementTime int
+		assumed              bool
+	}{{5, 99, true}, {5, 100, false}, {6, 99, false}, {5, 0, false}} {
+		rollup.Tamper("syncStatus", func(reply string) string {
+			return strings.Replace(reply, `"result":`, fmt.Sprintf(status, one.safe, one.settlementTime), 1)
+		})
+		if head, err := n.SafeHead(t.Context()); err != nil || head.Assumed != one.assumed {
+			t.Errorf("%+v gave %+v and %v", one, head, err)
+		}
 	}
 }

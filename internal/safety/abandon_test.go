@@ -1,6 +1,7 @@
 package safety_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -43,5 +44,34 @@ func TestAnAbandonOfTheFirstRulesSparesPostedBlocksOnceTheSecondAreActive(t *tes
 				t.Errorf("by rules %d, that a block with the wait %+v is live is %v", rules, wait, live)
 			}
 		}
+	}
+}
+
+// A is derived, and has published A1. B1 waits for a later block of A.
+func TestADerivedChainIsOnlyVoidedAndRetiredOnceTheThirdRulesAreActive(t *testing.T) {
+	at := func(number uint64, name byte) api.Block { return api.Block{Number: number, Hash: common.Hash{name}} }
+	s0, a0, a1, b0, b1 := at(0, 1), at(0, 2), at(1, 3), at(0, 4), at(1, 5)
+	old := mustApply(t, new(safety.State),
+		&safety.Restarted{Leap: 1 << 20, Rules: safety.Rules2},
+		&safety.Network{
+			Settlement: safety.ChainSpec{ID: idOf(9), Anchor: s0},
+			Chains:     []safety.ChainSpec{{ID: idOf(0), Anchor: a0, Derived: true}, {ID: idOf(1), Anchor: b0}},
+		},
+		&safety.Head{Base: a0, Headers: []safety.Header{{Hash: a1.Hash, Time: 1}}},
+		&safety.Head{Chain: 1, Base: b0, Headers: []safety.Header{{Hash: b1.Hash, Time: 2}}},
+		&safety.Digest{Chain: 1, Block: b1, Parent: b0.Hash, Time: 2, Waits: []safety.Wait{{Number: 2}}})
+	if mustApply(t, old, &safety.Abandon{Force: true}).Chain(1).IsLive(b1) {
+		t.Error("an old log does not replay as it did")
+	}
+
+	state := mustApply(t, old, &safety.Activate{Rules: safety.Rules3})
+	retirement := &safety.Abandon{Force: true, Retire: true}
+	for _, record := range []*safety.Abandon{{Basis: state.Basis(0), Last: a1}, {Force: true}, retirement} {
+		if _, err := state.Apply(record); err == nil || !strings.Contains(err.Error(), a1.Hash.Hex()) {
+			t.Errorf("%+v is not refused with the block to void: %v", record, err)
+		}
+	}
+	if !mustApply(t, state, &safety.Void{ChainID: idOf(0), Hash: a1.Hash}, retirement).Chain(1).IsLive(b1) {
+		t.Error("the waiter has fallen, and its source may be safe")
 	}
 }

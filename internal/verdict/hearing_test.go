@@ -123,3 +123,21 @@ func TestADerivedChainsInvalidBlockIsProofOnlyIfItCannotStandAfresh(t *testing.T
 		})
 	}
 }
+
+// Block 3 fell with its source's block, and the rival of that has the same log.
+func TestABlockIsJudgedAfreshOnlyWhileItsSourcesStand(t *testing.T) {
+	s := newDerivedScene(t)
+	source := s.addSourceChain()
+	source.link()
+	s.apply(&safety.Fall{
+		Chain: 1, Settlement: s.state.Basis(1).Settlement, First: source.first.Block(), Newest: s.state.Newest(),
+	})
+	rival := s.child(source.first.parent, s.now)
+	source.agree(rival)
+	source.head = nil
+	s.nodes.Safe.Sound = Hope{block: s.blocks[3].Block(), sources: []api.Block{1: rival.Block()}}
+	s.derives(s.blocks[3], s.settlementHead)
+	s.settlesAt(api.LocalUnsafe, 2, "while the log may have gone again")
+	source.head = rival
+	s.settlesAt(api.LocalUnsafe, 3, "once its source is heard")
+}

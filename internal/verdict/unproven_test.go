@@ -1,0 +1,65 @@
+package verdict
+
+import (
+	"testing"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/known"
+)
+
+// The open bugs of docs/known-issues/gate.md.
+
+func TestARollbackIsReportedInTimeThoughSettlementsHeadProvesNothing(t *testing.T) {
+	if known.Bug(t, "settlement-overdue", `the gate gives nothing in 10s`) {
+		return
+	}
+	s := newPacedScene(t)
+	s.givesNothing(settlementPace, "until the slot that is missed")
+	s.head = s.rival(3)
+	s.gives(cascadeTime)
+}
+
+func TestAChainIsSentBackInTimeThoughNoNodeServesThePostedBlocksReceipts(t *testing.T) {
+	if known.Bug(t, "unproven-posted-block", `the gate gives nothing in 10s`) {
+		return
+	}
+	s := newStepScene(t, 0, 0)
+	s.undigested = true
+	s.post(s.blocks[1:]...)
+	s.head = s.rival(3)
+	s.gives(cascadeTime)
+}
+
+func TestAnAnnouncementIsReportedInTimeThoughTheRollupNodeTrailsSettlement(t *testing.T) {
+	if known.Bug(t, "trailing-rollup-node", `the local-unsafe head is 3`) {
+		return
+	}
+	s := newDerivedScene(t)
+	s.post()
+	s.announce(s.blocks[3].Block(), s.blocks[3].Block())
+	s.passes(cascadeTime)
+	s.settlesAt(api.LocalUnsafe, 2, "after 10 s")
+}
+
+// The chain replaces its safe block 3, and goes back to it, while the validator is paused.
+func TestARivalThatNobodySawUnpostsItsBlock(t *testing.T) {
+	if known.Bug(t, "unseen-rival", `the cross-safe head is 3`) {
+		return
+	}
+	s := newDerivedScene(t)
+	s.derives(s.blocks[3], s.settlementHead)
+	s.passes(3 * MaxLag)
+	s.now = s.now.Add(cascadeTime)
+	s.derives(s.blocks[2], s.settlementHead)
+	s.settlesAt(api.CrossSafe, 2, "with no node calling block 3 safe")
+}
+
+func TestTagsThatAnExecutionLayerSyncHasSetPostNothing(t *testing.T) {
+	if known.Bug(t, "synced-tags", `the cross-safe head is 3`) {
+		return
+	}
+	s := newDerivedScene(t)
+	s.derives(s.blocks[3], nil)
+	s.safe.Finalized = s.safe.Posted
+	s.settlesAt(api.CrossSafe, 0, "with no batch")
+}
