@@ -268,7 +268,7 @@ The tests are in [`batch_misplaced_test.go`](../test/stories/batch_misplaced_tes
 | Nothing was finalized while settlement's node was 600 ms away. | Its word on finality had to be under 1 s old. | In `make attacks`, `TestSettlement_FinalityIsSlowToBeRead` |
 | A rollback waited for the chain's next block. | One replica trailed by nearly a second, so the sequencer's rival looked older than the suspicion. | In `make attacks`, `TestRollback_OneRivalAndATrailingReplica` |
 | **A block whose batch was final was rolled back** after an outage. | A stuck node and a near one had fixed the settlement blocks to wait for, before a distant one was read. | `TestABatchIsWaitedForThoughOnlyTheLastNodeToBeReadBearsItOut`; in `make attacks`, `TestSettlement_AStuckNodeAnswersLongBeforeOneWithABacklog` |
-| The same, with healthy nodes. | One voter did not hear settlement, and was not told that the others were reading a backlog. | `TestARollbackWaitsForSettlementWhileAnotherValidatorReachesIt`; in `make attacks`, `TestSettlement_OneVoterIsCutOffWhileTheOthersReadABacklog` |
+| The same, with healthy nodes. | One voter did not hear settlement, and was not told that the others were reading a backlog. | `TestARollbackWaitsForSettlementThatIsOutOfReach`; in `make attacks`, `TestSettlement_OneVoterIsCutOffWhileTheOthersReadABacklog` |
 | A posted block was rolled back while its batch was being read. | A validator had seen a rival once, long before, and waited only for the settlement blocks of that time. | `TestAnOldSuspicionWaitsForTheSettlementBlocksThatCameSince`; in `make attacks`, `TestRollback_ARivalWasSeenOnceLongAgo` |
 | One liar of three had an off-by-one batch displace a block. | It was asked first for each header, and used up the time. | `TestBatch_OneNodesHeaderShowsThatABatchIsOffByOne`; in `make attacks`, `TestNode_OneLiarHoldsBackMisplacedHeaders` |
 | A consumer fell though its abandoned source was back. | Its wait was reported before the return was agreed. | `TestAbandon_AConsumerOfAChainThatIsReturningDoesNotFall`; in `make attacks`, `TestAbandonedChainReturnsBetweenTwoBlocks` |
@@ -288,7 +288,7 @@ The tests are in [`batch_misplaced_test.go`](../test/stories/batch_misplaced_tes
 | A settled log was called invalid. | A liar and an honest node had different news, which counted as none. | `TestNewsThatDifferDoNotShowThatThereWereNoMoreBlocks` |
 | A canonical log was called invalid. | A voter whose clock had stood still vouched for a frozen node. | `TestNoWitnessRevivesANodeThatWasWatchedStandingStill` |
 | A log was valid 13 s after its rollback. | A paused validator timed a low head from its waking. | `TestALowHeadThatBeganDuringAPauseMayHaveLastedForAllOfIt` |
-| A posted block was rolled back. | A voter that could not hear settlement overtook one that could. | `TestARollbackWaitsForSettlementWhileAnotherValidatorReachesIt` |
+| A posted block was rolled back. | A voter that could not hear settlement overtook one that could. | `TestARollbackWaitsForSettlementThatIsOutOfReach` |
 | A conflict took blocks that were built after its batch was dropped. | They were agreed while its record was held up. | `TestNoBlockJoinsABranchThatABatchIsAboutToDisplace` |
 | A block stayed undigested for a minute after a partition. | Its fetch had been lost, and no other validator stepped in. | `TestDigest_AFetchThatWasLostInAPartitionIsRepeatedOnceItHeals` |
 | A chain that had just been added was sent back to a misplaced batch. | Nobody had yet read its header. | Seed 1350016 at 1e435af; `TestNoChainIsSentBackToAMisplacedBatch` |
@@ -330,13 +330,13 @@ The tests are in [`batch_misplaced_test.go`](../test/stories/batch_misplaced_tes
 
 | What broke | The cause | Reproduced by |
 |---|---|---|
-| No rollback was reported while a node of settlement that could not be spared kept trailing by over 1 s. | Each block that it brought began the wait for settlement again. | `TestARollbackIsNotHeldUpByASettlementNodeThatKeepsTrailing` |
+| No rollback was reported while a node of settlement that could not be spared kept trailing by over 1 s. | Each block that it brought began the wait for settlement again. | `TestARollbackWaitsUntilASettlementNodeThatTrailsHasTheBlocksOfItsTime` |
 | A consumer of a log that had reappeared became invalid. | Settlement's nodes had frozen on a dropped batch. A log that is known to have fallen needed no sign of life. | `TestAFallenLogIsAbsentBecauseOfABatchOnlyAfterASignOfLife` |
 | A reorganization was reported that never happened. | One node had frozen on an older rival that was never agreed, and one lied. | `TestALiarAndANodeThatFrozeOnAnOlderRivalUndoNothing` |
 | Belay halted, though settlement had kept its finality. | Two nodes lied in turn across a suspension, under a suspicion that a frozen node had helped to raise. | `TestTwoLiarsThatTakeTurnsDoNotAddUpUnderAnOlderSuspicion` |
 | A consumer of a log that had reappeared became invalid. | One node had rewound and frozen, which was taken for the sequencer's word, though others showed the new block. | `TestOneRewoundNodeShowsNoLogAbsentWhileAnotherHasANewBlock` |
 | A block was rolled back that its chain had gone back to. | The nodes had frozen on a rival while the block was still posted, and counted once its batch was dropped. | `TestARivalFromBeforeABatchWasDroppedCountsOnlyIfItsNodeMoves` |
-| No rollback was reported while quick settlement was followed through a node that trailed. | The cure for a long outage took each of its blocks for a backlog. | `TestARollbackIsNotHeldUpByRecordsOfASettlementThatTrails` |
+| No rollback was reported while quick settlement was followed through a node that trailed. | The cure for a long outage took each of its blocks for a backlog. | `TestARollbackWaitsUntilTheRecordsOfASettlementThatTrailsCatchUp` |
 | A low head was reported after 13 s. | It waited 5 s more for a settlement that only another voter heard. | `TestALowHeadIsReportedInTimeThoughOnlyAPeerHearsSettlement` |
 | A low head was never reported. | Replicas kept a block whose timestamp falls, to which the agreed head seemed about to rise. | `TestALowHeadIsReportedThoughTheReplicasKeepABackdatedBlock` |
 | A log was valid 10 s after its sequencer dropped it. | Replicas that only caught up again counted as rising. | `TestAReplicaThatOnlyCatchesUpAgainLiftsNoDoubt` |

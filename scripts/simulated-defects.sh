@@ -80,7 +80,7 @@ defect 'A halt is acknowledged unconfirmed' quorum/change.go $'if snapshot, err 
 	$'if snapshot = a.Replica.Load(); false {\n\t\treturn nil, ErrOutcomeUnknown' '^halt$'
 defect 'A diverged validator answers' quorum/read.go ' && !a.Health.Diverged()' ''
 defect 'A noted digest is never offered again' recovery/lost_digests.go 'return n.reached[head] == head' 'return false'
-defect 'Cross-safe ignores settlement' check/evidence.go $'api.CrossSafe:\n\t\treturn e.SettlementStands()' $'api.CrossSafe:\n\t\treturn true'
+defect 'Cross-safe ignores settlement' check/evidence.go 'posted := e.SettlementStands()' 'posted := true'
 defect 'Notices are served unconfirmed' validator/read.go $'v.quorum.Read(ctx)\n\tif err != nil {\n\t\treturn nil, err\n\t}\n\treturn v.noticesIn(' \
 	$'v.replica.Load(), error(nil)\n\t_ = err\n\treturn v.noticesIn('
 

@@ -51,8 +51,11 @@ func TestAnAbandonOfTheFirstRulesSparesPostedBlocksOnceTheSecondAreActive(t *tes
 func TestADerivedChainIsOnlyVoidedAndRetiredOnceTheThirdRulesAreActive(t *testing.T) {
 	at := func(number uint64, name byte) api.Block { return api.Block{Number: number, Hash: common.Hash{name}} }
 	s0, a0, a1, b0, b1 := at(0, 1), at(0, 2), at(1, 3), at(0, 4), at(1, 5)
-	old := mustApply(t, new(safety.State),
-		&safety.Restarted{Leap: 1 << 20, Rules: safety.Rules2},
+	opened, err := new(safety.State).Apply(&safety.Restarted{Leap: 1 << 20, Rules: safety.Rules2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	old := mustApply(t, opened,
 		&safety.Network{
 			Settlement: safety.ChainSpec{ID: idOf(9), Anchor: s0},
 			Chains:     []safety.ChainSpec{{ID: idOf(0), Anchor: a0, Derived: true}, {ID: idOf(1), Anchor: b0}},
