@@ -227,8 +227,8 @@ func (e *evidence) lateConsumerWaits(b *truth.Block) record.Time {
 
 // concerned lists the chains that must be reached to know that blocks have fallen: theirs, and those of every step back to a cause.
 //
-// Settlement is one "for forgeries and late consumers", and wherever a batch decides. Otherwise "while Belay
-// cannot reach settlement, a block whose batch it has not seen counts as unposted".
+// Settlement is one "for forgeries and late consumers", and wherever a batch decides. So it is for a block that its chain
+// has left, as only settlement can show that to be unposted.
 func (e *evidence) concerned(v *truth.View, fallen ...*truth.Block) (chains []record.ChainID) {
 	seen := map[*truth.Block]bool{}
 	for len(fallen) > 0 {
@@ -241,7 +241,7 @@ func (e *evidence) concerned(v *truth.View, fallen ...*truth.Block) (chains []re
 			continue
 		}
 		late := slices.ContainsFunc(b.Sources, func(s *truth.Block) bool { return e.fallen(s, b.Published, b.Published+healthyLag) })
-		if b.Forged || late && !b.Circular || v.Contradicts(b) || b.Posted <= v.At && b.Doomed > v.At {
+		if left := !v.Published[b.Chain].Covers(b); left || b.Forged || late && !b.Circular || v.Contradicts(b) || b.Posted <= v.At && b.Doomed > v.At {
 			chains = append(chains, record.Settlement)
 		}
 		for _, log := range b.Logs {

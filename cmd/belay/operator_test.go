@@ -74,7 +74,7 @@ func TestAPreviewSaysThatSettlementCannotBeSeen(t *testing.T) {
 	abandon := []string{"chains", "abandon", "901", "--force", "--reason", "a drill", "--config", path}
 	outcome{exitFailed, "more may fall than is shown. To abandon it, type yes"}.eventuallyOf(t, abandon...)
 	n.settlement.endpoint.Hold(chaintest.Everything)
-	outcome{exitFailed, "BELAY CANNOT SEE SETTLEMENT"}.eventuallyOf(t, abandon...)
+	outcome{exitFailed, "yet to read settlement"}.eventuallyOf(t, abandon...)
 	outcome{exitFailed, "BELAY CANNOT SEE SETTLEMENT"}.eventuallyOf(t, "void", "901", a1.Hash.Hex(), "--reason", "a drill", "--config", path)
 }
 

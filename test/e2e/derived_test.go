@@ -10,8 +10,10 @@ import (
 
 // makeSafe moves only the safe tag, as a rollup node does when it has derived a block.
 func (g *geth) makeSafe(safe api.Block) {
+	final := g.genesis
+	_ = g.engine.Call(&final, "eth_getBlockByNumber", "finalized", false) // It fails if there is none yet.
 	forkchoice := map[string]common.Hash{
-		"headBlockHash": g.blockAt("latest").Hash, "safeBlockHash": safe.Hash, "finalizedBlockHash": g.genesis.Hash,
+		"headBlockHash": g.blockAt("latest").Hash, "safeBlockHash": safe.Hash, "finalizedBlockHash": final.Hash,
 	}
 	must(g.t, g.engine.Call(nil, "engine_forkchoiceUpdatedV3", forkchoice, nil))
 }
@@ -27,13 +29,14 @@ func TestRealNodesOfDerivedChains(t *testing.T) {
 		derivedFrom = n.seal(n.settlement)
 		n.one.makeSafe(sent.Block)
 		n.two.makeSafe(arrived.Block)
-		n.reaches(api.CrossSafe, arrived.messages[0])
 		return sent, arrived, derivedFrom
 	}
 
-	t.Log("a message rises to finalized by the safe tag, with no batch in any inbox")
+	t.Log("a message rises to finalized by the tags, with no batch in any inbox")
 	kept, consumer, derivedFrom := relay("hello")
 	n.settlement.finalize(derivedFrom.Block)
+	n.one.finalize(kept.Block)
+	n.two.finalize(consumer.Block)
 	n.reaches(api.Finalized, consumer.messages[0])
 	n.command(0, "none is needed … by the safe tag", "doctor")
 

@@ -49,8 +49,11 @@ func TestStockRollups(t *testing.T) {
 		must(t, r.batcher.Land())
 	}
 	finalize := func(b block) {
-		n.reaches(api.CrossSafe, b.messages[0])
-		n.settlement.finalize(n.settlement.blockAt("latest"))
+		n.runRollups(all, func(r *rollup) {
+			postAtOnce(r)
+			n.settlement.finalize(n.settlement.blockAt("latest"))
+			must(t, errors.Join(r.node.Finalize(), replica.node.Finalize()))
+		})
 		n.reaches(api.Finalized, b.messages[0])
 	}
 	n.runRollups(all, postAtOnce)

@@ -40,6 +40,7 @@ type Node struct {
 
 	mu                    sync.Mutex
 	genesis, safe, unsafe api.Block
+	finalized             api.Block
 	active, verifiesLate  bool
 	resetting             int
 	gossip                map[common.Hash]Sealed
@@ -49,7 +50,7 @@ type Node struct {
 func NewNode(t testing.TB, chain uint64, genesis api.Block, engine *rpc.Client, settlement func() api.Block) *Node {
 	n := &Node{
 		chain: chain, engine: engine, settlement: settlement, genesis: genesis, safe: genesis, unsafe: genesis,
-		gossip: map[common.Hash]Sealed{},
+		finalized: genesis, gossip: map[common.Hash]Sealed{},
 	}
 	n.Server = Serve(t, n.handle)
 	return n
@@ -123,7 +124,7 @@ func (n *Node) Seal(timestamp uint64) (block Sealed, err error) {
 
 func (n *Node) choose(head api.Block, attributes *Attributes) (payloadID string, err error) {
 	var reply struct{ PayloadID string }
-	choice := forkchoice{head.Hash, n.verified().Hash, n.genesis.Hash}
+	choice := forkchoice{head.Hash, n.verified().Hash, n.finalized.Hash}
 	if err = n.engine.Call(&reply, "engine_forkchoiceUpdatedV3", choice, attributes); err == nil {
 		n.unsafe = head
 	}
@@ -171,6 +172,15 @@ func (n *Node) Derive(posted api.Block) error {
 	if n.safe = posted; ours != posted {
 		n.unsafe = posted
 	}
+	_, err := n.choose(n.unsafe, nil)
+	return err
+}
+
+// Finalize has the node call its safe head finalized, as it does once settlement has finalized that batch.
+func (n *Node) Finalize() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.finalized = n.verified()
 	_, err := n.choose(n.unsafe, nil)
 	return err
 }
