@@ -35,6 +35,7 @@ func TestDerived_ARivalUnpostsABlock(t *testing.T) {
 func TestDerived_ARivalOfAFinalizedBlockHalts(t *testing.T) {
 	n, v, _ := derived(t, 0)
 	a1, c1 := n.A.Add(hello), n.C.Add(hello)
+	n.A.Finalize(a1)
 	n.S.Finalize(n.derive(a1))
 	v.shows("finalized", a1)
 
@@ -207,7 +208,7 @@ func TestDerived_ASafeBlockThatItsChainReplacesAsToldFallsOnlyOnce(t *testing.T)
 }
 
 // A rival would un-post A1, and nobody would see it.
-func TestDerived_WhatRestsOnASilentChainGetsRetryUntilThatIsAbandoned(t *testing.T) {
+func TestDerived_WhatRestsOnASilentChainGetsRetryUntilThatIsHeard(t *testing.T) {
 	n, v, _ := derived(t, 1)
 	a1, b1 := n.pair()
 	s1 := n.derive(a1, b1)
@@ -220,7 +221,8 @@ func TestDerived_WhatRestsOnASilentChainGetsRetryUntilThatIsAbandoned(t *testing
 		t.Error("B1 is cross-safe, though A has been unheard for a second")
 	}
 	eventually(t, "the answer", "retry unconfirmed", func() string { return v.ask(check) })
-	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
+	v.cannotAbandon(n.A)
+	v.endpoints[n.A].Heal()
 	v.says(b1.Message(0), "valid cross-safe")
 	n.S.Finalize(s1)
 	v.says(b1.Message(0), "valid finalized")
@@ -241,7 +243,7 @@ func TestDerived_AnAbandonAfterARestoreLinksNothingToTheBackupsBranch(t *testing
 	restore()
 	v.endpoints[n.A].Hold(chaintest.Everything)
 	v.confirm()
-	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
+	v.cannotAbandon(n.A)
 	v.keeps(quorum.ErrCatchingUp.Error(), a1)
 
 	v.endpoints[n.A].Heal()

@@ -23,9 +23,12 @@ func byTags(v *node) {
 	}
 }
 
-// derived begins a story in which A has so many rollup nodes, and B and C have only the safe tag.
+// derived begins a story in which A has so many rollup nodes, and B and C have one each.
 func derived(t *testing.T, count int) (n *network, v *node, rollups []*chaintest.RollupNode) {
 	n, v = alone(t, byTags, func(v *node) {
+		for _, c := range []*chain{v.B, v.C} {
+			v.follows(c).RollupNodes = []string{c.ServeRollupNode(t, v.S).URL}
+		}
 		for range count {
 			rollups = append(rollups, v.A.ServeRollupNode(t, v.S))
 			v.follows(v.A).RollupNodes = append(v.follows(v.A).RollupNodes, rollups[len(rollups)-1].URL)
@@ -81,6 +84,8 @@ func TestDerivedBlocksAreNotCreditedToTheBlockThatTheirNodeNames(t *testing.T) {
 	a1 := n.A.Add(hello)
 
 	s2 := n.derive(a1)
+	v.keeps("cross-unsafe", a1)
+	rollups[0].Distort(nil)
 	v.keeps("cross-safe", a1)
 	n.S.Finalize(s2)
 	v.shows("finalized", a1)
@@ -152,19 +157,19 @@ func TestDerived_ANodeThatHasMissedAReorganizationPostsNothingAgain(t *testing.T
 	v.told("settlement-reorg S2:")
 }
 
-// The safe tag says nothing of settlement, so a node that is slow to see a reorganization has its block posted again.
+// The safe tag says nothing of settlement, so its node may be slow to see a reorganization.
 func TestDerived_ABlockWhoseBatchIsGoneIsNeverFinalized(t *testing.T) {
 	n, v, _ := derived(t, 0)
 	a1 := n.A.Add(hello)
 	s1 := n.derive(a1)
-	v.shows("cross-safe", a1)
-	rival := replace(s1)
+	v.keeps("cross-unsafe", a1)
+	n.S.Finalize(replace(s1))
 	v.told("settlement-reorg S1:")
-	v.shows("cross-safe", a1)
+	v.keeps("cross-unsafe", a1)
 
-	n.A.MakeSafe(a1.Parent)
-	n.S.Finalize(rival)
-	v.keeps("cross-safe", a1)
+	n.S.Finalize(n.derive(a1))
+	n.A.Finalize(a1)
+	v.shows("finalized", a1)
 }
 
 func TestDerivedChainsArePostedWhileTheyCatchUp(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 // The backup has B1 invalid. The lost log judged it afresh, and finalized it with its consumer, whose chain is not
 // derived. Their source is slow to be read again.
 func TestDerived_WhatWasJudgedAfreshAndFinalizedSinceABackupStandsAfterARestore(t *testing.T) {
-	n, v := alone(t, func(v *node) { v.follows(v.B).Derived = true })
+	n, v, _ := withOpNode(t, chainB)
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
 	v.shows("cross-unsafe", replace(a1))
@@ -38,7 +38,7 @@ func TestDerived_WhatWasJudgedAfreshAndFinalizedSinceABackupStandsAfterARestore(
 
 // The backup holds B1 invalid. Until B's nodes say how far it is safe, nobody knows that it has stood since.
 func TestDerived_ADeclaredLinkToABackupsInvalidBlockWaitsForItsChainsSafeHead(t *testing.T) {
-	n, v := alone(t, func(v *node) { v.follows(v.B).Derived = true })
+	n, v, _ := withOpNode(t, chainB)
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
 	v.shows("cross-unsafe", n.A.Move(a1.Parent.Child(hello)))
@@ -65,7 +65,7 @@ func TestDerived_ADeclaredLinkToABackupsInvalidBlockWaitsForItsChainsSafeHead(t 
 func TestDerived_RetiringADeadChainAfterARestoreUndoesNoConsumer(t *testing.T) {
 	for name, hasA1 := range map[string]bool{"the backup has the source": true, "the backup lacks it": false} {
 		t.Run(name, func(t *testing.T) {
-			n, v := alone(t, func(v *node) { v.follows(v.A).Derived = true })
+			n, v, _ := withOpNode(t, chainA)
 			backup := filepath.Join(t.TempDir(), "backup")
 			if !hasA1 {
 				v.saveBackup(backup)
