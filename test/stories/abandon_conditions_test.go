@@ -43,7 +43,7 @@ func TestAbandon_AChainIsAbandonedOnlyIfNoVoterHearsItThoughSettlementIsHeard(t 
 	silence(v, n.S)
 	v.refusesToAbandon(n.A, "validator-2 hears it")
 	silence(voters[2], n.A)
-	v.refusesToAbandon(n.A, "settlement is not heard")
+	v.refusesToAbandon(n.A, "yet to read settlement")
 
 	v.endpoints[n.S].Heal()
 	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
@@ -137,7 +137,7 @@ func TestAbandon_NoChainIsAbandonedByAnOldNoteOfSettlementsMoves(t *testing.T) {
 	v.kill()
 	time.Sleep(9 * blockTime)
 	v.endpoints[n.A].Hold(chaintest.Everything)
-	v.start().refusesToAbandon(n.A, "settlement is not heard")
+	v.start().refusesToAbandon(n.A, "yet to read settlement")
 	defer n.keepProducing(n.S, blockTime/4)()
 	v.told("abandoned A0:")
 }
@@ -152,7 +152,7 @@ func TestAbandon_NoChainIsAbandonedBeforeSettlementIsSeenToMove(t *testing.T) {
 	v.shows("cross-safe", n.B.Head())
 	v.reboot()
 	v.endpoints[n.A].Hold(chaintest.Everything)
-	v.start().refusesToAbandon(n.A, "settlement is not heard")
+	v.start().refusesToAbandon(n.A, "yet to read settlement")
 	n.S.Add()
 	v.told("abandoned A0:")
 }

@@ -48,12 +48,15 @@ func TestAnnouncementIsTakenWhileSettlementIsDown(t *testing.T) {
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
 	v.endpoints[n.S].Hold(chaintest.Everything)
-	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	outcome := make(chan error, 1)
+	go func() { outcome <- sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block) }()
+	v.fellsOnceSettlementIsBack(b1)
+	must(t, <-outcome)
 	v.told("rollback A1: A0 B0")
 }
 
-// Settlement is dead, and may have dropped A1's batch. A2 does not wait for that.
-func TestAnnouncement_TheUnpostedPartOfAnAnnouncementFallsWhileSettlementIsUnreached(t *testing.T) {
+// Settlement is dead, and may have dropped A1's batch. Or it may have posted A2.
+func TestAnnouncement_TheUnpostedPartOfAnAnnouncementWaitsWhileSettlementIsUnreached(t *testing.T) {
 	n, v := alone(t)
 	a1, b1 := n.pair()
 	a2, b2 := n.pair()
@@ -62,9 +65,8 @@ func TestAnnouncement_TheUnpostedPartOfAnAnnouncementFallsWhileSettlementIsUnrea
 	v.shows("cross-unsafe", b2)
 	refusesAll(v.endpoints[n.S])
 	go v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a2.Block) //nolint:errcheck // The story watches what comes of it.
-	v.told("rollback A2: A1 B1")
 	replace(batch)
-	v.endpoints[n.S].Heal()
+	v.fellsOnceSettlementIsBack(b2)
 	v.shows("invalid", b1)
 }
 

@@ -95,8 +95,9 @@ func TestBatch_TwoForgedBatchesThatComeFirstAndNameEachOtherStopNoChain(t *testi
 	v.shows("needs receipts A1", postedA)
 
 	a1, b1 := n.A.Add(hello), n.B.Add(hello)
-	v.owes(n.A, "A1")
-	v.owes(n.B, "B1")
+	waitFor(t, "the validator to have had its chance", v.hadItsChance())
+	v.owes(n.A, "nothing")
+	v.owes(n.B, "nothing")
 	v.endpoints[n.A].Heal()
 	v.endpoints[n.B].Heal()
 	waitFor(t, "a refutation", func() bool { return v.standing(postedA) == "invalid" || v.standing(postedB) == "invalid" })

@@ -41,7 +41,7 @@ func TestBatch_AVoterPassesOnWhichBatchesItsPeersHaveRead(t *testing.T) {
 	for _, v := range voters {
 		refusesAll(v.endpoints[n.A])
 	}
-	voters[0].wouldNotAbandon(n.A, "a validator has read a batch of chain 1")
+	voters[0].wouldNotAbandon(n.A, "a validator has read a batch")
 }
 
 // One voter has read A1's batch, and has told the others. Settlement has died, and A leaves A1. That voter is then paused.
@@ -83,7 +83,7 @@ func TestBatchOfItsRivalsDoesNotCountAsABlocksOwn(t *testing.T) {
 	v.readsInVain(post(rival, head))
 	refusesAll(v.endpoints[n.S])
 	n.A.Move(head)
-	v.fellsAtAll(b1)
+	v.fellsOnceSettlementIsBack(b1)
 }
 
 // passesOnASighting reports whether a validator with links says that a peer has read a batch.
@@ -151,7 +151,7 @@ func TestBatchThatADeadVoterHadReadDoesNotCountForABlockThatWasBuiltSince(t *tes
 		return got == "cross-unsafe" || got == "not vouched for"
 	})
 	replace(rebuilt)
-	v.fellsAtAll(b1)
+	v.fellsOnceSettlementIsBack(b1)
 }
 
 // One voter has read A1's batch, and has told the others. Settlement's node is back behind, and A leaves A1. That voter then restarts.

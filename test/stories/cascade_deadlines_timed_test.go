@@ -25,9 +25,9 @@ func TestCascade_AConsumerFromJustBeforeARollbackWhileSettlementIsDead(t *testin
 			dead(v.endpoints[n.S])
 			time.Sleep(3 * time.Second)
 			v.endpoints[n.C].LagFor(900*time.Millisecond, n.C.Head())
-			c1, cause := n.C.Add(consume(a1.Message(0))), time.Now()
+			c1 := n.C.Add(consume(a1.Message(0)))
 			drop(v, a1)
-			v.isInvalidBy(cause, c1)
+			v.fellsOnceSettlementIsBack(c1)
 		})
 	}
 }

@@ -54,9 +54,9 @@ func TestCascade_NoConsumerFallsWithABlockThatWasOnlyAstray(t *testing.T) {
 	b1 := n.B.Add(consume(a1.Message(0)))
 	v.shows("needs source A1", b1)
 	n.A.Move(a1.Parent.Child(hello))
-	v.told("settlement-conflict A1': A1")
 	v.keeps("needs source A1", b1)
 	v.endpoints[n.A].Heal()
+	v.told("settlement-conflict A1': A1")
 	n.A.Move(a1)
 	v.shows("cross-unsafe", b1)
 }

@@ -22,7 +22,7 @@ func TestLowHead_SettlementHangsAsALowHeadEnds(t *testing.T) {
 		"at the last moment": {hangs: 9200 * time.Millisecond, distance: 250 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if c.distance > 0 && known.Bug(t, "C-settlement-hangs", `LATE: B\d+ is invalid: after 1[0-2]`) {
+			if c.distance > 0 && known.Bug(t, "C-settlement-hangs", `LATE: B\d+ is invalid: after 1`) {
 				return
 			}
 			p := newPaced(t, 1).run()
@@ -30,11 +30,18 @@ func TestLowHead_SettlementHangsAsALowHeadEnds(t *testing.T) {
 			delay(p.validators[0].endpoints[p.A], chaintest.Everything, c.distance)
 			cause := p.rewinds(a)
 			p.validators[0].endpoints[p.S].HoldFrom(cause.Add(c.hangs), chaintest.Everything)
+			if c.distance > 0 { // The notice comes as soon as settlement is back.
+				defer time.AfterFunc(time.Until(cause.Add(11*time.Second)), p.validators[0].endpoints[p.S].Heal).Stop()
+			}
 			if c.rival {
 				time.Sleep(7500 * time.Millisecond)
 				p.rebuilds(a)
 			}
-			p.validators[0].fellsInTime(b, cause)
+			if c.distance > 0 {
+				p.validators[0].fellsInTime(b, cause)
+			} else {
+				p.validators[0].fellsOnceSettlementIsBack(b)
+			}
 		})
 	}
 }
@@ -68,7 +75,7 @@ func TestLowHead_SettlementHangsAfterALowHeadInTwoSteps(t *testing.T) {
 	p.rebuilds(a.Parent)
 	time.Sleep(time.Until(cause.Add(8 * time.Second)))
 	cut(p.S, p.validators...)
-	p.validators[0].fellsInTime(b, cause)
+	p.validators[0].fellsOnceSettlementIsBack(b)
 }
 
 // A drops nothing, and its sequencer's node stays two blocks lower. A1 is posted within those 8 s, in a block that is slow to be read.

@@ -39,6 +39,8 @@ func TestNode_ASettlementNodeThatHasJustFrozenSendsNoChainBack(t *testing.T) {
 	b1 := n.B.Add(consume(n.A.Move(a1.Parent.Child(emit("new"))).Message(0)))
 	time.Sleep(4 * time.Second)
 	v.endpoints[n.S].Lag(nil)
+	v.hears(n.S)
+	defer n.keepProducing(n.S, time.Second)()
 	n.A.Add()
 	v.shows("cross-unsafe", n.A.Head())
 	v.shows("cross-unsafe", b1)
@@ -179,5 +181,7 @@ func TestNode_ASettlementNodeThatHasJustFrozenSendsNoChainToABlockThatItNeverSho
 	waitFor(t, "the validator to have had its chance", v.hadItsChance())
 	v.owes(n.A, "nothing")
 	v.endpoints[n.S].Lag(nil)
+	v.hears(n.S)
+	defer n.keepProducing(n.S, time.Second)()
 	v.shows("cross-unsafe", n.A.Head())
 }

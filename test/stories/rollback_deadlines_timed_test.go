@@ -32,12 +32,12 @@ func TestRollback_ARivalIsDroppedWhileSettlementIsPaused(t *testing.T) {
 	a, b := p.source()
 	cut(p.S, p.validators...)
 	time.Sleep(2 * time.Second)
-	cause := p.rewinds(a)
+	p.rewinds(a)
 	time.Sleep(7 * time.Second)
 	p.do(func() { replace(a) })
 	time.Sleep(600 * time.Millisecond)
 	p.rewinds(a)
-	p.validators[0].fellsInTime(b, cause)
+	p.validators[0].fellsOnceSettlementIsBack(b)
 }
 
 // A rival branch takes longer to read than a reply counts for.
@@ -191,7 +191,7 @@ func TestRollback_AnotherChainPostsTheHashOfABlockThatIsDropped(t *testing.T) {
 			}
 			time.Sleep(3 * time.Second)
 			replace(a1)
-			voters[k].within(cascadeBound, "invalid", b1)
+			voters[k].fellsOnceSettlementIsBack(b1)
 		})
 	}
 }

@@ -35,6 +35,9 @@ func TestRollback_ABatchThatIsKnownToBeDroppedHidesNoRollback(t *testing.T) {
 			}
 			time.Sleep(time.Second / 2)
 			replace(a1)
+			if lost == n.S {
+				voters[1].fellsOnceSettlementIsBack(b1)
+			}
 			voters[1].shows("invalid", b1)
 		})
 	}
@@ -55,11 +58,12 @@ func TestRollback_AConflictThatWaitsForSettlementHidesNoRollback(t *testing.T) {
 		waitFor(t, "the batch to be recorded", func() bool { return v.ask(checkOf(a1.Message(0), api.LocalUnsafe)) == "retry not-seen" })
 		refusesAll(v.endpoints[n.S])
 		leave()
-		v.shows("invalid", b1)
+		defer n.keepProducing(n.S, time.Second)()
+		v.fellsOnceSettlementIsBack(b1)
 	})
 }
 
-// Belay halts, and notices must go on.
+// Belay halts. Notices go on once settlement is back on its final branch.
 func TestRollbackIsReportedAfterSettlementHasBrokenItsFinality(t *testing.T) {
 	n, v := alone(t)
 	a1, b1 := n.pair()
@@ -71,6 +75,9 @@ func TestRollbackIsReportedAfterSettlementHasBrokenItsFinality(t *testing.T) {
 	n.S.Finalize(replace(final))
 	waitFor(t, "the halt", func() bool { return v.ask(checkOf(a1.Message(0), api.LocalUnsafe)) == "retry halted" })
 	replace(a1)
+	v.neverShows(5*time.Second, "invalid", b1) // The rival may have the batch.
+	n.S.Finalize(n.S.Move(final))
+	n.S.Add()
 	v.shows("invalid", b1)
 }
 
@@ -111,7 +118,7 @@ func TestRollbackDoesNotWaitForAReaderThatIsTooFarAwayToHaveAQuorum(t *testing.T
 		refusesAll(v.endpoints[n.S])
 	}
 	replace(a1)
-	all[0].fellsAtAll(b1)
+	all[0].fellsOnceSettlementIsBack(b1)
 }
 
 // This is TestRollbackFellsNoConsumerThatCameAfterTheBatch, but C1 is slow to be read.

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/known"
@@ -83,6 +84,9 @@ func TestSettlement_TheWaitForSettlementEnds(t *testing.T) {
 			trouble(t, n, nodes)
 			time.Sleep(3 * time.Second)
 			replace(a1)
+			if name == "it is down" || strings.HasPrefix(name, "one node is dead") {
+				v.fellsOnceSettlementIsBack(b1, nodes...)
+			}
 			began := time.Now()
 			v.within(cascadeBound, "invalid", b1)
 			t.Log("it took", time.Since(began))
@@ -127,6 +131,9 @@ func TestSettlement_ShortPausesPutOffAnOutage(t *testing.T) {
 	voters[2].kill()
 	var running time.Duration
 	for round := 0; voters[0].standing(b1) != "invalid"; round++ {
+		if running > cascadeBound {
+			voters[0].endpoints[n.S].Heal()
+		}
 		if running > 2*cascadeBound {
 			t.Fatalf("LATE: B1 is not invalid after %v with a quorum", running)
 		}
@@ -226,6 +233,9 @@ func TestSettlementsNodesAnswerBrieflyInTurn(t *testing.T) {
 	}()
 	time.Sleep(3 * time.Second)
 	replace(a1)
+	time.Sleep(cascadeBound)
+	v.neverSays(time.Second, "valid", b1.Message(0), api.LocalUnsafe)
+	nodes[2].Heal()
 	v.isInvalidBy(time.Now(), b1)
 }
 

@@ -1,0 +1,27 @@
+package stories
+
+import (
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+// fellsOnceSettlementIsBack demands that a doomed block neither falls nor stays valid while settlement is unread.
+// It then heals some nodes of settlement, by default the validator's own, and demands the notice in time.
+func (v *node) fellsOnceSettlementIsBack(b *block, nodes ...*chaintest.Endpoint) {
+	v.t.Helper()
+	v.neverShows(10*time.Second, "invalid", b)
+	v.neverSays(time.Second, "valid", b.Message(0), api.LocalUnsafe)
+	if len(nodes) == 0 {
+		nodes = append(nodes, v.endpoints[v.S])
+	}
+	for _, e := range nodes {
+		e.Heal()
+		e.Lag(nil)
+	}
+	inTime(v.t, "settlement is back", func() (string, bool) {
+		got := v.standing(b)
+		return b.String() + " is " + got, got == "invalid"
+	})
+}
