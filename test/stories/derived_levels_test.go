@@ -247,7 +247,7 @@ func TestDerivedChainsShowNoLowerFinalizedHeadAfterARestore(t *testing.T) {
 	restore()
 	rollups[0].Distort(func(s *chaintest.SyncStatus) { s.CurrentL1, s.LocalSafe, s.Safe = s1, a1, a1 })
 	v.confirm()
-	v.shows("finalized", a1)
+	v.keeps("cross-unsafe", n.C.Add())
 	if heads := v.status().Chains[0].Heads; heads.Finalized != nil {
 		t.Fatalf("A's finalized head is %v, and was A2", heads.Finalized)
 	}

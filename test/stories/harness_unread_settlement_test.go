@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"testing"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -20,7 +21,7 @@ func (v *node) fellsOnceSettlementIsBack(b *block, nodes ...*chaintest.Endpoint)
 		e.Heal()
 		e.Lag(nil)
 	}
-	inTime(v.t, "settlement is back", func() (string, bool) {
+	inTime(v.t.(*testing.T), "settlement is back", func() (string, bool) {
 		got := v.standing(b)
 		return b.String() + " is " + got, got == "invalid"
 	})
