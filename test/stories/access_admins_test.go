@@ -9,11 +9,9 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/coder/websocket"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
@@ -99,13 +97,7 @@ func TestAccess_EachActIsRecordedWithItsCredentialAndOutlastsCrashesAndARestore(
 
 func TestAccess_ACredentialThatIsRemovedLosesItsOpenWebSocketToo(t *testing.T) {
 	_, v := alone(t, withOnCall)
-	claims := jwt.RegisteredClaims{IssuedAt: jwt.NewNumericDate(time.Now())}
-	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(onCallSecret.Bytes().Bytes())
-	must(t, err)
-	options := &websocket.DialOptions{HTTPHeader: http.Header{"Authorization": {"Bearer " + token}}}
-	socket, _, err := websocket.Dial(t.Context(), "ws://"+v.config.Listen.Admin, options) //nolint:bodyclose // Dial does.
-	must(t, err)
-	defer socket.CloseNow()
+	socket := v.adminSocket(onCallSecret)
 	isLetIn := func() bool {
 		must(t, socket.Write(t.Context(), websocket.MessageText, []byte(`{"jsonrpc":"2.0","id":1,"method":"admin_admins"}`)))
 		_, reply, err := socket.Read(t.Context())

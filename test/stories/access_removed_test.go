@@ -1,0 +1,103 @@
+package stories
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/test/known"
+)
+
+func TestAccess_ACredentialThatMostVotersHaveDroppedHaltsAtNone(t *testing.T) {
+	if known.Bug(t, "missed-revocation", `it still halts`) {
+		return
+	}
+	voters := newNetwork(t).found(3)
+	for _, v := range voters {
+		withOnCall(v)
+	}
+	start(voters...)
+	for _, v := range voters[:2] {
+		v.config.Admins = nil
+		v.writeConfig()
+		onCall := v.adminWith(onCallSecret)
+		waitFor(t, "the removal", func() bool { return onCall.Call(t.Context(), nil, "admin_admins") != nil })
+	}
+	time.Sleep(15 * time.Second)
+	if _, err := voters[2].adminWith(onCallSecret).Halt(t.Context(), api.HaltRequest{Reason: "a story"}); err == nil {
+		t.Error("it still halts at the third voter")
+	}
+}
+
+// adminSocket opens a WebSocket to the admin listener.
+func (v *node) adminSocket(secret config.Secret) *websocket.Conn {
+	claims := jwt.RegisteredClaims{IssuedAt: jwt.NewNumericDate(time.Now())}
+	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(secret.Bytes().Bytes())
+	must(v.t, err)
+	options := &websocket.DialOptions{HTTPHeader: http.Header{"Authorization": {"Bearer " + token}}}
+	socket, _, err := websocket.Dial(v.t.Context(), "ws://"+v.config.Listen.Admin, options) //nolint:bodyclose // Dial does.
+	must(v.t, err)
+	v.t.Cleanup(func() { _ = socket.CloseNow() })
+	return socket
+}
+
+// The admin listener counts no client's memory, so the checks of such a socket have no bound.
+func TestAccess_ARemovedCredentialsSocketGetsNoChecks(t *testing.T) {
+	if known.Bug(t, "removed-credentials-socket", `its check is answered`) {
+		return
+	}
+	n, v := alone(t, withOnCall)
+	socket, onCall := v.adminSocket(onCallSecret), v.adminWith(onCallSecret)
+	v.config.Admins = nil
+	v.writeConfig()
+	waitFor(t, "the removal", func() bool { return onCall.Call(t.Context(), nil, "admin_admins") != nil })
+
+	check := checkOf(n.A.Add(hello).Message(0), api.LocalUnsafe)
+	call, _ := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": "belay_check", "params": []any{check}})
+	_ = socket.Write(t.Context(), websocket.MessageText, call) // It may have been closed.
+	if _, reply, _ := socket.Read(t.Context()); bytes.Contains(reply, []byte(`"verdict"`)) {
+		t.Errorf("its check is answered: %s", reply)
+	}
+}
+
+func TestAccess_HaltsThatAreSentAtOnceKeepToTheCredentialsLimit(t *testing.T) {
+	if known.Bug(t, "halts-at-once", `halts are in force`) {
+		return
+	}
+	const sockets, each = 40, 50
+	_, v := alone(t, withOnCall)
+	call := []byte(`{"jsonrpc":"2.0","id":1,"method":"admin_haltRoute","params":[{"reason":"a story","from":"0x3","to":"0x3"}]}`)
+	var opened []*websocket.Conn
+	for range sockets {
+		opened = append(opened, v.adminSocket(onCallSecret))
+	}
+	var senders sync.WaitGroup
+	for _, socket := range opened {
+		senders.Go(func() {
+			for range each {
+				_ = socket.Write(t.Context(), websocket.MessageText, call)
+			}
+			for range each {
+				_, _, _ = socket.Read(t.Context())
+			}
+		})
+	}
+	senders.Wait()
+	var halts []api.Halt
+	waitFor(t, "the list of halts", func() bool {
+		var err error
+		halts, err = v.client.Halts(t.Context())
+		return err == nil
+	})
+	if len(halts) > 128 {
+		t.Errorf("%d halts are in force", len(halts))
+	}
+}

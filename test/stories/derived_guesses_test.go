@@ -1,0 +1,119 @@
+package stories
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/verdict"
+	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
+)
+
+// B1's log reappears on A, and goes again, before B1 is safe. So there is no moment after its notice at which it stands.
+func TestDerived_NoBlockStandsAfreshByALogThatHasGoneAgain(t *testing.T) {
+	open := known.Table{"source_unheard": {Bug: "afresh-by-a-gone-log", Failure: `WRONG: log 0 .* is valid`}}
+	withAndWithout(t, "source unheard", func(t *testing.T, unheard bool) {
+		if open.Bug(t) {
+			return
+		}
+		n, v, _ := derived(t, 1)
+		a1, b1 := n.pair()
+		v.shows("cross-unsafe", b1)
+		again := n.A.Move(a1.Parent.Child(hello))
+		v.told("rollback A1: A0 B0")
+		v.keeps("cross-unsafe", again)
+
+		if unheard {
+			refusesAll(v.endpoints[n.A])
+		}
+		replace(again)
+		time.Sleep(2 * verdict.MaxLag)
+		n.derive(b1)
+		v.neverSays(4*time.Second, "valid", b1.Message(0), api.LocalUnsafe)
+	})
+}
+
+func TestDerived_ARivalOfAFinalizedBlockHaltsThoughItsChainIsForcedOut(t *testing.T) {
+	open := known.Table{"retired": {Bug: "forced-out-finality", Failure: `there is no halt`}}
+	eachCase(t, []string{"control", "abandoned", "retired"}, func(t *testing.T, how string) {
+		if open.Bug(t) {
+			return
+		}
+		n, v, _ := derived(t, 1)
+		a1 := n.A.Add(hello)
+		n.derive(a1)
+		n.keepFinalizing()
+		v.shows("finalized", a1)
+		switch how {
+		case "abandoned":
+			_ = v.abandonByForce(n.A) // A refusal is no wrong answer.
+		case "retired":
+			must(t, v.retireByForce(n.A))
+		}
+
+		replace(a1)
+		inTime(t, "A has left a finalized block", func() (string, bool) { return "there is no halt", v.status().Halt != nil })
+	})
+}
+
+// After an execution-layer sync, op-node labels the sequencer's tip safe and finalized, and has derived none of it.
+func TestDerived_AnExecutionLayerSyncPostsNothing(t *testing.T) {
+	open := known.Table{"it_syncs": {Bug: "execution-layer-sync", Failure: `WRONG: log 0 .* is valid`}}
+	withAndWithout(t, "it syncs", func(t *testing.T, syncs bool) {
+		if open.Bug(t) {
+			return
+		}
+		n, v, op := withOpNode(t, chainA)
+		n.keepFinalizing()
+		unposted := n.A.Add(hello)
+		v.shows("cross-unsafe", unposted)
+		op.Distort(func(s *chaintest.SyncStatus) { *s = chaintest.SyncStatus{HeadL1: s.HeadL1} })
+		time.Sleep(2 * time.Second)
+		if syncs {
+			n.A.MakeSafe(unposted)
+			n.A.Finalize(unposted)
+		}
+		op.Distort(nil)
+		v.neverSays(10*time.Second, "valid", unposted.Message(0), api.CrossSafe)
+	})
+}
+
+// A drops a posted block, announces that, and waits for the reply before it builds.
+func TestDerived_AnAnnouncementOfAPostedBlockIsAnswered(t *testing.T) {
+	if known.Bug(t, "derived-announcement-waits", `no outcome in 20 s`) {
+		return
+	}
+	n, v, _ := withOpNode(t, chainA)
+	a1, sequencer := n.A.Add(hello), v.sequencerOf(n.A)
+	n.derive(a1)
+	n.ticks(n.S)
+	v.shows("cross-safe", a1)
+	v.endpoints[n.A].Lag(a1.Parent)
+	n.A.MakeSafe(a1.Parent)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	reply, err := sequencer.Announce(ctx, n.A.ID, client.Rewind{First: a1.Block, Last: a1.Block})
+	if err != nil {
+		t.Fatalf("no outcome in 20 s: %v", err)
+	} else if reply.Outcome != api.OutcomePosted {
+		t.Errorf("the outcome is %v", reply.Outcome)
+	}
+}
+
+// The rollup node's head_l1 stands still, while it goes on deriving.
+func TestDerived_AStaleHeadOfSettlementStopsNoCredit(t *testing.T) {
+	if known.Bug(t, "stale-head-l1", `A1 is cross-unsafe`) {
+		return
+	}
+	n, v, op := withOpNode(t, chainA, settlesEvery(time.Second))
+	stuck := n.S.Add()
+	op.Distort(func(s *chaintest.SyncStatus) { s.HeadL1 = stuck })
+	n.keepFinalizing()
+	time.Sleep(5 * time.Second)
+	a1 := n.A.Add(hello)
+	n.derive(a1)
+	inTime(t, "A1 is safe", func() (string, bool) { return "A1 is " + v.standing(a1), v.standing(a1) == "finalized" })
+}

@@ -1,0 +1,151 @@
+package stories
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
+)
+
+// The lost log judged B1 afresh, by a log that had reappeared, and B2 with it. C1 then consumed from them.
+func TestDerived_ARestoreUndoesNoSafeBlockByItsOldLink(t *testing.T) {
+	open := known.Table{
+		"the_backup_has_the_first_judgment": {Bug: "derived-restore", Failure: `WRONG: C1 is invalid`},
+		"and_B1_is_safe_but_not_verified":   {Bug: "derived-restore", Failure: `WRONG: C1 is invalid`},
+	}
+	cases := []string{"control", "the backup has the first judgment", "and B1 is safe but not verified"}
+	eachCase(t, cases, func(t *testing.T, name string) {
+		if open.Bug(t) {
+			return
+		}
+		n, v, op := withOpNode(t, chainB)
+		restore := v.backUp()
+		a1, b1 := n.pair()
+		b2 := n.B.Add(consume(n.A.Add(hello).Message(0)))
+		v.shows("cross-unsafe", b2)
+		if name != "control" {
+			restore = v.backUp()
+		}
+		if strings.HasPrefix(name, "and") {
+			op.Distort(func(s *chaintest.SyncStatus) { s.Safe = b1.Parent })
+		}
+		v.shows("cross-unsafe", n.A.Move(a1.Parent.Child(hello).Child(hello)))
+		v.shows("invalid", b1)
+		n.derive(b1)
+		v.comesBack("cross-unsafe", b1, b2)
+		c1 := n.C.Add(consume(b2.Message(0)))
+		v.shows("cross-unsafe", c1)
+
+		restore()
+		v.confirm()
+		n.keepFinalizing()
+		v.neverShows(10*time.Second, "invalid", c1)
+		op.Distort(nil)
+		n.derive(b2)
+		if !t.Failed() {
+			v.keeps("cross-unsafe", b1, b2, c1)
+		}
+	})
+}
+
+// The backup holds B1 invalid. The lost log judged it afresh once it was safe. Its source is slow to be read again.
+func TestDerived_ARestoreRefutesNothingByABlockThatIsSafeButNotVerified(t *testing.T) {
+	open := known.Table{"not_verified": {Bug: "derived-restore", Failure: `WRONG: C1 is invalid`}}
+	withAndWithout(t, "not verified", func(t *testing.T, unverified bool) {
+		if open.Bug(t) {
+			return
+		}
+		n, v, op := withOpNode(t, chainB)
+		a1, b1 := n.pair()
+		v.shows("cross-unsafe", b1)
+		v.shows("cross-unsafe", replace(a1))
+		restore := v.backUp()
+		if unverified {
+			op.Distort(func(s *chaintest.SyncStatus) { s.Safe = b1.Parent })
+		}
+		n.A.Move(a1.Parent.Child(hello))
+		n.derive(b1)
+		v.comesBack("cross-unsafe", b1)
+		c1 := n.C.Add(consume(b1.Message(0)))
+		v.shows("cross-unsafe", c1)
+
+		restore()
+		v.endpoints[n.A].Hold(chaintest.Everything)
+		v.confirm()
+		v.neverShows(10*time.Second, "invalid", c1)
+		v.endpoints[n.A].Heal()
+		op.Distort(nil)
+		n.keepFinalizing()
+		if !t.Failed() {
+			v.keeps("cross-unsafe", c1)
+		}
+	})
+}
+
+// A's nodes are deriving again from an old block of settlement, as after a restart.
+func TestDerived_ARestoreShowsNoLowerFinalizedHeadWhileTheNodesDeriveAgain(t *testing.T) {
+	open := known.Table{"only_tags": {Bug: "derived-restore", Failure: `now the finalized head is A0`}}
+	withAndWithout(t, "only tags", func(t *testing.T, onlyTags bool) {
+		if open.Bug(t) {
+			return
+		}
+		var op *chaintest.RollupNode
+		n, v := alone(t, func(v *node) {
+			op, v.follows(v.A).Derived = v.A.ServeRollupNode(t, v.S), true
+			if !onlyTags {
+				v.follows(v.A).RollupNodes = []string{op.URL}
+			}
+		})
+		restore := v.backUp()
+		a1 := n.A.Add(hello)
+		n.derive(a1)
+		n.A.Finalize(a1)
+		n.keepFinalizing()
+		v.shows("finalized", a1)
+
+		op.Distort(func(s *chaintest.SyncStatus) { s.CurrentL1 = n.anchors[n.S] })
+		n.A.MakeSafe(a1.Parent)
+		n.A.Finalize(a1.Parent)
+		restore()
+		v.confirm()
+		neverFor(t, 8*time.Second, "A1 was finalized, and now the finalized head", "A0", func() string {
+			if head := v.status().Chains[0].Heads.Finalized; head != nil {
+				return n.A.NameOf(*head)
+			}
+			return "not shown"
+		})
+		n.A.MakeSafe(a1)
+		n.A.Finalize(a1)
+		op.Distort(nil)
+		v.shows("finalized", a1)
+	})
+}
+
+// The forgery is published after the restore, so no lost log can have finalized it.
+func TestDerived_ARestoredChainIsToldOfANewForgeryBeforeSettlementIsFinal(t *testing.T) {
+	open := known.Table{"restored": {Bug: "hidden-rebuild", Failure: `B's gate has no rebuild`}}
+	withAndWithout(t, "restored", func(t *testing.T, restored bool) {
+		if open.Bug(t) {
+			return
+		}
+		n, v, _ := withOpNode(t, chainB)
+		n.ticks(n.S)
+		a1, b1 := n.A.Add(hello), n.B.Add(hello)
+		n.derive(b1)
+		v.shows("cross-safe", b1)
+		if restored {
+			v.backUp()()
+			v.confirm()
+			v.resumeEveryHalt()
+		}
+		v.keeps("cross-unsafe", a1)
+
+		v.shows("invalid", n.B.Add(consume(forged(a1.Message(0)))))
+		inTime(t, "B2 is invalid", func() (string, bool) {
+			gate, err := v.client.Gate(t.Context(), n.B.ID)
+			return "B's gate has no rebuild", err == nil && gate.Rebuild != nil
+		})
+	})
+}

@@ -1,0 +1,77 @@
+package stories
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/known"
+)
+
+func haltsAtTwoBlocks(v *node) { v.config.AutoHalt.CascadeBlocks = 2 }
+
+// The voters are far apart, so that the halt's record follows the notice by some time.
+func TestHalt_NoCheckIsValidBetweenANoticeAndItsAutomaticHalt(t *testing.T) {
+	if known.Bug(t, "gap-before-auto-halt", `valid after the notice`) {
+		return
+	}
+	n := newNetwork(t)
+	voters, between := n.foundLinked(3, 0)
+	for _, v := range voters {
+		haltsAtTwoBlocks(v)
+	}
+	start(voters...)
+	between.slow(20*time.Millisecond, voters[0], voters[1:]...)
+	between.slow(20*time.Millisecond, voters[1], voters[2])
+	v, c1 := voters[0], n.C.Add(hello)
+	for round := range uint64(20) {
+		a, b := n.pair()
+		v.shows("cross-unsafe", b)
+		v.says(c1.Message(0), "valid cross-unsafe")
+		replace(a)
+		var asking sync.WaitGroup
+		for _, v := range slices.Repeat(voters, 2) {
+			asking.Go(func() {
+				for began := time.Now(); time.Since(began) < patience; {
+					answer, _ := v.client.Check(t.Context(), checkOf(c1.Message(0), api.CrossUnsafe))
+					if answer.Verdict == api.Valid && uint64(answer.Notice) > round {
+						t.Error("a check is valid after the notice that calls for a halt")
+					} else if answer.Reason == api.ReasonHalted {
+						return
+					}
+				}
+			})
+		}
+		if asking.Wait(); t.Failed() {
+			return
+		}
+		v.shows("cross-unsafe", replace(b))
+		v.resumeEveryHalt()
+	}
+}
+
+// The credential halts an idle route, under a key such as the automatic halts have.
+func TestHalt_NoCallersKeyTurnsTheAutomaticHaltOff(t *testing.T) {
+	eachCase(t, []string{"control", "auto-halt-notice-", "auto-halt-notice-1"}, func(t *testing.T, key string) {
+		n, v := alone(t, haltsAtTwoBlocks, withOnCall)
+		request := api.HaltRequest{Reason: "a story", From: n.C.ID, To: n.C.ID, Key: key}
+		if halt, err := v.adminWith(onCallSecret).Halt(t.Context(), request); err == nil && strings.HasSuffix(key, "1") {
+			v.resume(api.ResumeRequest{Halt: hexutil.Uint64(halt)})
+		}
+		kept := n.A.Add(hello)
+		a2, b1 := n.pair()
+		v.shows("cross-unsafe", b1)
+		replace(a2)
+		check := checkOf(kept.Message(0), api.CrossUnsafe)
+		check.Executing.ChainID = n.B.ID
+		inTime(t, "a cascade has reached the limit", func() (string, bool) {
+			got := v.ask(check)
+			return "a check gets " + got, got == "retry halted"
+		})
+	})
+}

@@ -1,0 +1,98 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/known"
+)
+
+// A's only node stays on an invalid block while A rebuilds it with the same log. C then consumes that log.
+func TestNode_AFrozenOneFellsNoConsumerOfARebuiltLog(t *testing.T) {
+	open := known.Table{
+		"no_block_time":               {Bug: "trailing-node", Failure: `sound C1 is invalid`},
+		"it_thaws_onto_one_old_block": {Bug: "trailing-node", Failure: `sound C1 is invalid`},
+	}
+	eachCase(t, []string{"control", "no block time", "it thaws onto one old block"}, func(t *testing.T, how string) {
+		if open.Bug(t) {
+			return
+		}
+		n, v := alone(t, func(v *node) {
+			if how != "no block time" {
+				v.follows(v.A).BlockTime = 2 * time.Second
+			}
+		})
+		v.hears(n.A)
+		n.ticks(n.S)
+		b1 := addNow(n.B, hello)
+		a1 := n.A.Add(hello, consume(b1.Message(0)))
+		v.shows("cross-unsafe", a1)
+		v.endpoints[n.A].Lag(a1)
+		a2 := n.A.Add()
+		replace(b1)
+		v.shows("invalid", a1)
+		again := n.A.Move(a1.Parent.ChildAt(a1.Time, hello))
+		c1 := n.C.Add(consume(again.Message(0)))
+		v.outlasts(12*time.Second, c1)
+		if how == "it thaws onto one old block" {
+			v.endpoints[n.A].Lag(a2)
+			v.outlasts(3*time.Second, c1)
+		}
+		v.endpoints[n.A].Lag(nil)
+		n.ticks(n.A)
+		v.shows("cross-unsafe", c1)
+	})
+}
+
+// Settlement's node restarts, and catches up block by block. It has yet to reach the one with A1's batch.
+func TestNode_OneOfSettlementThatCatchesUpUnpostsNothing(t *testing.T) {
+	if known.Bug(t, "trailing-node", `sound B1 is invalid`) {
+		return
+	}
+	const pace = 12 * time.Second
+	n, v := alone(t, settlesEvery(pace))
+	v.hears(n.S)
+	old, e := addNow(n.S), v.endpoints[n.S]
+	next := time.Tick(pace)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	e.Lag(old)
+	<-next
+	addNow(n.S)
+	<-next
+	refusesAll(e)
+	batch := addNow(n.S, post(a1), post(b1))
+	replace(a1)
+	v.outlasts(2*time.Second, b1)
+	e.Heal()
+	v.outlasts(2*time.Second, b1)
+	e.Lag(batch.Parent)
+	v.outlasts(4*time.Second, b1)
+	e.Lag(nil)
+	v.shows("cross-safe", a1, b1)
+}
+
+// The old voter's node of settlement is cut off. After the new cluster's halt it gets one block from before the takeover.
+func TestTakeover_AnOldVoterSaysNothingValidAsItsNodeCatchesUp(t *testing.T) {
+	if known.Bug(t, "trailing-node", `WRONG: log 0 .* is valid`) {
+		return
+	}
+	n := newNetwork(t)
+	old, fresh := n.configure("validator-0"), n.elsewhere()
+	settlesEvery(3 * time.Second)(old)
+	settlesEvery(3 * time.Second)(fresh)
+	stop := n.keepProducing(n.S, time.Second)
+	final, backup := old.start().finalizeAndBackUp()
+	takeover := takeoverIn(t, fresh.takeOver(backup))
+	fresh.start()
+	old.outlives(final)
+	stop()
+	old.endpoints[n.S].Lag(n.S.Head())
+	unseen := addNow(n.S)
+	n.S.Finalize(addNow(n.S, takeover))
+	n.ticks(n.S)
+	fresh.halt("held by the new cluster")
+	old.endpoints[n.S].Lag(unseen)
+	old.neverSays(5*time.Second, "valid", final.Message(0), api.Finalized)
+}
