@@ -10,6 +10,8 @@ const (
 	unsentNoticeWithin = 300 * ms
 	// Notices: the moment of which all of one is true "is at most 10 s before its first receipt, by the cascade's clock".
 	noticeWithin = 10 * time.Second
+	// Costs: a notice that waits for settlement comes "within 2 s of that reading".
+	afterReading = 2 * time.Second
 	// Terms: a quorum is of "voters that have finished rejoining", which "takes at most 15 s".
 	rejoinWithin = 15 * time.Second
 	// Nodes: a proof waits 1 s for nodes that trail, and then for a next block, which lengthens no clock unless its "block time is over 4 s".

@@ -43,9 +43,8 @@ type block struct {
 	declared []*block
 	// nextNotice, unless zero, is the first notice that its sequencer said it had not seen.
 	nextNotice uint64
-	// batches are those of a settlement block. readBy has those to which a node has served them, and recorded is set once a status has shown the block.
+	// batches are those of a settlement block. recorded is set once a status has shown the block.
 	batches  [][]*block
-	readBy   []batchReader
 	recorded bool
 	// recordedAsOf is the latest notice that this status had.
 	recordedAsOf uint64
@@ -70,8 +69,6 @@ type block struct {
 	endsBatch bool
 	// shownTo has the validators to which the sequencer's node has shown it. witnesses leaves out those that stopped before any had reported it.
 	shownTo, witnesses []*machine
-	// These, unless zero, are when a validator first and last proposed a record that rolls it back.
-	fallProposedAt, fallLastProposedAt time.Duration
 	// disownedSince and disownedAt are when its chain first and last gave what counts as proof that it had dropped it, true or not.
 	disownedSince, disownedAt time.Duration
 	// dipEndedAt is when its chain last went on from a low head that had dropped it.
@@ -85,11 +82,6 @@ type block struct {
 	history
 	said
 	posting
-}
-
-// seenBy reports whether Belay has recorded a settlement block, or had read its batches by some time.
-func (b *block) seenBy(at time.Duration) bool {
-	return b.recorded || (len(b.readBy) > 0 && b.readBy[0].readAt <= at)
 }
 
 // consumption is one message that a block consumes.

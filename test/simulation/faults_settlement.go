@@ -205,10 +205,11 @@ func (w *world) reorganizeTo(to *block) bool {
 	}
 	w.note("settlement reorganizes from %v to %v", s.head, to)
 	w.beforeChange(s)
+	s.reorganizedAt = now()
 	b, again := to, w.oneIn(6)
 	var batches [][]*block
 	for _, old := range s.head.above(to) {
-		b, batches = w.newBlock(s, b), append(batches, w.postedAgain(old)...)
+		b, batches = w.newBlock(s, b), append(batches, old.batches...)
 	}
 	if again {
 		b.batches = batches

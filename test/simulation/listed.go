@@ -7,7 +7,7 @@ import (
 
 // The judge allows only what the promises do. What it then finds may still be a known issue. A run is put down to
 // one only if it shows that bug's cause, and breaks the promise by no more than that cause explains. Such a run goes on, and is
-// counted under the bug's name. It is not clean. listed_late.go and listed_false.go have the test of each cause.
+// counted under the bug's name. It is not clean. listed_late.go has the test of each cause.
 
 // listedBug is an entry of docs/known-issues.md. test/lint holds these against it: when a bug is cured, its test here goes too.
 type listedBug string
@@ -21,11 +21,8 @@ const (
 	bugRestart        listedBug = "C-restart"
 	bugWaitsInARow    listedBug = "C13-waits-in-a-row"
 	bugFurtherBatch   listedBug = "C13-further-batch"
+	bugOverdue        listedBug = "settlement-overdue"
 )
-
-// lostBatch is counted apart like a bug, as a posted block falls. But the promises allow it: "while Belay cannot reach
-// settlement, a block whose batch it has not seen counts as unposted", and the only validators that saw it are gone.
-const lostBatch = "a batch that only a lost validator saw"
 
 // meet notes that the run has met a listed bug.
 func (w *world) meet(bug listedBug, promise, format string, args ...any) {

@@ -29,7 +29,7 @@ type lateness struct {
 // explained returns the listed bug for which the notice may be as late as it is now, or none.
 func (l lateness) explained() listedBug {
 	return cmp.Or(l.awaitsSettlement(), l.afterRestart(), l.afterLostWitness(), l.afterFurtherFall(),
-		l.awaitsChain(), l.behindUnreadBatch())
+		l.awaitsChain(), l.behindUnreadBatch(), l.awaitsReading())
 }
 
 // grows reports whether the clock ran in the last tick. If not, a lateness that was explained stays so.
@@ -61,6 +61,21 @@ func (l lateness) awaitsSettlement() listedBug {
 		}
 	}
 	return ""
+}
+
+// awaitsReading covers a notice that must know what is posted, while settlement's nodes may hide a block. What else it
+// needs of the nodes may begin only then.
+func (l lateness) awaitsReading() listedBug {
+	k := len(l.machines[0].met) - 1
+	for k > 0 && l.clockRan(current, k) {
+		k--
+	}
+	takes := afterReading
+	needsSignOfLife := func(b *block) bool { return b.needsRefuting() || b.chain.astrayAboveUntil > l.began }
+	if slices.ContainsFunc(l.fallen, needsSignOfLife) {
+		takes = cascadeWithin + l.longer
+	}
+	return l.begunAgain(bugOverdue, time.Duration(k)*tick, takes)
 }
 
 // awaitsChain covers the bugs in which Belay waits for a slow chain's next block.

@@ -52,9 +52,8 @@ func (w *world) lookForRecovery(lacking map[*machine]*lack) (recovered bool) {
 		if lacking[m] == nil || m.retired {
 			continue
 		}
-		if recovered = false; now() > w.storm.endsAt+recoveryWithin+w.creditIsFinalWithin(lacking[m]) {
-			w.violate("recovery", lacking[m].rule, "%s %s", m.name, lacking[m].detail)
-		}
+		recovered = false
+		m.judgeLack(lacking[m])
 		m.client(func(m *machine) {
 			if found := m.compareWithTruth(); lacking[m] != nil {
 				lacking[m] = found
@@ -62,6 +61,19 @@ func (w *world) lookForRecovery(lacking map[*machine]*lack) (recovered bool) {
 		})
 	}
 	return recovered
+}
+
+// judgeLack ends the run if a validator has had time to recover. A reorganization ends for Belay only with settlement's
+// next block, which is a listed bug.
+func (m *machine) judgeLack(l *lack) {
+	takes, turned := recoveryWithin+m.creditPutsOff(l), m.settlement.reorganizedAt
+	switch {
+	case now() <= m.storm.endsAt+takes:
+	case turned > 0 && now() <= m.settlementGrewAfter(turned)+takes:
+		m.meet(bugOverdue, "recovery", "%s: %s %s", l.rule, m.name, l.detail)
+	default:
+		m.violate("recovery", l.rule, "%s %s", m.name, l.detail)
+	}
 }
 
 // compareWithTruth says how a validator's status differs from the truth, if it does.
@@ -106,6 +118,8 @@ func (m *machine) compareWithTruth() *lack {
 
 func (w *world) compareChain(c *chain, reported api.ChainStatus) *lack {
 	switch {
+	case c.dead() && c.derived:
+		return w.compareDeadDerived(c, reported)
 	case c.dead() && !reported.Abandoned:
 		return &lack{"a dead chain is not abandoned", c.name}
 	case c.dead():

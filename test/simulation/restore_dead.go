@@ -89,7 +89,7 @@ func (w *world) needingTheDead() (stalled []*chain) {
 
 // waitsForTheDead reports whether that explains why a chain has not recovered. A dead one must be abandoned even so, unless Belay cannot tell which of its batches count.
 func (w *world) waitsForTheDead(c *chain, reported api.ChainStatus) bool {
-	return slices.Contains(w.needingTheDead(), c) && (!c.dead() || reported.Abandoned || w.hasPostedRivals(c))
+	return slices.Contains(w.needingTheDead(), c) && (!c.dead() || c.derived || reported.Abandoned || w.hasPostedRivals(c))
 }
 
 // asksForOperator reports whether a restored cluster's diagnosis gives its operator something to do.
@@ -141,7 +141,7 @@ func (w *world) deadChains() (ids []message.ChainID) {
 // A chain may roll back, so that the restored cluster has a cascade to report.
 func (w *world) troubleCatchingUp() {
 	for _, c := range w.chains {
-		if c.dead() {
+		if c.dead() && !c.derived {
 			w.count("path: a restored cluster has a dead chain")
 			w.abandonAgain(c)
 		}

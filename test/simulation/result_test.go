@@ -28,13 +28,13 @@ func TestSummariesAddUpOnlyIfTheyAreOfOtherSeedsAtOneCommit(t *testing.T) {
 
 func TestARunThatMeetsAListedBugIsCountedOnceUnderItsName(t *testing.T) {
 	w := &world{seed: 7, result: newResult()}
-	w.meet(lostBatch, "containment", "once")
-	w.meet(lostBatch, "containment", "twice")
+	w.meet(bugRestart, "cascade", "once")
+	w.meet(bugRestart, "cascade", "twice")
 	total := &result{Seeds: 1, Clean: 1, Counts: map[string]int{}}
 	total.add(w.result.ofOneRun())
 	var report strings.Builder
 	total.print(&report)
-	for _, want := range []string{" 1  LISTED " + lostBatch + " [7]\n", "\n2 seeds, ", " 1 clean, 0 violations\n"} {
+	for _, want := range []string{" 1  LISTED " + string(bugRestart) + " [7]\n", "\n2 seeds, ", " 1 clean, 0 violations\n"} {
 		if !strings.Contains(report.String(), want) {
 			t.Errorf("the report lacks %q:\n%s", want, &report)
 		}
