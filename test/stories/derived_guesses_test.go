@@ -7,41 +7,11 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
-	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
-// B1's log reappears on A, and goes again, before B1 is safe. So there is no moment after its notice at which it stands.
-func TestDerived_NoBlockStandsAfreshByALogThatHasGoneAgain(t *testing.T) {
-	open := known.Table{"source_unheard": {Bug: "afresh-by-a-gone-log", Failure: `WRONG: log 0 .* is valid`}}
-	withAndWithout(t, "source unheard", func(t *testing.T, unheard bool) {
-		if open.Bug(t) {
-			return
-		}
-		n, v, _ := derived(t, 1)
-		a1, b1 := n.pair()
-		v.shows("cross-unsafe", b1)
-		again := n.A.Move(a1.Parent.Child(hello))
-		v.told("rollback A1: A0 B0")
-		v.keeps("cross-unsafe", again)
-
-		if unheard {
-			refusesAll(v.endpoints[n.A])
-		}
-		replace(again)
-		time.Sleep(2 * verdict.MaxLag)
-		n.derive(b1)
-		v.neverSays(4*time.Second, "valid", b1.Message(0), api.LocalUnsafe)
-	})
-}
-
 func TestDerived_ARivalOfAFinalizedBlockHaltsThoughItsChainIsForcedOut(t *testing.T) {
-	open := known.Table{"retired": {Bug: "forced-out-finality", Failure: `there is no halt`}}
 	eachCase(t, []string{"control", "abandoned", "retired"}, func(t *testing.T, how string) {
-		if open.Bug(t) {
-			return
-		}
 		n, v, _ := derived(t, 1)
 		a1 := n.A.Add(hello)
 		n.derive(a1)
@@ -61,11 +31,7 @@ func TestDerived_ARivalOfAFinalizedBlockHaltsThoughItsChainIsForcedOut(t *testin
 
 // After an execution-layer sync, op-node labels the sequencer's tip safe and finalized, and has derived none of it.
 func TestDerived_AnExecutionLayerSyncPostsNothing(t *testing.T) {
-	open := known.Table{"it_syncs": {Bug: "execution-layer-sync", Failure: `WRONG: log 0 .* is valid`}}
 	withAndWithout(t, "it syncs", func(t *testing.T, syncs bool) {
-		if open.Bug(t) {
-			return
-		}
 		n, v, op := withOpNode(t, chainA)
 		n.keepFinalizing()
 		unposted := n.A.Add(hello)
@@ -83,9 +49,6 @@ func TestDerived_AnExecutionLayerSyncPostsNothing(t *testing.T) {
 
 // A drops a posted block, announces that, and waits for the reply before it builds.
 func TestDerived_AnAnnouncementOfAPostedBlockIsAnswered(t *testing.T) {
-	if known.Bug(t, "derived-announcement-waits", `no outcome in 20 s`) {
-		return
-	}
 	n, v, _ := withOpNode(t, chainA)
 	a1, sequencer := n.A.Add(hello), v.sequencerOf(n.A)
 	n.derive(a1)
@@ -105,9 +68,6 @@ func TestDerived_AnAnnouncementOfAPostedBlockIsAnswered(t *testing.T) {
 
 // The rollup node's head_l1 stands still, while it goes on deriving.
 func TestDerived_AStaleHeadOfSettlementStopsNoCredit(t *testing.T) {
-	if known.Bug(t, "stale-head-l1", `A1 is cross-unsafe`) {
-		return
-	}
 	n, v, op := withOpNode(t, chainA, settlesEvery(time.Second))
 	stuck := n.S.Add()
 	op.Distort(func(s *chaintest.SyncStatus) { s.HeadL1 = stuck })

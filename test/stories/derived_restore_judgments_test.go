@@ -6,20 +6,12 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // The lost log judged B1 afresh, by a log that had reappeared, and B2 with it. C1 then consumed from them.
 func TestDerived_ARestoreUndoesNoSafeBlockByItsOldLink(t *testing.T) {
-	open := known.Table{
-		"the_backup_has_the_first_judgment": {Bug: "derived-restore", Failure: `WRONG: C1 is invalid`},
-		"and_B1_is_safe_but_not_verified":   {Bug: "derived-restore", Failure: `WRONG: C1 is invalid`},
-	}
 	cases := []string{"control", "the backup has the first judgment", "and B1 is safe but not verified"}
 	eachCase(t, cases, func(t *testing.T, name string) {
-		if open.Bug(t) {
-			return
-		}
 		n, v, op := withOpNode(t, chainB)
 		restore := v.backUp()
 		a1, b1 := n.pair()
@@ -52,11 +44,7 @@ func TestDerived_ARestoreUndoesNoSafeBlockByItsOldLink(t *testing.T) {
 
 // The backup holds B1 invalid. The lost log judged it afresh once it was safe. Its source is slow to be read again.
 func TestDerived_ARestoreRefutesNothingByABlockThatIsSafeButNotVerified(t *testing.T) {
-	open := known.Table{"not_verified": {Bug: "derived-restore", Failure: `WRONG: C1 is invalid`}}
 	withAndWithout(t, "not verified", func(t *testing.T, unverified bool) {
-		if open.Bug(t) {
-			return
-		}
 		n, v, op := withOpNode(t, chainB)
 		a1, b1 := n.pair()
 		v.shows("cross-unsafe", b1)
@@ -86,11 +74,7 @@ func TestDerived_ARestoreRefutesNothingByABlockThatIsSafeButNotVerified(t *testi
 
 // A's nodes are deriving again from an old block of settlement, as after a restart.
 func TestDerived_ARestoreShowsNoLowerFinalizedHeadWhileTheNodesDeriveAgain(t *testing.T) {
-	open := known.Table{"only_tags": {Bug: "derived-restore", Failure: `now the finalized head is A0`}}
 	withAndWithout(t, "only tags", func(t *testing.T, onlyTags bool) {
-		if open.Bug(t) {
-			return
-		}
 		var op *chaintest.RollupNode
 		n, v := alone(t, func(v *node) {
 			op, v.follows(v.A).Derived = v.A.ServeRollupNode(t, v.S), true
@@ -125,11 +109,7 @@ func TestDerived_ARestoreShowsNoLowerFinalizedHeadWhileTheNodesDeriveAgain(t *te
 
 // The forgery is published after the restore, so no lost log can have finalized it.
 func TestDerived_ARestoredChainIsToldOfANewForgeryBeforeSettlementIsFinal(t *testing.T) {
-	open := known.Table{"restored": {Bug: "hidden-rebuild", Failure: `B's gate has no rebuild`}}
 	withAndWithout(t, "restored", func(t *testing.T, restored bool) {
-		if open.Bug(t) {
-			return
-		}
 		n, v, _ := withOpNode(t, chainB)
 		n.ticks(n.S)
 		a1, b1 := n.A.Add(hello), n.B.Add(hello)
