@@ -24,6 +24,8 @@ type SyncStatus struct {
 	CurrentL1, HeadL1 *Block
 	// Safe is below LocalSafe only under op-supernode.
 	LocalSafe, Safe *Block
+	// These are nil unless a test sets them.
+	FinalizedL1, Finalized *Block
 }
 
 // ServeRollupNode returns a new rollup node, which lasts as long as the test.
@@ -65,6 +67,7 @@ func (o optimism) SyncStatus() map[string]any {
 	return map[string]any{
 		"current_l1": s.CurrentL1.ref(), "head_l1": s.HeadL1.ref(),
 		"unsafe_l2": o.node.chain.Head().ref(), "local_safe_l2": s.LocalSafe.ref(), "safe_l2": s.Safe.ref(),
+		"finalized_l1": s.FinalizedL1.ref(), "finalized_l2": s.Finalized.ref(),
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/test/chaintest"
 )
@@ -143,6 +144,7 @@ func TestBatchThatADeadVoterHadReadDoesNotCountForABlockThatWasBuiltSince(t *tes
 	refusesAll(voters[0].endpoints[n.S])
 	refusesAll(voters[1].endpoints[n.S])
 	replace(c1)
+	announcesUnsent(t, v.sequencerOf(n.C), c1, c1, api.OutcomeRolledBack) // That needs no word from settlement.
 	v.shows("invalid", a1)
 	rebuilt := n.A.Move(a1.Parent.Child(hello))
 	b1 := n.B.Add(consume(rebuilt.Message(0)))
@@ -151,7 +153,10 @@ func TestBatchThatADeadVoterHadReadDoesNotCountForABlockThatWasBuiltSince(t *tes
 		return got == "cross-unsafe" || got == "not vouched for"
 	})
 	replace(rebuilt)
-	v.fellsOnceSettlementIsBack(b1)
+	v.waitsForSettlement(b1)
+	voters[0].endpoints[n.S].Heal() // They still trail, so the batch stays unagreed.
+	voters[1].endpoints[n.S].Heal()
+	v.fellsAtAll(b1)
 }
 
 // One voter has read A1's batch, and has told the others. Settlement's node is back behind, and A leaves A1. That voter then restarts.

@@ -111,6 +111,8 @@ func TestConflict_TwoWorldsASlowChainAndSettlementBothFrozeAcrossAReorganization
 	v.outlasts(6*time.Second, b1)
 	v.endpoints[n.S].Lag(nil)
 	v.endpoints[n.A].Lag(nil)
+	v.hears(n.S)
+	defer n.keepProducing(n.S, 12*time.Second)() // Its new branch proves nothing until it grows.
 	defer n.keepProducing(n.A, 12*time.Second)()
 	v.shows("cross-unsafe", b1)
 }

@@ -34,15 +34,17 @@ func TestDerived_AnExecutionLayerSyncPostsNothing(t *testing.T) {
 	withAndWithout(t, "it syncs", func(t *testing.T, syncs bool) {
 		n, v, op := withOpNode(t, chainA)
 		n.keepFinalizing()
-		unposted := n.A.Add(hello)
+		unposted := addNow(n.A, hello) // As on a real network, it is newer than all that settlement has finalized.
 		v.shows("cross-unsafe", unposted)
 		op.Distort(func(s *chaintest.SyncStatus) { *s = chaintest.SyncStatus{HeadL1: s.HeadL1} })
 		time.Sleep(2 * time.Second)
+		var finalized *block
 		if syncs {
+			finalized = unposted
 			n.A.MakeSafe(unposted)
 			n.A.Finalize(unposted)
 		}
-		op.Distort(nil)
+		op.Distort(func(s *chaintest.SyncStatus) { s.FinalizedL1, s.Finalized = s.HeadL1.Parent, finalized })
 		v.neverSays(10*time.Second, "valid", unposted.Message(0), api.CrossSafe)
 	})
 }

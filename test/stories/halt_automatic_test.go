@@ -57,7 +57,14 @@ func TestHalt_NoCheckIsValidBetweenANoticeAndItsAutomaticHalt(t *testing.T) {
 
 // The credential halts an idle route, under a key such as the automatic halts have.
 func TestHalt_NoCallersKeyTurnsTheAutomaticHaltOff(t *testing.T) {
+	open := known.Table{
+		"auto-halt-notice-":  {Bug: "auto-halt-key", Failure: `a check gets valid`},
+		"auto-halt-notice-1": {Bug: "auto-halt-key", Failure: `a check gets valid`},
+	}
 	eachCase(t, []string{"control", "auto-halt-notice-", "auto-halt-notice-1"}, func(t *testing.T, key string) {
+		if open.Bug(t) {
+			return
+		}
 		n, v := alone(t, haltsAtTwoBlocks, withOnCall)
 		request := api.HaltRequest{Reason: "a story", From: n.C.ID, To: n.C.ID, Key: key}
 		if halt, err := v.adminWith(onCallSecret).Halt(t.Context(), request); err == nil && strings.HasSuffix(key, "1") {

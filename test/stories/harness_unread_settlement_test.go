@@ -8,12 +8,18 @@ import (
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
-// fellsOnceSettlementIsBack demands that a doomed block neither falls nor stays valid while settlement is unread.
-// It then heals some nodes of settlement, by default the validator's own, and demands the notice in time.
-func (v *node) fellsOnceSettlementIsBack(b *block, nodes ...*chaintest.Endpoint) {
+// waitsForSettlement demands that a doomed block neither falls nor stays valid while settlement is unread.
+func (v *node) waitsForSettlement(b *block) {
 	v.t.Helper()
 	v.neverShows(10*time.Second, "invalid", b)
 	v.neverSays(time.Second, "valid", b.Message(0), api.LocalUnsafe)
+}
+
+// fellsOnceSettlementIsBack demands the same. It then heals some nodes of settlement, by default the validator's own,
+// and demands the notice in time.
+func (v *node) fellsOnceSettlementIsBack(b *block, nodes ...*chaintest.Endpoint) {
+	v.t.Helper()
+	v.waitsForSettlement(b)
 	if len(nodes) == 0 {
 		nodes = append(nodes, v.endpoints[v.S])
 	}

@@ -117,6 +117,7 @@ func TestLowHeadEndsInARivalThatNoReplicaShows(t *testing.T) {
 	time.Sleep(8700 * time.Millisecond)
 	replace(a1)
 	defer n.keepProducing(n.A, chainPace)()
+	v.waitsForSettlement(b1)
 	v.endpoints[n.S].Heal()
 	v.fellsInTime(b1, time.Now())
 }

@@ -32,8 +32,7 @@ func TestNode_OneLiarFlickersBesideADeadNode(t *testing.T) {
 	}(n.S.Head().Child())
 	time.Sleep(2 * time.Second)
 	replace(a1)
-	time.Sleep(cascadeBound)
-	v.neverSays(time.Second, "valid", b1.Message(0), api.LocalUnsafe)
+	v.waitsForSettlement(b1)
 	nodes[1].Heal()
 	v.fellsInTime(b1, time.Now())
 }

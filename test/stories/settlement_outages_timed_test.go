@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/known"
@@ -145,6 +144,9 @@ func TestSettlement_ShortPausesPutOffAnOutage(t *testing.T) {
 		time.Sleep(4800 * time.Millisecond)
 		running += 4800 * time.Millisecond
 	}
+	if voters[0].endpoints[n.S].Faulty() {
+		t.Errorf("WRONG: B1 is invalid after %v, while nobody has read settlement", running)
+	}
 }
 
 // A partition swallows the requests to settlement, in which A1 is posted. It has healed when A leaves A1.
@@ -233,8 +235,7 @@ func TestSettlementsNodesAnswerBrieflyInTurn(t *testing.T) {
 	}()
 	time.Sleep(3 * time.Second)
 	replace(a1)
-	time.Sleep(cascadeBound)
-	v.neverSays(time.Second, "valid", b1.Message(0), api.LocalUnsafe)
+	v.waitsForSettlement(b1)
 	nodes[2].Heal()
 	v.isInvalidBy(time.Now(), b1)
 }
