@@ -110,6 +110,6 @@ tested 'A refutation uses readings from before the block' verdict/proof.go 's.ev
 tested 'Evidence may be older than its suspicion' verdict/gate.go 'later(s.Due(late), now.Add(-MaxLag))' 'now.Add(-MaxLag)' internal/verdict TestANodeThatTrailsARollbackDoesNotUndoIt
 tested 'Only the first two validators look at a block' ingest/digest/planner.go 'if t.unclaimed.Total <' 'if all >= 2 || t.unclaimed.Total <' \
 	internal/ingest/digest TestABlockGoesToEveryValidatorInTurnUntilOneCanDecideIt
-tested "Belay's own outage counts as silence" ingest/watch/hearing.go ' && !silent[0] && next.listened(now) {' ' {' \
+tested "Belay's own outage counts as silence" ingest/watch/hearing.go 'silent[k] && !silent[0] {' 'silent[k] {' \
 	internal/ingest/watch TestSilenceCountsOnlyWhileTheValidatorRunsAndHearsSettlement
 exit "$survivors"

@@ -45,7 +45,7 @@ type Chain struct {
 	// RollupNodes are the URLs of a derived chain's op-nodes, at least Agree of them, which are asked for
 	// optimism_syncStatus. Without any, its Nodes are asked for that, or else for the safe tag.
 	RollupNodes []string `yaml:"rollup_nodes,omitempty"`
-	// Activation is a Unix time. The logs of the chain's earlier blocks are not messages.
+	// Activation is a Unix time. The chain's messages begin after its first block at or after that time.
 	Activation uint64 `yaml:"activation,omitempty"`
 
 	Agent *ChainAgent `yaml:"agent,omitempty"`

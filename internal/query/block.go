@@ -31,7 +31,7 @@ func (e *Explainer) Block(ctx context.Context, chain message.ChainID, number *ui
 		if hash != nil && *hash == (common.Hash{}) {
 			return api.BlockReport{ChainID: chain, Standing: api.Unknown}, nil
 		}
-		return e.settlementBlock(ctx, asked)
+		return e.settlementBlock(ctx, func(*safety.State) api.Block { return asked })
 	}
 	snapshot, i, err := e.Quorum.ReadChain(ctx, chain)
 	if err != nil {
@@ -113,32 +113,50 @@ func (e *Explainer) finalInPlaceOf(ctx context.Context, c safety.Chain, posted a
 	return posted, true, nil
 }
 
-// settlementBlock reports on a block of settlement.
-func (e *Explainer) settlementBlock(ctx context.Context, asked api.Block) (api.BlockReport, error) {
-	snapshot, err := e.Quorum.Read(ctx)
-	if err != nil {
+// settlementBlock reports on the block of settlement that is picked from the agreed state.
+func (e *Explainer) settlementBlock(ctx context.Context, pick func(*safety.State) api.Block) (api.BlockReport, error) {
+	var report api.BlockReport
+	var finalized api.Block
+	var err error
+	confirmed := e.inquire(ctx, func(q *inquiry) {
+		_, finalized, _ = q.State.SettlementHeads()
+		report, err = q.explainSettlement(pick(q.State))
+	})
+	switch {
+	case !confirmed:
+		return api.BlockReport{}, quorum.ErrNoQuorum
+	case err != nil:
 		return api.BlockReport{}, err
+	case report.Standing == api.Unknown:
+		return olderSettlementBlock(ctx, e.sources.Load().Settlement, finalized, report)
 	}
-	return e.settlementBlockIn(ctx, snapshot.State, asked)
+	addHeader(ctx, &report, e.sources.Load().Settlement)
+	return report, nil
 }
 
-func (e *Explainer) settlementBlockIn(ctx context.Context, state *safety.State, asked api.Block) (api.BlockReport, error) {
-	if state.SettlementStale() {
+var errSettlementUnconfirmed = &api.Error{
+	Code: api.CodeRetry, Message: "settlement's nodes have not confirmed its head; `belay status` says why",
+}
+
+// explainSettlement knows only the blocks from the finalized one up.
+func (q *inquiry) explainSettlement(asked api.Block) (api.BlockReport, error) {
+	if q.State.SettlementStale() {
 		return api.BlockReport{}, quorum.ErrCatchingUp
 	}
-	report := api.BlockReport{ChainID: e.Settlement, Block: asked, Standing: api.Unknown}
-	head, finalized, _ := state.SettlementHeads()
+	report := api.BlockReport{ChainID: q.State.Network().Settlement.ID, Block: asked, Standing: api.Unknown}
+	head, finalized, _ := q.State.SettlementHeads()
 	for n := finalized.Number; n <= head.Number; n++ {
-		if b := state.SettlementAt(n); b.Hash == asked.Hash || asked == (api.Block{Number: n}) {
+		if b := q.State.SettlementAt(n); b.Hash == asked.Hash || asked == (api.Block{Number: n}) {
 			report.Block, report.Standing = b, api.Live
 			if b == finalized {
 				report.Level = api.Finalized
+			} else if !q.SettlementStands() {
+				return api.BlockReport{}, errSettlementUnconfirmed
 			}
-			addHeader(ctx, &report, e.sources.Load().Settlement)
-			return report, nil
+			break
 		}
 	}
-	return olderSettlementBlock(ctx, e.sources.Load().Settlement, finalized, report)
+	return report, nil
 }
 
 // olderSettlementBlock completes the report of a block that the core does not hold. It keeps none below the finalized one, so the nodes must say.
@@ -231,7 +249,7 @@ func (q *inquiry) explain(i int, b api.Block) (api.BlockReport, error) {
 	}
 	if report.Level >= api.CrossSafe {
 		report.UnpostedSources = []api.ChainBlock{}
-	} else if report.Level != 0 {
+	} else if report.Level != 0 && q.SettlementStands() {
 		report.UnpostedSources = q.State.UnpostedSources(i, b.Number)
 	}
 	addFalls(&report, c)

@@ -9,6 +9,7 @@ import (
 	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/rpc/admit"
+	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -31,17 +32,21 @@ func (e *Explainer) Exposure(ctx context.Context, chain message.ChainID, number 
 
 // Exposures reports what each chain's rollback or silence would cost the others now, the costliest first.
 func (e *Explainer) Exposures(ctx context.Context) ([]api.ChainExposure, error) {
-	snapshot, err := e.Quorum.Read(ctx)
-	if err != nil {
-		return nil, err
+	var state *safety.State
+	var postedStand bool
+	if !e.inquire(ctx, func(q *inquiry) { state, postedStand = q.State, q.SettlementStands() }) {
+		return nil, quorum.ErrNoQuorum
 	}
-	for i := range snapshot.Network().Chains {
-		if snapshot.Chain(i).Behind() {
+	for i := range state.Network().Chains {
+		if state.Chain(i).Behind() {
 			return nil, quorum.ErrCatchingUp
 		}
 	}
+	if !postedStand {
+		return nil, errSettlementUnconfirmed
+	}
 	all := []api.ChainExposure{}
-	for exposure := range snapshot.Exposures() {
+	for exposure := range state.Exposures() {
 		all = append(all, exposure)
 		admit.TurnOf(ctx).Yield()
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -70,13 +71,11 @@ func (e *Explainer) settlementHead(ctx context.Context, level api.Level) (api.Bl
 	if level != api.LocalUnsafe && level != api.Finalized {
 		return api.BlockReport{}, rpc.Refused("settlement has only the heads %v and %v", api.LocalUnsafe, api.Finalized)
 	}
-	snapshot, err := e.Quorum.Read(ctx)
-	if err != nil {
-		return api.BlockReport{}, err
-	}
-	head, finalized, _ := snapshot.SettlementHeads()
-	if level == api.Finalized {
-		head = finalized
-	}
-	return e.settlementBlockIn(ctx, snapshot.State, head)
+	return e.settlementBlock(ctx, func(state *safety.State) api.Block {
+		head, finalized, _ := state.SettlementHeads()
+		if level == api.Finalized {
+			return finalized
+		}
+		return head
+	})
 }

@@ -14,7 +14,7 @@ func (v Chain) Same(other Chain) bool {
 	sameWords := sameSlice(a.rewinds, b.rewinds) && sameSlice(a.waiting, b.waiting) && sameSlice(a.ahead, b.ahead)
 	sameDecrees := sameSlice(a.voided, b.voided) && sameSlice(a.reprieves, b.reprieves)
 	sameArchive := a.archived == b.archived && a.receipts == b.receipts
-	sameSpec := a.id == b.id && a.derived == b.derived && a.anchor == b.anchor
+	sameSpec := a.id == b.id && a.derived == b.derived && a.activation == b.activation && a.anchor == b.anchor
 	return sameBlocks && sameBatches && sameWords && sameDecrees && sameArchive && sameSpec
 }
 

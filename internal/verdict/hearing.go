@@ -129,7 +129,7 @@ func (h hearing) staysFallen(c safety.Chain, lost api.Block, shown bearsOut, ask
 	}
 	*asked = append(*asked, index)
 	denied := nodes.deniedSafe(AgreedChain(c), first, func(r SafeReading, height uint64) bool {
-		return height >= c.Safe() && !r.derivesFromRival(h.settlement.Agreed)
+		return !r.mayHaveReset(c, first, height, h.settlement.Agreed) && !r.derivesFromRival(h.settlement.Agreed)
 	})
 	proven := func(a absence) bool {
 		if a.source >= len(h.state.Network().Chains) {

@@ -3,15 +3,10 @@ package stories
 import (
 	"testing"
 	"time"
-
-	"github.com/meridian-network/belay/test/known"
 )
 
 // A's head goes up and comes back, and then stands still. So its node is frozen 8 s later, and not before.
 func TestAbandon_AHeadDoesNotCountAsStillWhileNobodyWatchesIt(t *testing.T) {
-	if known.Bug(t, "early-abandon", `A is abandoned after`) {
-		return
-	}
 	const frozenAfter, abandonAfter = 8 * time.Second, 5 * time.Second
 	n, v := alone(t, func(v *node) { v.follows(v.A).BlockTime, v.config.AbandonAfter = 2*time.Second, abandonAfter })
 	stop := n.keepProducing(n.A, 500*time.Millisecond)
@@ -36,9 +31,6 @@ func TestAbandon_AHeadDoesNotCountAsStillWhileNobodyWatchesIt(t *testing.T) {
 
 // abandon_after counts only the time in which settlement was heard.
 func TestAbandon_TimeWithoutSettlementDoesNotCountHoweverOftenItIsCut(t *testing.T) {
-	if known.Bug(t, "early-abandon", `A is abandoned after`) {
-		return
-	}
 	const after, heardFor, cutFor = 10 * time.Second, 400 * time.Millisecond, 1600 * time.Millisecond
 	n, v := alone(t, func(v *node) { v.config.AbandonAfter = after })
 	v.keeps("cross-unsafe", n.A.Add(hello))

@@ -5,15 +5,26 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/test/known"
 )
 
 func TestAbandon_ARetiredChainsNewLogsAreNeverValid(t *testing.T) {
-	if known.Bug(t, "retired-chain-posts", `WRONG: log 0 .* is valid`) {
-		return
-	}
 	n, v := alone(t)
-	v.shows("finalized", n.finalize(1, hello)...)
+	old := n.finalize(1, hello)[0]
+	v.shows("finalized", old)
 	waitFor(t, "the retirement", func() bool { return v.retireByForce(n.A) == nil })
 	v.neverSays(15*time.Second, "valid", n.finalize(1, hello)[0].Message(0), api.LocalUnsafe)
+	v.says(old.Message(0), "valid finalized")
+}
+
+func TestAbandon_ARetiredChainsBatchStillCountsIfSettlementMovesIt(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	batch := n.S.Add(post(a1))
+	v.shows("cross-safe", a1)
+	v.shows("cross-unsafe", b1)
+	waitFor(t, "the retirement", func() bool { return v.retireByForce(n.A) == nil })
+	a2 := n.A.Add(hello)
+	n.S.Finalize(n.S.Move(batch.Parent.Child(post(a1, a2), post(b1))))
+	v.shows("finalized", b1)
+	v.neverSays(2*time.Second, "valid", a2.Message(0), api.LocalUnsafe)
 }

@@ -164,6 +164,10 @@ func TestAnnouncementIsLeftToAVoterThatWaitsForADistantReader(t *testing.T) {
 		}
 		waitFor(n.t, "the nodes to be missed", voters[0].hadItsChance())
 		go voters[0].sequencerOf(n.A).AnnounceRewind(n.t.Context(), n.A.ID, a1.Block, a1.Block) //nolint:errcheck // The story watches what comes of it.
+		voters[0].waitsForSettlement(b1)
+		for _, v := range all {
+			v.endpoints[n.S].Heal()
+		}
 		voters[0].fellsAtAll(b1)
 	})
 }

@@ -5,14 +5,10 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // A announces that it has dropped A1 to A3, and builds nothing. A1 is posted, and no node ever showed A3.
 func TestAnnouncement_BlocksBetweenAPostedOneAndAnUnseenOneDoNotStayValid(t *testing.T) {
-	if known.Bug(t, "announced-and-valid", `WRONG: log 0 .* is valid`) {
-		return
-	}
 	n, v, nodes := replicated(t)
 	a1 := n.A.Add(hello)
 	n.S.Add(post(a1))
@@ -34,9 +30,6 @@ func TestAnnouncement_BlocksBetweenAPostedOneAndAnUnseenOneDoNotStayValid(t *tes
 // A replaces A1 with two blocks, and at once drops the second. Its replicas keep that one, as real ones do.
 // So every node shows a rival of A1 that has never fallen.
 func TestAnnouncement_AnAnnouncedHeadHidesNoRivalBelowIt(t *testing.T) {
-	if known.Bug(t, "rival-under-an-announcement", `is not invalid after 15 s`) {
-		return
-	}
 	n, v, nodes := replicated(t)
 	sequencer := v.sequencerOf(n.A)
 	a1, b1 := n.pair()

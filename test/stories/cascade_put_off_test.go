@@ -41,9 +41,6 @@ func TestCascade_PostedSiblingsPutOffNoOtherChainsRollback(t *testing.T) {
 
 // A's rollup node derives a long batch, 20 blocks a second. The validators are so far apart that each record takes longer.
 func TestCascade_AClimbingSafeHeadPutsOffNoNotice(t *testing.T) {
-	if known.Bug(t, "climbing-safe-head", `is not invalid after 15 s`) {
-		return
-	}
 	n := newNetwork(t)
 	voters, between := n.foundLinked(3, 0)
 	op := n.A.ServeRollupNode(t, n.S)

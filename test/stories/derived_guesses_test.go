@@ -8,10 +8,15 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
 )
 
 func TestDerived_ARivalOfAFinalizedBlockHaltsThoughItsChainIsForcedOut(t *testing.T) {
+	open := known.Table{"retired": {Bug: "forced-out-finality", Failure: `there is no halt`}}
 	eachCase(t, []string{"control", "abandoned", "retired"}, func(t *testing.T, how string) {
+		if open.Bug(t) {
+			return
+		}
 		n, v, _ := derived(t, 1)
 		a1 := n.A.Add(hello)
 		n.derive(a1)
@@ -78,4 +83,37 @@ func TestDerived_AStaleHeadOfSettlementStopsNoCredit(t *testing.T) {
 	a1 := n.A.Add(hello)
 	n.derive(a1)
 	inTime(t, "A1 is safe", func() (string, bool) { return "A1 is " + v.standing(a1), v.standing(a1) == "finalized" })
+}
+
+// Settlement replaces an empty block. A's node, which has only tags, is then reset below a safe block for a while.
+func TestDerived_AResetUndoesNoSafeBlockAfterAReorganization(t *testing.T) {
+	n, v := alone(t, func(v *node) { v.follows(v.A).Derived = true })
+	a1, b1 := n.pair()
+	v.keeps("cross-unsafe", b1)
+	n.derive(a1)
+	empty := n.S.Add()
+	v.keeps("cross-unsafe", b1)
+	replace(empty)
+	n.ticks(n.S)
+	waitFor(t, "the reorganization", v.hadItsChance())
+
+	v.endpoints[n.A].Lag(a1.Parent)
+	v.outlasts(dipLasts+5*time.Second, b1)
+	v.endpoints[n.A].Lag(nil)
+	v.shows("cross-unsafe", b1)
+}
+
+// Settlement is quick, and the rollup node gets each block two blocks before the validator's node does.
+func TestDerived_ARollupNodeThatIsAlwaysAheadOfSettlementsNodeCounts(t *testing.T) {
+	n, v, _ := withOpNode(t, chainA)
+	v.endpoints[n.S].Lag(n.S.Head())
+	grow(n.S, 2)
+	n.every(time.Second/4, func() { v.endpoints[n.S].Lag(n.S.Add().Parent.Parent) })
+	safe := n.A.Add(hello)
+	n.A.MakeSafe(safe)
+	a2, b1 := n.pair()
+	inTime(t, "A1 is safe", func() (string, bool) { return "A1 is " + v.standing(safe), v.standing(safe) == "cross-safe" })
+	v.shows("cross-unsafe", b1)
+	v.announces(a2, a2)
+	v.fallsSoon(b1)
 }

@@ -204,15 +204,6 @@ func TestDerived_AChainWithNoSafeHeadIsATroubleThatNamesItsConsumers(t *testing.
 	})
 }
 
-func TestDerived_LogsFromBeforeTheActivationAreNoMessages(t *testing.T) {
-	n, v := alone(t, func(v *node) { v.follows(v.A).Activation = genesisTime + 2 })
-	a := grow(n.A, 2)
-
-	v.says(a[1].Message(0), "valid cross-unsafe")
-	v.says(a[0].Message(0), "invalid not-activated")
-	v.shows("invalid", n.B.Add(consume(a[0].Message(0))))
-}
-
 func TestDerivedChainsCanBeAdded(t *testing.T) {
 	var added config.Chain
 	n, v := alone(t, func(v *node) {
@@ -299,4 +290,13 @@ func TestDerived_ASafeHeadFromBeforeASignOfLifeRaisesNothing(t *testing.T) {
 			v.keeps(level, a1)
 		})
 	}
+}
+
+func TestDerived_LogsFromBeforeTheActivationAreNoMessages(t *testing.T) {
+	n, v := alone(t, func(v *node) { v.follows(v.A).Activation = genesisTime + 2 })
+	a := grow(n.A, 3)
+
+	v.says(a[2].Message(0), "valid cross-unsafe")
+	v.says(a[0].Message(0), "invalid not-activated")
+	v.shows("invalid", n.B.Add(consume(a[0].Message(0))))
 }

@@ -60,6 +60,8 @@ func TestNode_OneLiarFeignsABacklogBesideADeadNode(t *testing.T) {
 	grow(n.S, 4)
 	time.Sleep(2 * time.Second)
 	replace(a1)
+	v.waitsForSettlement(b1)
+	nodes[1].Heal()
 	v.fellsInTime(b1, time.Now())
 }
 
@@ -226,6 +228,8 @@ func TestNode_OneLiarMakesUpABacklogBesideADeadNode(t *testing.T) {
 	})
 	time.Sleep(2 * time.Second)
 	replace(a1)
+	v.waitsForSettlement(b1)
+	nodes[1].Heal()
 	v.within(cascadeBound, "invalid", b1)
 }
 

@@ -24,13 +24,13 @@ func unheardReorganization(t *testing.T) (v *node, batch, b1 *block) {
 }
 
 func TestReport_ADroppedBatchDoesNotCountAsPosted(t *testing.T) {
-	if known.Bug(t, "stale-settlement-reports", `no unposted source`) {
-		return
-	}
 	v, _, b1 := unheardReorganization(t)
 	report, err := v.client.BlockByHash(t.Context(), b1.Chain.ID, b1.Hash)
 	if err == nil && report.UnpostedSources != nil && len(report.UnpostedSources) == 0 {
 		t.Error("B1 is said to have no unposted source")
+	}
+	if exposures, err := v.client.Exposures(t.Context()); !isRetry(err) {
+		t.Errorf("the exposures are %v (%v)", exposures, err)
 	}
 }
 
@@ -71,6 +71,7 @@ func TestReport_AHaltHidesNoMessagesFate(t *testing.T) {
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
 	replace(a1)
+	v.shows("invalid", b1)
 	v.says(a1.Message(0), "invalid rolled-back")
 	messages := func() any {
 		var report api.TransactionReport

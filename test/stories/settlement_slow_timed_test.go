@@ -28,7 +28,7 @@ func TestSettlementIsTooFarAwayToBeRecorded(t *testing.T) {
 	}
 }
 
-// Settlement's only node comes back from an old disk, on a block that a reorganization has dropped, and stays there.
+// Settlement's only node comes back from an old disk, on a block that a reorganization has dropped, and stays there for 12 s.
 func TestSettlementsNodeIsStuckOnADroppedBlock(t *testing.T) {
 	if known.Bug(t, "C-slow-settlement", `LATE: B\d+ is invalid: after`) {
 		return
@@ -42,6 +42,7 @@ func TestSettlementsNodeIsStuckOnADroppedBlock(t *testing.T) {
 	waitFor(t, "the reorganization", func() bool { head := v.status().Settlement.Head; return head != nil && *head == p.S.Head().Block })
 	a, b := p.source()
 	v.endpoints[p.S].Lag(dropped)
+	defer time.AfterFunc(cascadeBound+2*time.Second, func() { v.endpoints[p.S].Lag(nil) }).Stop()
 	v.fellsInTime(b, p.rebuilds(a))
 }
 

@@ -28,7 +28,9 @@ func TestSilenceCountsOnlyWhileTheValidatorRunsAndHearsSettlement(t *testing.T) 
 	listen(3*time.Second, false, true)
 	want(3*time.Second, "while settlement is heard")
 	listen(time.Minute, true, true)
-	want(3*time.Second, "after a minute in which nothing was heard")
+	want(0, "after a minute in which nothing was heard")
+	listen(3*time.Second, false, true)
+	want(3*time.Second, "once settlement is heard again")
 
 	if now = now.Add(time.Minute); s.listened(now) {
 		t.Error("a validator that has just woken claims to have listened")

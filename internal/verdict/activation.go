@@ -1,0 +1,49 @@
+package verdict
+
+import (
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/message"
+)
+
+// A chain's activation block is its first at or after its activation time. Messages begin with the next one.
+//
+// Example: the time is 101, and blocks come at 100, 102 and 104. The logs of 102 are no messages. Only its parent's
+// timestamp shows that, as the validators do not agree on a block time.
+
+// activationSpanSeconds is how long after the time that block may come. No OP Stack chain is slower than Ethereum.
+const activationSpanSeconds = 60
+
+// isBeforeMessages reports whether a timestamp alone shows that a block of a chain neither sends nor executes any.
+func isBeforeMessages(activation, time uint64) bool { return activation > 0 && time <= activation }
+
+// mayBeActivationBlock reports whether the parent must be looked at, of a block with a timestamp.
+func mayBeActivationBlock(activation, time uint64) bool {
+	return activation > 0 && time > activation && time-activation < activationSpanSeconds
+}
+
+// found returns the finding for a claim whose log a live block has.
+func (l Logs) found(c safety.Chain, b safety.Block, claim message.Claim) Finding {
+	if b.Number == 0 || !mayBeActivationBlock(c.Activation(), claim.Timestamp) {
+		return Finding{Outcome: Found, Block: b}
+	}
+	parent := message.Position{ChainID: c.ID(), BlockNumber: b.Number - 1}
+	time, known := l.timeAt(c, parent)
+	switch {
+	case !known && parent.BlockNumber > c.Height(api.Finalized):
+		return Finding{Outcome: NotSeen}
+	case !known:
+		return Finding{Outcome: NotIndexed, Fetching: l.Filler.WantFinal(parent, l.Asker)}
+	case time < c.Activation():
+		return Finding{Outcome: Absent, Block: b, Reason: api.ReasonNotActivated}
+	}
+	return Finding{Outcome: Found, Block: b}
+}
+
+// timeAt returns the timestamp of a chain's block that is final, or on its branch.
+func (l Logs) timeAt(c safety.Chain, at message.Position) (time uint64, known bool) {
+	if n := at.BlockNumber; n >= c.Height(api.Finalized) && c.At(n).Time > 0 {
+		return c.At(n).Time, true
+	}
+	return l.Index.FinalTime(at)
+}
