@@ -61,3 +61,14 @@ func TestSecondCopiesMakeRoomBeforeTheOldestWhileAVoterIsBeingReplaced(t *testin
 	store(t, x, blocks...)
 	expectOnDisk(t, x, true, slices.DeleteFunc(blocks, func(s sample) bool { return !ranksFirst(self, s) })...)
 }
+
+// The other voter has yet to say what it has. That matters only for what the archive lacks.
+func TestAnArchivedSegmentMakesRoomBeforeAnyVoterIsHeard(t *testing.T) {
+	t.Parallel()
+	x := withDeadA(t, 1)
+	x.voters = func() []Voter { return []Voter{{Name: "self", Self: true}, {Name: "other", Peer: "unheard"}} }
+	listAll(x, chainB)
+	blocks := run(chainB, 0, 3*segmentHeights, pageEntries)
+	store(t, x, blocks...)
+	expectOnDisk(t, x, false, blocks[:segmentHeights]...)
+}
