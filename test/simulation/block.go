@@ -91,6 +91,8 @@ type consumption struct {
 	log    int
 	// forged: the claim is not of that log, nor of any other. farAhead: it names a block far above that one.
 	forged, farAhead bool
+	// circled: its log has reappeared in a place that rests on this very message.
+	circled bool
 	// spared has those of the source's twins that a notice had undone by then.
 	spared []*block
 	// bound, unless nil, is the block against which Belay has been seen to match it, at boundAt.
@@ -202,6 +204,24 @@ func (b *block) emitAgain(old *block) {
 	}
 	*old.twins = append(*old.twins, b)
 	b.twins, b.logs.Hashes[0] = old.twins, old.logs.Hashes[0]
+	b.noteCircles(b, 0, map[*block]int{})
+}
+
+// noteCircles marks the messages of the block's first log on which some log rests. seen counts each block's logs so far.
+func (b *block) noteCircles(from *block, log int, seen map[*block]int) {
+	if from == nil || from.Time != b.Time || seen[from] > log {
+		return
+	}
+	seen[from] = log + 1
+	for _, u := range from.consumed[:log] {
+		u.circled = u.circled || slices.Contains(u.carriers(), b)
+		for _, carrier := range u.carriers() {
+			b.noteCircles(carrier, u.log, seen)
+		}
+	}
+	if from.parent != nil {
+		b.noteCircles(from.parent, len(from.parent.consumed), seen)
+	}
 }
 
 func (w *world) consumeFrom(b, source *block, log int) {

@@ -61,10 +61,14 @@ func (w *world) mayHaveReturned(b *block) bool {
 	if !b.undone() || slices.ContainsFunc(b.children, newOnTop) {
 		return true
 	}
+	// It must have been posted after it fell. A derived block may have been so before.
+	postedLater := false
 	for i := len(w.moments) - 1; i >= 0 && b.everPosted; i-- {
-		if w.settledBy(w.moments[i].settlement, reading{at: w.moments[i].at})[b.chain.index].holds(b) {
+		m := w.moments[i]
+		posted := w.settledBy(m.settlement, reading{at: m.at})[b.chain.index].holds(b)
+		if postedLater = postedLater || posted; postedLater && (!b.chain.derived || !posted || i == len(w.moments)-1) {
 			return true
-		} else if w.moments[i].at < b.undoneFrom {
+		} else if m.at < b.undoneFrom {
 			break
 		}
 	}

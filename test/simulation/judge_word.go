@@ -61,7 +61,7 @@ func (w *world) demandFallAtOnce(b *block, links []api.ChainBlock) {
 		return b.overtakenBy(source) && source.undoneAt < acknowledged+tick && !w.mayHaveReturned(source)
 	}
 	sched.At(healthyWithin+unsentNoticeWithin, func() {
-		kept := b.departures == 0 || b.told
+		kept := (b.departures == 0 || b.told) && b.parent.undoneUntil < b.publishedAt
 		plainlyShown := kept && b.parent.level > 0 && b.onBranchSince() == b.publishedAt &&
 			b.holds(c.settled) && c.abandonedUntil == 0 && !b.backdated && c.faultyUntil < b.publishedAt
 		reached := w.clockRanSince(c.is(reached), healthyWithin) >= acknowledged
