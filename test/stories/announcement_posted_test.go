@@ -50,6 +50,7 @@ func TestAnnouncementIsTakenWhileSettlementIsDown(t *testing.T) {
 	v.endpoints[n.S].Hold(chaintest.Everything)
 	go sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block) //nolint:errcheck // The story watches what comes of it.
 	v.fellsOnceSettlementIsBack(b1)
+	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
 	v.told("rollback A1: A0 B0")
 }
 
@@ -66,6 +67,7 @@ func TestAnnouncement_TheUnpostedPartOfAnAnnouncementWaitsWhileSettlementIsUnrea
 	replace(batch)
 	v.fellsOnceSettlementIsBack(b2)
 	v.shows("invalid", b1)
+	v.told("settlement-reorg S1:", "rollback A1: A0 B0")
 }
 
 func TestAnnouncementBelowTheFinalizedHeadSaysWhetherItsBlockIsTheFinalOne(t *testing.T) {

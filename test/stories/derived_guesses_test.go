@@ -7,6 +7,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/known"
 )
@@ -116,4 +117,23 @@ func TestDerived_ARollupNodeThatIsAlwaysAheadOfSettlementsNodeCounts(t *testing.
 	v.shows("cross-unsafe", b1)
 	v.announces(a2, a2)
 	v.fallsSoon(b1)
+}
+
+// B1's log reappears on A, and goes again unheard. B had left B1, and derivation now takes it back there.
+func TestDerived_NoBlockThatReturnsAsSafeStandsByALogThatHasGoneAgain(t *testing.T) {
+	if known.Bug(t, "revived-on-return", `WRONG: log 0 .* is valid`) {
+		return
+	}
+	n, v, _ := derived(t, 1)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	again := n.A.Move(a1.Parent.Child(hello))
+	v.told("rollback A1: A0 B0")
+	v.keeps("cross-unsafe", again, replace(b1))
+
+	refusesAll(v.endpoints[n.A])
+	replace(again)
+	time.Sleep(verdict.MaxLag)
+	n.derive(n.B.Move(b1))
+	v.neverSays(6*time.Second, "valid", b1.Message(0), api.LocalUnsafe)
 }

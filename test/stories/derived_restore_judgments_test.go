@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"time"
@@ -128,4 +129,26 @@ func TestDerived_ARestoredChainIsToldOfANewForgeryBeforeSettlementIsFinal(t *tes
 			return "B's gate has no rebuild", err == nil && gate.Rebuild != nil
 		})
 	})
+}
+
+// B's rollup node trails, so nobody knows yet how much of B the lost log held safe.
+func TestDerived_ARestoredGateDeniesNoRebuildThatItWithholds(t *testing.T) {
+	n, v, op := withOpNode(t, chainB)
+	n.ticks(n.S)
+	a1 := n.A.Add(hello)
+	v.keeps("cross-unsafe", a1)
+	op.Distort(func(s *chaintest.SyncStatus) { s.CurrentL1 = n.anchors[n.S] })
+	v.backUp()()
+	v.confirm()
+	v.resumeEveryHalt()
+	v.keeps("cross-unsafe", a1)
+
+	v.shows("invalid", n.B.Add(consume(forged(a1.Message(0)))))
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	if gate, err := v.client.Gate(ctx, n.B.ID); err == nil && gate.Rebuild == nil {
+		t.Error("WRONG: B1 is invalid, and B's gate says that it owes nothing")
+	}
+	op.Distort(nil)
+	v.owes(n.B, "B0")
 }

@@ -1,7 +1,6 @@
 package stories
 
 import (
-	"testing"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -27,8 +26,8 @@ func (v *node) fellsOnceSettlementIsBack(b *block, nodes ...*chaintest.Endpoint)
 		e.Heal()
 		e.Lag(nil)
 	}
-	inTime(v.t.(*testing.T), "settlement is back", func() (string, bool) {
-		got := v.standing(b)
-		return b.String() + " is " + got, got == "invalid"
-	})
+	back := time.Now()
+	if v.shows("invalid", b); time.Since(back) > 10*time.Second {
+		v.t.Errorf("LATE: %v is invalid %v after settlement came back", b, time.Since(back))
+	}
 }

@@ -22,7 +22,7 @@ func TestLowHead_SettlementHangsAsALowHeadEnds(t *testing.T) {
 		"at the last moment": {hangs: 9200 * time.Millisecond, distance: 250 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if c.distance > 0 && known.Bug(t, "C-settlement-hangs", `LATE: B\d+ is invalid: after 1`) {
+			if c.distance > 0 && known.Bug(t, "C-settlement-hangs", `LATE: B\d+ is invalid: after 1[1-3]`) {
 				return
 			}
 			p := newPaced(t, 1).run()
@@ -30,14 +30,13 @@ func TestLowHead_SettlementHangsAsALowHeadEnds(t *testing.T) {
 			delay(p.validators[0].endpoints[p.A], chaintest.Everything, c.distance)
 			cause := p.rewinds(a)
 			p.validators[0].endpoints[p.S].HoldFrom(cause.Add(c.hangs), chaintest.Everything)
-			if c.distance > 0 { // The notice comes as soon as settlement is back.
-				defer time.AfterFunc(time.Until(cause.Add(11*time.Second)), p.validators[0].endpoints[p.S].Heal).Stop()
-			}
 			if c.rival {
 				time.Sleep(7500 * time.Millisecond)
 				p.rebuilds(a)
 			}
-			if c.distance > 0 {
+			if c.distance > 0 { // The notice comes as soon as settlement is back.
+				p.validators[0].outlasts(time.Until(cause.Add(11*time.Second)), b)
+				p.validators[0].endpoints[p.S].Heal()
 				p.validators[0].fellsInTime(b, cause)
 			} else {
 				p.validators[0].fellsOnceSettlementIsBack(b)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/known"
 )
 
@@ -24,4 +25,18 @@ func TestRollback_ARewindByWayOfASiblingSparesItsTarget(t *testing.T) {
 	n.A.Add()
 	v.outlasts(3*time.Second, b1)
 	v.told("rollback A2: A1 C0")
+}
+
+// B1 is posted, and consumes from A1. A rewinds, and its replicas keep A1. B at once replaces B1, and C consumes that.
+func TestRollback_APostedBlockProvesNothingOnceItsSourcesSequencerHasLeft(t *testing.T) {
+	n, v, nodes := replicated(t)
+	a1, b1 := n.pair()
+	n.S.Add(post(b1))
+	v.keeps("cross-unsafe", b1)
+	rewind(nodes, a1, a1.Parent)
+	v.hears(n.A)
+	rebuilt := n.B.Move(b1.Parent.ChildAt(b1.Time, hello))
+	c1 := n.C.Add(consume(rebuilt.Message(0)))
+	v.neverSays(5*time.Second, "invalid", rebuilt.Message(0), api.LocalUnsafe)
+	v.shows("cross-unsafe", c1)
 }

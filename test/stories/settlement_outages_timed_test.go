@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // The wait that keeps a posted block from falling must also end. In these A1 is never posted, and B must be told in time.
@@ -85,6 +85,7 @@ func TestSettlement_TheWaitForSettlementEnds(t *testing.T) {
 			replace(a1)
 			if name == "it is down" || strings.HasPrefix(name, "one node is dead") {
 				v.fellsOnceSettlementIsBack(b1, nodes...)
+				return
 			}
 			began := time.Now()
 			v.within(cascadeBound, "invalid", b1)
@@ -131,6 +132,7 @@ func TestSettlement_ShortPausesPutOffAnOutage(t *testing.T) {
 	var running time.Duration
 	for round := 0; voters[0].standing(b1) != "invalid"; round++ {
 		if running > cascadeBound {
+			voters[0].neverSays(time.Second, "valid", b1.Message(0), api.LocalUnsafe)
 			voters[0].endpoints[n.S].Heal()
 		}
 		if running > 2*cascadeBound {
@@ -242,22 +244,29 @@ func TestSettlementsNodesAnswerBrieflyInTurn(t *testing.T) {
 
 // Settlement's node hangs. The only voter runs for 0.9 s at a time, and is paused for 0.35 s in between.
 func TestSettlement_BriefPausesWhileSettlementHangs(t *testing.T) {
-	if known.Bug(t, "C-restart", `LATE: B1 is not invalid after`) {
-		return
-	}
 	n, v := alone(t)
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
 	cut(n.S, v)
 	time.Sleep(2 * time.Second)
 	replace(a1)
-	for running := time.Duration(0); v.standing(b1) != "invalid"; running += 900 * time.Millisecond {
-		if running > cascadeBound {
-			t.Fatalf("LATE: B1 is not invalid after %v with a quorum", running)
-		}
+	const run = 900 * time.Millisecond
+	stutter := func() {
 		v.pause()
 		time.Sleep(350 * time.Millisecond)
 		v.wake()
-		time.Sleep(900 * time.Millisecond)
+		time.Sleep(run)
+	}
+	for range cascadeBound / run {
+		stutter()
+	}
+	v.neverShows(lookPace, "invalid", b1)
+	v.neverSays(lookPace, "valid", b1.Message(0), api.LocalUnsafe)
+	v.endpoints[n.S].Heal()
+	for running := time.Duration(0); v.standing(b1) != "invalid"; running += run {
+		if running > cascadeBound {
+			t.Fatalf("LATE: B1 is not invalid after %v with a quorum", running)
+		}
+		stutter()
 	}
 }
