@@ -31,3 +31,7 @@ func (c *chain) tracedBy(settlementNumber uint64) uint64 {
 func (c *chain) hasUntraced() bool {
 	return c.derived && c.tracedBy(math.MaxUint64) < min(Chain{c}.Safe(), c.live())
 }
+
+// retiredByRules2 reports whether a chain was retired before [Rules3]. Its traced credits go on counting, as its nodes
+// are never asked again.
+func (c *chain) retiredByRules2() bool { return Chain{c}.Retired() && c.Abandoned.RetiredFrom == 0 }

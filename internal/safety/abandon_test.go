@@ -78,3 +78,27 @@ func TestADerivedChainIsOnlyVoidedAndRetiredOnceTheThirdRulesAreActive(t *testin
 		t.Error("the waiter has fallen, and its source may be safe")
 	}
 }
+
+func TestADerivedChainThatWasRetiredBeforeAnUpgradeIsStillFinalized(t *testing.T) {
+	at := func(number uint64, name byte) api.Block { return api.Block{Number: number, Hash: common.Hash{name}} }
+	s0, s1, a0, a1 := at(0, 1), at(1, 2), at(0, 3), at(1, 4)
+	opened, err := new(safety.State).Apply(&safety.Restarted{Leap: 1 << 20, Rules: safety.Rules2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	state := mustApply(t, opened,
+		&safety.Network{
+			Settlement: safety.ChainSpec{ID: idOf(9), Anchor: s0},
+			Chains:     []safety.ChainSpec{{ID: idOf(0), Anchor: a0, Derived: true}},
+		},
+		&safety.Head{Base: a0, Headers: []safety.Header{{Hash: a1.Hash, Time: 1}}},
+		&safety.Digest{Block: a1, Parent: a0.Hash, Time: 1},
+		&safety.Settlement{Base: s0, Blocks: []safety.SettlementBlock{{Hash: s1.Hash}}},
+		&safety.Safe{Block: a1, In: s1, Traced: true},
+		&safety.Abandon{Force: true, Retire: true},
+		&safety.Activate{Rules: safety.Rules3},
+		&safety.Settlement{Base: s1, Finalized: s1})
+	if got := state.Chain(0).Height(api.Finalized); got != a1.Number {
+		t.Errorf("it is finalized up to %d", got)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/test/known"
 )
 
 const settlementPace = 12 * time.Second
@@ -72,5 +73,42 @@ func TestARelaySaysWhenSettlementsHeadCame(t *testing.T) {
 	relayed := (*Nodes)(nil).WithRelayed(s.settlement.Relay(agreed, s.now), s.now, s.now, agreed)
 	if !suspicion.Read(Settlement{Nodes: relayed, Agreed: agreed}, s.now) {
 		t.Error("a validator that has only a relay waits for the next block")
+	}
+}
+
+// Both of the validator's clocks stand still for a block time. Settlement posts A3 meanwhile, behind a frozen node.
+func TestAClockThatStoodStillShowsNothingUnposted(t *testing.T) {
+	if known.Bug(t, "stopped-clock", `the gate gives`) {
+		return
+	}
+	s := newPacedScene(t)
+	s.head = s.child(s.blocks[2], s.now.Add(settlementPace))
+	s.givesNothing(3*MaxLag, "though the rival is newer than settlement's next block")
+}
+
+func TestASettlementNodeThatIsBackBehindShowsNothingUnposted(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	unread := s.child(s.settlementHead, s.now)
+	s.settlementHead = unread
+	s.look()
+	s.head, s.settlementHead = s.rival(3), unread.parent
+	s.givesNothing(time.Minute, "while the block that it showed may have the batch")
+	s.settlementHead = unread
+	s.record(unread)
+	s.gives(2 * tick)
+}
+
+func TestANodeThatContradictsFinalityDoesNotReachSettlement(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	rival := s.child(s.settlementHead, s.now)
+	s.post()
+	head, _, revision := s.state.SettlementHeads()
+	s.apply(&safety.Settlement{Revision: revision, Base: head, Finalized: head})
+	if s.look(); !reaches(s.settlement, s.now) {
+		t.Fatal("a healthy node does not")
+	}
+	s.settlementHead = s.child(rival, s.now)
+	if s.look(); reaches(s.settlement, s.now) {
+		t.Error("it does, so no peer is asked to relay")
 	}
 }
