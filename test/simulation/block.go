@@ -43,9 +43,8 @@ type block struct {
 	declared []*block
 	// nextNotice, unless zero, is the first notice that its sequencer said it had not seen.
 	nextNotice uint64
-	// batches are those of a settlement block. readBy has those to which a node has served them, and recorded is set once a status has shown the block.
+	// batches are those of a settlement block. recorded is set once a status has shown the block.
 	batches  [][]*block
-	readBy   []batchReader
 	recorded bool
 	// recordedAsOf is the latest notice that this status had.
 	recordedAsOf uint64
@@ -70,8 +69,6 @@ type block struct {
 	endsBatch bool
 	// shownTo has the validators to which the sequencer's node has shown it. witnesses leaves out those that stopped before any had reported it.
 	shownTo, witnesses []*machine
-	// These, unless zero, are when a validator first and last proposed a record that rolls it back.
-	fallProposedAt, fallLastProposedAt time.Duration
 	// disownedSince and disownedAt are when its chain first and last gave what counts as proof that it had dropped it, true or not.
 	disownedSince, disownedAt time.Duration
 	// dipEndedAt is when its chain last went on from a low head that had dropped it.
@@ -87,11 +84,6 @@ type block struct {
 	posting
 }
 
-// seenBy reports whether Belay has recorded a settlement block, or had read its batches by some time.
-func (b *block) seenBy(at time.Duration) bool {
-	return b.recorded || (len(b.readBy) > 0 && b.readBy[0].readAt <= at)
-}
-
 // consumption is one message that a block consumes.
 type consumption struct {
 	// source is the block that the sequencer drew on, and log the index of the log there.
@@ -99,6 +91,8 @@ type consumption struct {
 	log    int
 	// forged: the claim is not of that log, nor of any other. farAhead: it names a block far above that one.
 	forged, farAhead bool
+	// circled: its log has reappeared in a place that rests on this very message.
+	circled bool
 	// spared has those of the source's twins that a notice had undone by then.
 	spared []*block
 	// bound, unless nil, is the block against which Belay has been seen to match it, at boundAt.
@@ -210,6 +204,24 @@ func (b *block) emitAgain(old *block) {
 	}
 	*old.twins = append(*old.twins, b)
 	b.twins, b.logs.Hashes[0] = old.twins, old.logs.Hashes[0]
+	b.noteCircles(b, 0, map[*block]int{})
+}
+
+// noteCircles marks the messages of the block's first log on which some log rests. seen counts each block's logs so far.
+func (b *block) noteCircles(from *block, log int, seen map[*block]int) {
+	if from == nil || from.Time != b.Time || seen[from] > log {
+		return
+	}
+	seen[from] = log + 1
+	for _, u := range from.consumed[:log] {
+		u.circled = u.circled || slices.Contains(u.carriers(), b)
+		for _, carrier := range u.carriers() {
+			b.noteCircles(carrier, u.log, seen)
+		}
+	}
+	if from.parent != nil {
+		b.noteCircles(from.parent, len(from.parent.consumed), seen)
+	}
 }
 
 func (w *world) consumeFrom(b, source *block, log int) {

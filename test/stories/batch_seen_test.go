@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/test/chaintest"
 )
@@ -41,7 +42,7 @@ func TestBatch_AVoterPassesOnWhichBatchesItsPeersHaveRead(t *testing.T) {
 	for _, v := range voters {
 		refusesAll(v.endpoints[n.A])
 	}
-	voters[0].wouldNotAbandon(n.A, "a validator has read a batch of chain 1")
+	voters[0].wouldNotAbandon(n.A, "a validator has read a batch")
 }
 
 // One voter has read A1's batch, and has told the others. Settlement has died, and A leaves A1. That voter is then paused.
@@ -83,7 +84,7 @@ func TestBatchOfItsRivalsDoesNotCountAsABlocksOwn(t *testing.T) {
 	v.readsInVain(post(rival, head))
 	refusesAll(v.endpoints[n.S])
 	n.A.Move(head)
-	v.fellsAtAll(b1)
+	v.fellsOnceSettlementIsBack(b1)
 }
 
 // passesOnASighting reports whether a validator with links says that a peer has read a batch.
@@ -143,6 +144,7 @@ func TestBatchThatADeadVoterHadReadDoesNotCountForABlockThatWasBuiltSince(t *tes
 	refusesAll(voters[0].endpoints[n.S])
 	refusesAll(voters[1].endpoints[n.S])
 	replace(c1)
+	announcesUnsent(t, v.sequencerOf(n.C), c1, c1, api.OutcomeRolledBack) // That needs no word from settlement.
 	v.shows("invalid", a1)
 	rebuilt := n.A.Move(a1.Parent.Child(hello))
 	b1 := n.B.Add(consume(rebuilt.Message(0)))
@@ -151,6 +153,9 @@ func TestBatchThatADeadVoterHadReadDoesNotCountForABlockThatWasBuiltSince(t *tes
 		return got == "cross-unsafe" || got == "not vouched for"
 	})
 	replace(rebuilt)
+	v.waitsForSettlement(b1)
+	voters[0].endpoints[n.S].Heal() // They still trail, so the batch stays unagreed.
+	voters[1].endpoints[n.S].Heal()
 	v.fellsAtAll(b1)
 }
 
