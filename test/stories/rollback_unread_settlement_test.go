@@ -193,7 +193,7 @@ func TestRollback_APostedBlockOutlastsASettlementNodeThatIsBehind(t *testing.T) 
 		if <-next; how == "restarts on its old head" {
 			refusesAll(e)
 		}
-		batch := addNow(n.S, post(a1), post(b1))
+		addNow(n.S, post(a1), post(b1))
 		replace(a1)
 		v.outlasts(2*time.Second, b1)
 		e.Heal()
