@@ -24,6 +24,7 @@ const (
 	waitBound              = 8 * time.Second
 	rejoinBound            = 15 * time.Second
 	recoveryBound          = 20 * time.Second
+	readingBound           = 4 * time.Second // settlement's block time, and 2 s
 	floodBound             = 2 * time.Second
 )
 
@@ -194,6 +195,17 @@ func (e *evidence) deadline(start record.Time, concerned []record.ChainID) recor
 	return end
 }
 
+// afterReading puts off the deadline of a notice that must know what is posted, if settlement was then unread. That is
+// the known issue settlement-overdue. The notice comes within 2 s of settlement's first block after the outage.
+func (e *evidence) afterReading(end record.Time) record.Time {
+	for _, s := range e.stops {
+		if s.chain == record.Settlement && s.begin < end {
+			end = max(end, s.end+readingBound)
+		}
+	}
+	return end
+}
+
 // lateConsumerWaits gives when a block's clock starts, if all its fallen sources had had their notices. Otherwise it is zero.
 //
 // "A consumer that is published after the notice is retry until its source builds a new block or is abandoned."
@@ -227,9 +239,9 @@ func (e *evidence) lateConsumerWaits(b *truth.Block) record.Time {
 
 // concerned lists the chains that must be reached to know that blocks have fallen: theirs, and those of every step back to a cause.
 //
-// Settlement is one "for forgeries and late consumers", and wherever a batch decides. So it is for a block that its chain
-// has left, as only settlement can show that to be unposted.
-func (e *evidence) concerned(v *truth.View, fallen ...*truth.Block) (chains []record.ChainID) {
+// Settlement is one "for forgeries and late consumers", and wherever a batch decides.
+// It also reports whether a chain has left any of those blocks, as only settlement can show that to be unposted.
+func (e *evidence) concerned(v *truth.View, fallen ...*truth.Block) (chains []record.ChainID, left bool) {
 	seen := map[*truth.Block]bool{}
 	for len(fallen) > 0 {
 		b := fallen[0]
@@ -240,8 +252,9 @@ func (e *evidence) concerned(v *truth.View, fallen ...*truth.Block) (chains []re
 		if b.Chain == record.Settlement {
 			continue
 		}
+		left = left || !v.Published[b.Chain].Covers(b)
 		late := slices.ContainsFunc(b.Sources, func(s *truth.Block) bool { return e.fallen(s, b.Published, b.Published+healthyLag) })
-		if left := !v.Published[b.Chain].Covers(b); left || b.Forged || late && !b.Circular || v.Contradicts(b) || b.Posted <= v.At && b.Doomed > v.At {
+		if b.Forged || late && !b.Circular || v.Contradicts(b) || b.Posted <= v.At && b.Doomed > v.At {
 			chains = append(chains, record.Settlement)
 		}
 		for _, log := range b.Logs {
@@ -251,7 +264,7 @@ func (e *evidence) concerned(v *truth.View, fallen ...*truth.Block) (chains []re
 		}
 		fallen = append(append(fallen, b.Below()), b.Sources...)
 	}
-	return chains
+	return chains, left
 }
 
 // The two allowances below are the audit's own, for the rules that forbid a retry. Those forbid

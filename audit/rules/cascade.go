@@ -41,7 +41,12 @@ func debts(e *evidence) (all []debt) {
 }
 
 func (e *evidence) debt(b *truth.Block, since *truth.View) debt {
-	return debt{b, since.At, e.toldOf(b, since.At), e.deadline(max(since.At, e.lateConsumerWaits(b)), e.concerned(since, b))}
+	chains, left := e.concerned(since, b)
+	due := e.deadline(max(since.At, e.lateConsumerWaits(b)), chains)
+	if left {
+		due = e.afterReading(due)
+	}
+	return debt{b, since.At, e.toldOf(b, since.At), due}
 }
 
 func (e *evidence) toldOf(b *truth.Block, since record.Time) record.Time {

@@ -45,7 +45,7 @@ func oneMoment(e *evidence, n *notice) finding {
 		if !e.trueIn(v, n) {
 			continue
 		}
-		chains := e.concerned(v, replaced...)
+		chains, _ := e.concerned(v, replaced...)
 		lag := n.Received - e.earliest(record.Call{Sent: n.Received, Received: n.Received}, chains...)
 		return demand(e.deadline(min(e.until(i), n.Received)+lag, chains) >= n.Received, "notice %d was last true at %.3f s", n.Number, e.until(i).Seconds())
 	}

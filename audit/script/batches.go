@@ -79,7 +79,7 @@ var signsOfLife = []scene{
 		s.calm()
 		s.world.Rest(b, false)
 	}},
-	{"nobody can hear settlement, and a rollback and a cycle must not wait for it", (*stage).cascadeUnsettled},
+	{"nobody can hear settlement, and a rollback waits for it, but not a cycle", (*stage).cascadeUnsettled},
 }
 
 // settleForgery has a chain post two rivals, one of them forged. It posts nothing else until Belay has dealt with them,
@@ -123,11 +123,12 @@ func (s *stage) cascadeUnsettled() {
 		s.silence(record.Settlement, s.cluster.All)
 		f := s.unheard(record.Settlement)
 		s.wait(4)
-		s.world.RollBack(world.Source, 3, world.Different)
-		s.poll(func() bool { return s.world.Now().Quiet() })
 		s.world.Ring(true, b, c)
 		s.poll(func() bool { return s.world.Now().Quiet() })
+		s.world.RollBack(world.Source, 3, world.Different)
+		s.wait(40) // Its notice waits for settlement.
 		s.note(f)
 		s.cluster.Heal()
+		s.poll(func() bool { return s.world.Now().Quiet() })
 	})
 }

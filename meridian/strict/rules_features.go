@@ -378,30 +378,26 @@ func (j *judge) judgeReplacement(f findings, d *deed) {
 	}
 }
 
-// judgeReleases begins anew at each start of the agent, which first lets through the heights that it may have released.
+// judgeReleases leaves out only the first hold after each start of the agent, in which it "lets through the heights that
+// the batcher may have had". A block counts when the batcher is first shown it.
 func (j *judge) judgeReleases(f findings) {
-	var floor *block // the agent has held back a child of this block, and not for a rebuild
-	var since moment
+	const hold = 3 * second
+	shown, started := map[*block]bool{}, never
 	for _, d := range j.done(released) {
 		restarted := func(e *history.Event) bool {
-			return e.Do == "kill" && e.Node == agentOfB && since < e.Start && e.Start < d.Received
+			return e.Do == "kill" && e.Node == agentOfB && started < e.Start && e.Start < d.Received
 		}
 		b := j.find(d.Block)
 		if b == nil {
 			continue
 		}
-		if !b.covers(floor) || slices.ContainsFunc(j.events, restarted) {
-			floor = nil
+		if started == never || slices.ContainsFunc(j.events, restarted) {
+			started = d.Received
 		}
-		if floor != nil && b != floor && f.broke(ruleHeld, d.Received-b.born >= 3*second) {
+		if !shown[b] && b.born > started+hold && f.broke(ruleHeld, d.Received-b.born >= hold) {
 			f.say(ruleHeld, d.Sent, "the batcher was shown %v after %s", b, seconds(d.Received-b.born))
 		}
-		heldBack := func(x *block) bool { return x.parent() == b && x.onBranch.holds(d.Sent, d.Received) }
-		above := j.at[place{b.Chain, b.Number + 1}]
-		rebuilt := slices.ContainsFunc(above, func(x *block) bool { return x.named })
-		if floor == nil && !rebuilt && slices.ContainsFunc(above, heldBack) {
-			floor, since = b, d.Sent
-		}
+		shown[b] = true
 	}
 }
 

@@ -61,6 +61,8 @@ func (w *world) demandFallAtOnce(b *block, links []api.ChainBlock) {
 		return b.overtakenBy(source) && source.undoneAt < acknowledged+tick && !w.mayHaveReturned(source)
 	}
 	sched.At(healthyWithin+unsentNoticeWithin, func() {
+		// Rolled-back blocks "return only once agree nodes show a new block on top", which Belay must first prove.
+		// The cascade's 10 s still time that new block.
 		kept := (b.departures == 0 || b.told) && b.parent.undoneUntil < b.publishedAt
 		plainlyShown := kept && b.parent.level > 0 && b.onBranchSince() == b.publishedAt &&
 			b.holds(c.settled) && c.abandonedUntil == 0 && !b.backdated && c.faultyUntil < b.publishedAt

@@ -71,11 +71,10 @@ func (t *trial) recentEnough(n *notice, c *chain, at moment) bool {
 // does. The promises give 10 s there too, but the judge must choose before it knows the rest of the truth.
 const evidenceAge = 2 * history.Second
 
-// mayBeUnposted reports whether a notice of that moment may take b for unposted: "While Belay
-// cannot reach settlement, a block whose batch it has not seen counts as unposted."
+// mayBeUnposted reports whether a notice of that moment may take b for unposted, as its batch came after the evidence.
+// No outage of nodes makes older evidence count.
 func (t *trial) mayBeUnposted(b *block, at moment) bool {
-	canLearn := func(e *epoch) bool { return e.reaches(t.settler) && (!b.chain.Derived || e.reaches(b.chain)) }
-	return t.maybe.lasting(window{b.settledSince(at), at}, canLearn) < evidenceAge
+	return t.maybe.lasting(window{b.settledSince(at), at}, (*epoch).hasQuorum) < evidenceAge
 }
 
 // creditFinal returns by when a block is finalized that became cross-safe at some moment, if it rests on a derived

@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"slices"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/meridian/internal/history"
 )
@@ -19,6 +21,9 @@ func (c *chain) slow() bool { return c.BlockTime > 7*history.Second }
 // lateBy returns the open bug that explains why a fall was not yet reported at that moment, or "".
 func (t *trial) lateBy(f *fall, at moment) string {
 	c := f.root()
+	if t.awaitsReading(c, at) {
+		return bugOverdue
+	}
 	if c.rivalBlock == nil || c.cause != api.CauseSettlementConflict || !t.settler.slow() {
 		return ""
 	}
@@ -30,4 +35,32 @@ func (t *trial) lateBy(f *fall, at moment) string {
 		return ""
 	}
 	return bugSlowSettlement
+}
+
+// bugOverdue is a rewind's notice that waits until settlement is read.
+const bugOverdue = "settlement-overdue"
+
+// awaitsReading reports whether settlement may have hidden a batch of a rewind's blocks until just before that moment.
+// It may until its first block after an outage or a reorganization. Blocks that are announced as unsent have no batch.
+func (t *trial) awaitsReading(c *cascade, at moment) bool {
+	unsent := func(a *announcement) bool { return a.Unsent && a.names(c.falls[0].block) && a.Reply.Outcome != "" }
+	if !c.isRewind() || slices.ContainsFunc(c.chain.announced, unsent) {
+		return false
+	}
+	var unread moment
+	for i, step := range t.maybe[:t.maybe.upTo(at)] {
+		if step.value.reaches(t.settler) {
+			continue
+		}
+		if unread = at; i+1 < len(t.maybe) {
+			unread = min(at, t.maybe[i+1].at)
+		}
+	}
+	moves := t.settler.moves[:t.settler.moves.upTo(at)]
+	for i := 1; i < len(moves); i++ {
+		if !moves[i-1].value.under(moves[i].value) {
+			unread = max(unread, moves[i].at)
+		}
+	}
+	return unread > t.run.Start && at-catchUp <= t.settler.nextBlockSeen(unread)
 }

@@ -15,6 +15,12 @@ var bugCases = []struct {
 	{"a conflict is told soon after slow settlement's next block", bugSlowSettlement, func(s *story, near bool) {
 		s.lateConflict(12, either(near, 13.9, 14.1))
 	}},
+	{"a rewind is told soon after settlement's first block after an outage", bugOverdue, func(s *story, near bool) {
+		s.lateRewind(settlementNode, either(near, 14.9, 15.1))
+	}},
+	{"the outage must be settlement's", bugOverdue, func(s *story, near bool) {
+		s.lateRewind(either(near, settlementNode, "chain-2"), 14)
+	}},
 	{"settlement must be slow", bugSlowSettlement, func(s *story, near bool) {
 		s.lateConflict(either[moment](near, 12, 7), 13)
 	}},
@@ -28,6 +34,17 @@ var bugCases = []struct {
 		s.at(12).post()
 		s.at(13).cascade(api.CauseInvalidMessage, b)
 	}},
+}
+
+// lateRewind has a chain roll back as a node is cut off for 12 s. Settlement's next block comes at 13 s.
+func (s *story) lateRewind(cutOff string, noticeAt float64) {
+	a := s.grow(chainA)
+	b := s.grow(chainB, a.log(0))
+	s.show(api.CrossUnsafe, b)
+	s.cutOff(12, cutOff)
+	s.rollBack(a)
+	s.at(13).post()
+	s.at(noticeAt).cascade(api.CauseRollback, a, b)
 }
 
 // lateConflict has a batch displace a block, settlement's next block come at 12 s, and the notice at some time.

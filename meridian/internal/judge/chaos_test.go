@@ -44,10 +44,10 @@ var chaosPairs = []pair{
 			s.cascade(api.CauseInvalidMessage, wrong)
 		}
 	}},
-	{"a forced abandon takes a final block whose batch nobody could see, which returns at once", []rule{ruleOnlyFallen, ruleNoFalseNotice}, func(s *story, bad bool) {
+	{"a forced abandon takes a final block only if its batch has just come, which returns at once", []rule{ruleOnlyFallen, ruleNoFalseNotice}, func(s *story, bad bool) {
 		a := s.grow(chainA)
-		s.cutOff(5, either(bad, "chain-2", settlementNode))
-		s.post(a)
+		s.cutOff(either(bad, 5.0, 3), settlementNode)
+		s.at(either(bad, 1, 3.5)).post(a)
 		s.finalize()
 		s.out.Write(&history.Abandon{Sent: s.at(4).tick(), Force: true})
 		s.abandonNotice(a)

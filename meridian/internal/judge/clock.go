@@ -128,7 +128,7 @@ func (f *fall) root() *cascade {
 func (t *trial) restIsReached(f *fall) func(*epoch) bool {
 	var needed []*chain
 	c := f.root()
-	if c.cause == api.CauseSettlementConflict || c.cause == api.CauseAbandoned && !c.forced || c.isRewind() {
+	if c.cause == api.CauseSettlementConflict || c.cause == api.CauseAbandoned && !c.forced {
 		needed = append(needed, t.settler)
 	}
 	for on := f; on != nil; on = on.because {

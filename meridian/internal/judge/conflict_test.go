@@ -185,10 +185,11 @@ var conflictPairs = []pair{
 		s.at(0.5).rollBack(a)
 		s.cascade(api.CauseRollback, a)
 	}},
-	{"it is one only if Belay could not see the batch", falseNotice, func(s *story, bad bool) {
+	{"nor is it one if Belay could not see the batch", falseNotice, func(s *story, bad bool) {
 		a := s.grow(chainA)
-		s.cutOff(5, either(bad, "chain-2", settlementNode))
-		s.post(a)
+		if s.cutOff(5, settlementNode); bad {
+			s.post(a)
+		}
 		s.at(3).rollBack(a)
 		s.cascade(api.CauseRollback, a)
 	}},

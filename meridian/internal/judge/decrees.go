@@ -27,6 +27,8 @@ func (t *trial) whyNotAbandon(n *notice, c *chain) string {
 		return !a.Force && a.Chain == c.index && a.Sent <= n.issued+t.run.ClockError
 	})
 	switch {
+	case c.Derived:
+		return "a derived chain cannot be abandoned"
 	case t.forcedBy(c, n.issued) != nil:
 	case !asked && t.run.AbandonAfter == 0:
 		return "nobody had asked for it"

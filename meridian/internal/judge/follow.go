@@ -102,8 +102,7 @@ func (r *replay) leftUnposted(b *block) bool {
 	}
 	posted := min(b.settledSince(r.now), r.now)
 	leftFirst := !b.under(b.chain.headAt(posted + r.run.ClockError))
-	blind := !r.maybe.always(window{posted, r.now}, func(e *epoch) bool { return e.reaches(r.settler) })
-	return (leftFirst || blind) && r.mayBeUnposted(b, r.now)
+	return leftFirst && r.mayBeUnposted(b, r.now)
 }
 
 // stayedBelow applies the one exception by which a node that is behind shows a rollback: it had shown b,

@@ -245,11 +245,13 @@ var cascadePairs = []pair{
 		s.at(12).tick()
 		s.status()
 	}},
-	{"the clock stops without settlement, and not without another chain", []rule{ruleChainTold}, func(s *story, bad bool) {
+	{"the clock stops without settlement only for a consumer that was not yet matched", []rule{ruleChainTold}, func(s *story, bad bool) {
 		a := s.grow(chainA)
 		b := s.grow(chainB, a.log(0))
-		s.show(api.CrossUnsafe, b)
-		s.cutOff(5, either(bad, "chain-2", settlementNode))
+		if bad {
+			s.show(api.CrossUnsafe, b)
+		}
+		s.cutOff(5, settlementNode)
 		s.rollBack(a)
 		s.cascade(api.CauseRollback, a)
 		s.at(14.9).cascade(api.CauseRollback, b)

@@ -56,6 +56,11 @@ func Chaos(seed uint64, rounds int) *Workload {
 		}
 		d.words(rounds)
 	}
+	for i, e := range w.Events {
+		if w.abandonsDerived(e) { // Its operator must void instead.
+			w.Events[i] = Event{At: e.At, Do: Void, Chain: e.Chain, Depth: 1}
+		}
+	}
 	slices.SortStableFunc(w.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 	return w
 }

@@ -36,6 +36,7 @@ func (c *checker) eventRules(e *Event) []eventRule {
 		{"chain", func(f string) {
 			c.chain(f, e.Chain)
 			c.require(e.Do != FalseWord || !c.w.IsDerived(e.Chain), f, "a derived chain's node does not leave its batches")
+			c.require(!c.w.abandonsDerived(*e), f, "a derived chain cannot be abandoned: void its blocks")
 		}},
 		{"chains", func(f string) { c.ring(f, e.Chains) }},
 		{"depth", func(f string) {
