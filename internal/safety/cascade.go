@@ -88,6 +88,7 @@ func (t *step) cascade(firsts map[int]uint64, root *fate) {
 	}
 	for i, height := range survivors {
 		if c := &t.chains[i]; height < c.live() {
+			t.dropManyEdges(c, c.edged.within(height, c.live()))
 			c.fallTo(height)
 			// A block that joined the branch in this very step was never reported live.
 			if from, already := t.replacedFrom[i]; (!already || height < from) && t.announced.chains[i].isLive(c.at(height+1).Block) {

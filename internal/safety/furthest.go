@@ -50,14 +50,6 @@ func (c *chain) indexEdges(b *block) {
 	c.edged = c.edged.with(b.Number, leaf)
 }
 
-// EdgesUpTo counts the edges of the live blocks above the cross-unsafe head, and up to a number.
-func (v Chain) EdgesUpTo(number uint64) int {
-	if u := v.c.edged.within(0, number); u != nil {
-		return u.edges
-	}
-	return 0
-}
-
 func (u *trie) furthestEdges() furthest {
 	if u == nil {
 		return nil

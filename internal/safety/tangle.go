@@ -22,10 +22,7 @@ func (s *State) dropEdgesUpTo(c *chain, height uint64) {
 	edged := c.edged
 	c.edged = edged.within(height, c.live())
 	if height > c.Heads[api.CrossUnsafe]+tangleBlocks && s.rules >= Rules2 {
-		hasMany := func(u *trie) bool { return s.rules >= Rules3 && u.mostEdges > fewEdges }
-		for n, found := edged.find(0, height, hasMany); found; n, found = edged.find(n, height, hasMany) {
-			c.update(n, func(b *block) { b.Edges = nil })
-		}
+		s.dropManyEdges(c, edged.within(0, height))
 		return
 	}
 	for n := c.Heads[api.CrossUnsafe] + 1; n <= height; n++ {

@@ -6,19 +6,22 @@ import (
 )
 
 // A chain chooses how many of its blocks wait, and what they consume. So what they make a validator hold has two
-// bounds: maxHeldClaims for the messages in a digester's memory, and maxChainEdges for the edges in the agreed state.
+// bounds: maxHeldClaims for the messages in a digester's memory, and [safety.State.HasRoomForEdges] for the agreed state.
+// A message with no room for its edge waits. It still gives its link, so that its block falls with its source.
 
-// maxChainEdges is how many edges a chain's blocks may have before others get none. A message that would need an edge
-// then gives its link, so that it falls with its source. But it waits until there is room, or its source is cross-unsafe.
-const maxChainEdges = 1 << 20
+// noteFresh counts the messages of a block that awaits its first look. They hold up further readings. But most
+// will match at once, so no other block lets go for their sake: it would only be read again.
+func (q *queue) noteFresh(t *task, claims int) {
+	q.freshClaims += claims - t.freshClaims
+	t.freshClaims = claims
+}
 
-// hasRoomForEdges reports whether a block may get edges. Those of later blocks never hold up the lowest that is
-// undecided, or its ring could not rise, and make room.
-func hasRoomForEdges(c safety.Chain, number uint64) bool {
-	if number <= c.Matched()+1 {
-		return c.EdgesUpTo(number-1) < maxChainEdges
+// keep is [queue.enter] for a block that has had a look. Messages that have matched may take half of the room.
+func (q *queue) keep(t *task, next phase, m *matching) {
+	if q.heldClaims-t.heldClaims+m.held() > maxHeldClaims/2 {
+		m.forgetMatched()
 	}
-	return c.EdgesUpTo(c.Height(api.LocalUnsafe)) < maxChainEdges
+	q.enter(t, next, m.held())
 }
 
 // held counts the messages of which the matching keeps anything in memory.
@@ -41,4 +44,25 @@ func (m *matching) forgetMatched() {
 // missesMatched reports whether the messages that were forgotten are needed now.
 func (m *matching) missesMatched(state *safety.State) bool {
 	return len(m.consumed) < m.messages && len(state.FallenDeclared(m.chain, m.header.Block())) > 0
+}
+
+// awaitsOnlyRoom reports whether every unmatched message has been found, and some still have no room for their edges.
+// To compare them again would only keep the chain's later blocks from their turns.
+func (m *matching) awaitsOnlyRoom(state *safety.State) bool {
+	if m.roomForEdges || m.lackingRoom < len(m.unmatched) {
+		return false
+	}
+	for i, s := range m.eachSource {
+		if s.unedged > state.Chain(i).Height(api.CrossUnsafe) {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *matching) waitForAll(state *safety.State) {
+	for _, consumed := range m.unmatched {
+		i, _ := state.IndexOf(consumed.ChainID)
+		m.source(i).waitFor(consumed)
+	}
 }
