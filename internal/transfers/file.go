@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -57,6 +58,9 @@ type file struct {
 	path  string
 	db    *bolt.DB
 	bytes atomic.Int64
+	// broken is closed by noteBroken, once the file has proved damaged.
+	broken     chan struct{}
+	noteBroken func()
 }
 
 func prepareFolder(dir string) error {
@@ -71,11 +75,17 @@ func prepareFolder(dir string) error {
 }
 
 func openFile(path string, fullBytes int64) (*file, error) {
-	f := &file{path: path}
+	f := &file{path: path, broken: make(chan struct{})}
+	f.noteBroken = sync.OnceFunc(func() { close(f.broken) })
 	err := guard(func() (err error) {
 		f.db, err = bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second, NoStatistics: true})
 		return err
 	})
+	if err == nil {
+		if err = f.use(func() error { return f.db.View(f.checkTree) }); err != nil {
+			_ = f.close()
+		}
+	}
 	_, ofSystem := errors.AsType[syscall.Errno](err)
 	switch {
 	case ofSystem || errors.Is(err, bolterrors.ErrTimeout):
@@ -98,6 +108,36 @@ func guard(use func() error) (err error) {
 	return use()
 }
 
+// use calls bbolt, and waits only until the file proves damaged. A panic may leave a lock of bbolt's held for ever.
+func (f *file) use(call func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- guard(call) }()
+	select {
+	case err := <-done:
+		if errors.Is(err, errDamaged) {
+			f.noteBroken()
+		}
+		return err
+	case <-f.broken:
+		return errDamaged
+	}
+}
+
+// untilEnded returns a visitor that no longer calls visit once end has returned.
+func untilEnded(visit visitor) (_ visitor, end func()) {
+	var mu sync.Mutex
+	end = func() {
+		mu.Lock()
+		defer mu.Unlock()
+		visit = func(_, _ []byte) error { return errEnough }
+	}
+	return func(key, value []byte) error {
+		mu.Lock()
+		defer mu.Unlock()
+		return visit(key, value)
+	}, end
+}
+
 func (f *file) measure() error {
 	info, err := os.Stat(f.path)
 	if errors.Is(err, os.ErrNotExist) {
@@ -110,6 +150,8 @@ func (f *file) measure() error {
 
 // scan lends visit each entry whose key has a prefix, in order.
 func (f *file) scan(prefix []byte, visit visitor) error {
+	visit, end := untilEnded(visit)
+	defer end()
 	scan := func(tx *bolt.Tx) (err error) {
 		bucket := tx.Bucket(entriesBucket)
 		if bucket == nil {
@@ -124,7 +166,7 @@ func (f *file) scan(prefix []byte, visit visitor) error {
 		}
 		return err
 	}
-	return guard(func() error { return f.db.View(scan) })
+	return f.use(func() error { return f.db.View(scan) })
 }
 
 func (f *file) write(entries map[string][]byte) error {
@@ -140,7 +182,7 @@ func (f *file) write(entries map[string][]byte) error {
 		}
 		return nil
 	}
-	return errors.Join(guard(func() error { return f.db.Update(write) }), f.measure())
+	return errors.Join(f.use(func() error { return f.db.Update(write) }), f.measure())
 }
 
 func putIn(bucket *bolt.Bucket, key, value []byte) error {
@@ -158,9 +200,11 @@ func putIn(bucket *bolt.Bucket, key, value []byte) error {
 	return own.Put(longValueKey, value)
 }
 
+func (f *file) close() error { return f.use(f.db.Close) }
+
 // remove reports no error. A file that stays is found again at the next start.
 func (f *file) remove() {
-	_ = f.db.Close()
+	_ = f.close()
 	_ = os.Remove(f.path)
 }
 

@@ -6,6 +6,7 @@
 // others copy from that one, and turn to the nodes only for a block that no peer has.
 //
 //	file.go, series.go, store.go   what is on disk, and its bound
+//	tree.go                        damage that bbolt would not survive
 //	consumed.go, contents.go       what is kept of one block
 //	wants.go, chain.go             what the record lacks, and whom to ask for it; passive
 //	coverage.go                    from when to where it lacks nothing; passive
@@ -218,6 +219,9 @@ func (r *Record) step(ctx context.Context) {
 }
 
 func (r *Record) followNotices(state *safety.State, chains []*chain) {
+	if r.store.undone.damaged.Swap(false) { // What is lost is collected again, as after a start.
+		r.lastNotice = 0
+	}
 	notices, _ := state.Notices(max(r.lastNotice, state.OldestNotice()-1))
 	r.lastNotice = state.LatestNotice()
 	for _, notice := range notices {

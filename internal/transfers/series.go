@@ -25,8 +25,9 @@ type series struct {
 	// pattern gives a file's path from its number.
 	pattern     string
 	budgetBytes int64
-	// losses counts the files that have been deleted.
+	// losses counts the files that have been deleted. damaged is set when one is for its damage.
 	losses   atomic.Uint64
+	damaged  atomic.Bool
 	lastFile int
 
 	mu sync.Mutex
@@ -154,7 +155,7 @@ func (s *series) scanFiles(files []*file, prefix string, visit visitor) {
 		case errors.Is(err, errEnough):
 			return
 		case errors.Is(err, errDamaged):
-			s.drop(f)
+			s.dropDamaged(f)
 		}
 	}
 }
@@ -173,7 +174,7 @@ func (s *series) flush() error {
 	}
 	if err := f.write(entries); err != nil {
 		if errors.Is(err, errDamaged) {
-			s.drop(f)
+			s.dropDamaged(f)
 		}
 		return err
 	}
@@ -221,11 +222,16 @@ func (s *series) drop(f *file) {
 	f.remove()
 }
 
+func (s *series) dropDamaged(f *file) {
+	s.drop(f)
+	s.damaged.Store(true)
+}
+
 func (s *series) close() (err error) {
 	s.losses.Add(1) // A search that goes on finds nothing, and must know that.
 	defer s.losses.Add(1)
 	for _, f := range s.list() {
-		err = errors.Join(err, f.db.Close())
+		err = errors.Join(err, f.close())
 	}
 	return err
 }

@@ -1,0 +1,87 @@
+package transfers
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	bolt "go.etcd.io/bbolt"
+
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// deepFile returns a series with one file, whose tree has three levels, and the page of that tree's root before and after the last write.
+func deepFile(t *testing.T) (s *series, oldRoot, root uint64) {
+	s = newSeries(t.TempDir(), "test", 1<<30)
+	for _, count := range []int{2000, 1} {
+		for k := range count {
+			s.put(map[string][]byte{fmt.Sprintf("%0100d", k): fmt.Appendf(nil, "%0100d", count)})
+		}
+		if err := s.flush(); err != nil {
+			t.Fatal(err)
+		}
+		_ = s.list()[0].db.View(func(tx *bolt.Tx) error {
+			oldRoot, root = root, uint64(tx.Bucket(entriesBucket).Root())
+			return nil
+		})
+	}
+	return s, oldRoot, root
+}
+
+func TestAFileWhoseBranchesMayLoopIsDeletedAsItIsOpened(t *testing.T) {
+	for _, names := range []string{"its child", "itself", "its old copy"} {
+		s, oldRoot, root := deepFile(t)
+		path := s.list()[0].path
+		data, err := os.ReadFile(path)
+		if child, changed := map[string]uint64{"itself": root, "its old copy": oldRoot}[names]; changed {
+			binary.NativeEndian.PutUint64(data[int(root)*os.Getpagesize()+24:], child)
+		}
+		if err := errors.Join(err, s.close(), os.WriteFile(path, data, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		sound := names == "its child"
+		if err := s.open([]string{path}); errors.Is(err, errDamaged) == sound || s.has(fmt.Sprintf("%0100d", 0)) != sound {
+			t.Errorf("if the root names %s, opening gives %v", names, err)
+		}
+		_ = s.close()
+	}
+}
+
+// bbolt panics while it holds a lock, for which all its other users then wait.
+func TestAFileThatIsEmptiedInUseHangsNobody(t *testing.T) {
+	s, _, _ := deepFile(t)
+	if err := os.Truncate(s.list()[0].path, 0); err != nil {
+		t.Fatal(err)
+	}
+	var users sync.WaitGroup
+	for range 8 {
+		users.Go(func() { s.has("any") })
+	}
+	s.put(map[string][]byte{"new": {1}})
+	_ = s.flush() // It fails if it is the first to meet the damage.
+	users.Wait()
+	if err := s.flush(); err != nil || !s.has("new") || s.close() != nil {
+		t.Errorf("the series does not go on: %v", err)
+	}
+}
+
+func TestAnUndoneBlockIsWantedAgainOnceItsFileProvesDamaged(t *testing.T) {
+	r, state, header := idleRecord(t, 1)
+	state, err := state.Apply(&safety.Rewind{First: header.Block(), Last: header.Block()})
+	must(t, err)
+	r.Agreed = func() (*safety.State, uint64) { return state, 2 }
+	ch := r.chainsOf(state)[0]
+	r.keep(state, ch.name(header.Block()), newContents(header, []common.Hash{{1}}, nil))
+	must(t, r.store.undone.flush())
+	if r.step(t.Context()); ch.wants[header.Block()] != nil {
+		t.Fatal("it is wanted, though it is filed")
+	}
+	r.store.undone.scan(fateKey, func(_, _ []byte) error { return errDamaged })
+	if r.step(t.Context()); ch.wants[header.Block()] == nil {
+		t.Error("nobody is asked for it")
+	}
+}
