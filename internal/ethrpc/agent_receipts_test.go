@@ -148,15 +148,16 @@ func TestDraftsThatNeverEndAreBoundedAndHoldUpNoBlock(t *testing.T) {
 	w := newWithAgent(t, hang)
 	w.agent.Paths.HandleFunc(agentlink.DraftsPath+"/", func(reply http.ResponseWriter, r *http.Request) { hang(w, reply, r) })
 	w.agent.Paths.HandleFunc(agentlink.DraftsPath, func(reply http.ResponseWriter, r *http.Request) {
-		for id := range uint64(3 * maxDrafts) {
+		for id := range uint64(3*maxDrafts + 1) {
 			binary.Write(reply, binary.BigEndian, agentlink.Draft{ID: id + 1, Timestamp: w.header.Time, Parent: w.header.Parent})
 		}
 		http.NewResponseController(reply).Flush()
 		hang(w, reply, r)
 	})
 	var heard atomic.Int32
-	go w.ReadAhead(t.Context(), w.Agent(), func(uint64, uint64) bool { return heard.Add(1) > 0 })
-	eventually(t, func() bool { return heard.Load() == 3*maxDrafts })
+	go w.ReadAhead(t.Context(), w.Agent(), func(uint64, uint64) bool { return heard.Add(1) <= 3*maxDrafts })
+	// A draft is heard before it is added or refused. So one more follows, which is not wanted.
+	eventually(t, func() bool { return heard.Load() > 3*maxDrafts })
 	w.wantLogs(t)
 	left := 0
 	for w.drafts.take(func(*draft) bool { return true }) != nil {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/meridian-network/belay/internal/base/jsondepth"
 )
 
 // refusal is a node's own error: JSON-RPC's, or an HTTP status.
@@ -83,7 +85,7 @@ func (c *conn) refusalIn(reply *http.Response, body []byte) *refusal {
 	}
 	text := strings.Join(strings.Fields(string(body)), " ")
 	isPage := strings.HasPrefix(text, "<")
-	if json.Unmarshal(body, &said, frugal) == nil && said.Error != nil {
+	if jsondepth.Check(body) == nil && json.Unmarshal(body, &said, frugal) == nil && said.Error != nil {
 		r = said.Error
 	} else if text != "" && !isPage {
 		r.Message += ": " + strconv.Quote(text)
