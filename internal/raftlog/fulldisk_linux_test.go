@@ -2,6 +2,9 @@ package raftlog
 
 import (
 	"context"
+	"os"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -35,4 +38,33 @@ func TestFullDiskEndsNoVoterAndLosesNothing(t *testing.T) {
 	swapDisk(t, all[2].Dir, "")
 	launch(all...)
 	l.audit(all...)
+}
+
+// The log's descriptor is made to name this process's memory at address 0, where each write fails with EIO.
+func TestAnIOErrorEndsNoVoterAndLosesNothing(t *testing.T) {
+	only := startCluster(t, 1)[0]
+	only.append("a")
+	failing, err := os.OpenFile("/proc/self/mem", os.O_WRONLY, 0)
+	must(t, err)
+	defer failing.Close()
+	must(t, unix.Dup3(int(failing.Fd()), descriptorOf(t, filepath.Join(only.cfg.Dir, "log")), unix.O_CLOEXEC))
+	only.append("b")
+	stop(only)
+	start(only)
+	wantRecords("a b", only)
+}
+
+func descriptorOf(t *testing.T, path string) int {
+	file, err := os.Stat(path)
+	must(t, err)
+	all, _ := filepath.Glob("/proc/self/fd/*")
+	for _, link := range all {
+		if open, err := os.Stat(link); err == nil && os.SameFile(open, file) {
+			descriptor, err := strconv.Atoi(filepath.Base(link))
+			must(t, err)
+			return descriptor
+		}
+	}
+	t.Fatalf("%s is not open", path)
+	return 0
 }

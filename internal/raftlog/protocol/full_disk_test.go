@@ -59,3 +59,20 @@ func TestVotersWithNoQuorumSayWhatEndsTheWait(t *testing.T) {
 		}
 	}
 }
+
+func TestCleanRestartBesideAFullDiskIsServedAgain(t *testing.T) {
+	t.Parallel()
+	for _, restarted := range []int{1, 2} { // One of them leads.
+		w, v := serving(t, 3, 0)
+		v[0].diskFull = true
+		w.result(v[restarted].append("before"))
+		w.run(time.Second)
+		v[restarted].stop()
+		w.run(time.Second)
+		start(v[restarted])
+		w.run(2 * time.Second)
+		w.result(v[3-restarted].append("a halt"))
+		v[0].diskFull = false
+		w.wantAll(v...)
+	}
+}

@@ -2,7 +2,8 @@
 //
 //	state     whose folder it is, and a protocol.State
 //	log       a voter's checkpoint, and the entries after it
-//	draft-*   files that are being written, to be renamed to one of those
+//	reserve   room for the next state, should the disk be full
+//	draft-*   files that are being written, to be renamed to the state or the log
 //
 // The log is one file, so that a copy taken at any moment is a valid log, only older.
 // It is used only for a bootstrap or a recovery, and is never appended to after a restart.
@@ -176,7 +177,7 @@ func (f *Folder) Load() (*protocol.Log, error) {
 // Write returns once w is durable. After an error the log must be replaced before it takes more entries.
 func (f *Folder) Write(w *protocol.Write) error {
 	if w.State != nil {
-		if err := f.writeState(*w.State); err != nil {
+		if err := f.withReserve(func() error { return f.writeState(*w.State) }); err != nil {
 			return err
 		}
 		crashpoint.Reach("state-written")
