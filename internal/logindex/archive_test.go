@@ -464,3 +464,21 @@ func TestOneKeyCannotTakeAnothersReadsOfTheArchive(t *testing.T) {
 	n.look(blocks[3].claim(0), Keyed(common.Hash{2}))
 	eventually.Holds(t, "the page arrives", func() bool { return n.index.Match(blocks[3].Hash, blocks[3].claim(0)) == Matches })
 }
+
+func TestAMissingObjectIsWrittenThoughTheStoreDeniesAccessToIt(t *testing.T) {
+	t.Parallel()
+	blocks := past()
+	store := archived(t, Options{}, blocks)
+	missing := store.Objects()[1]
+	if err := os.Remove(missing); err != nil {
+		t.Fatal(err)
+	}
+	isBack := func() bool { return slices.Contains(store.Objects(), missing) }
+	denying := through(t, store, func(r *http.Request) {
+		if r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, strings.TrimPrefix(missing, store.Folder())) && !isBack() {
+			r.Header.Del("Authorization")
+		}
+	})
+	startArchiving(t, denying, Options{}, &fakeChain{blocks: blocks}, blocks[len(blocks)-1], always(0))
+	eventually.Holds(t, "it is written again", isBack)
+}

@@ -58,8 +58,7 @@ func (f *Filler) beginAgainIfDue() {
 	f.index.yielded.Store(false)
 	f.index.horizon.Store(0)
 	for _, c := range f.chains.Range {
-		c.(*chainFiller).hole.Store(nil)
-		c.(*chainFiller).backfill.again()
+		c.(*chainFiller).walkAgain()
 	}
 }
 

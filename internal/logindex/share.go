@@ -1,9 +1,34 @@
 package logindex
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/meridian-network/belay/message"
+)
 
 // A node that has its chain's finalized head may have pruned older receipts. So the peers may have the only copies of a
 // living chain's logs too, and a validator that starts is not ready until the backfill has taken its share of those.
+
+// LacksShare reports whether this disk has yet to take its share of a served chain from the peers.
+// It has writes that failed tried again.
+func (f *Filler) LacksShare(chain message.ChainID) bool {
+	c := f.chain(chain)
+	switch {
+	case c == nil || f.index.isUnserved(chain):
+		return false
+	case f.index.shortage.squeezed.Load() || !f.hasPeersShare(c):
+		return true
+	case c.unsaved.Swap(false):
+		c.walkAgain()
+		return true
+	}
+	return false
+}
+
+func (c *chainFiller) walkAgain() {
+	c.hole.Store(nil)
+	c.backfill.again()
+}
 
 // hasPeersShare reports whether the backfill has nothing more to get from the peers.
 // No chain may count as served before [Filler.SetFinal] has been called for it.

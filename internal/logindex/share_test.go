@@ -2,6 +2,7 @@ package logindex
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -71,4 +72,60 @@ func TestAnArchivedSegmentMakesRoomBeforeAnyVoterIsHeard(t *testing.T) {
 	blocks := run(chainB, 0, 3*segmentHeights, pageEntries)
 	store(t, x, blocks...)
 	expectOnDisk(t, x, false, blocks[:segmentHeights]...)
+}
+
+// The node has pruned the receipts, and only the voter that is down has them.
+func TestANewDiskWaitsForAVoterThatIsDown(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, 20, 1), t.TempDir()
+	finalizeIn(t, dir, blocks...)
+	holder, other := startNode(t, dir, Options{}, new(fakeChain)), startNode(t, t.TempDir(), Options{}, new(fakeChain))
+	holder.setFinal(blocks[19])
+	voters := []Voter{{Name: "self", Self: true}, {Name: "other", Peer: other.addr}, {Name: "holder", Peer: holder.addr}}
+	var back atomic.Int32
+	n := startNodeWith(t, t.TempDir(), Options{Voters: func() []Voter { return slices.Clone(voters) }}, new(fakeChain), func(f *Filler) {
+		f.peers = func() []string { return []string{other.addr, holder.addr}[:1+back.Load()] }
+	})
+	n.setFinal(blocks[19])
+	eventually.Holds(t, "the live voter denies the block", func() bool { return n.chain(chainA).hole.Load() != nil })
+	if !n.LacksShare(chainA) {
+		t.Error("it takes that for the word of all")
+	}
+	back.Store(1)
+	eventually.Holds(t, "it has its share", func() bool { return !n.LacksShare(chainA) })
+	expectOnDisk(t, n.index, true, blocks...)
+}
+
+func TestTheFillingOfAnExpiredChainEndsThoughNobodyHasABlock(t *testing.T) {
+	t.Parallel()
+	n, last := startNode(t, t.TempDir(), Options{ExpiryWindow: time.Minute}, new(fakeChain)), newSample(chainA, 300, 0, 1)
+	n.index.expiry.setFinal(chainB, last.Time+3600)
+	n.setFinal(last)
+	n.Retire(chainA)
+	eventually.Holds(t, "it is done", func() bool { return n.Progress()[0].Done })
+}
+
+func TestAnIndexThatFillsItsFileSystemLeavesTheArchiverRoom(t *testing.T) {
+	t.Parallel()
+	x := withDeadA(t, 100)
+	x.disk.capacityBytes = 2 * fullSegmentBytes
+	listAll(x, chainB)
+	for _, b := range run(chainB, 0, 3*segmentHeights, pageEntries) {
+		store(t, x, b)
+		if spare, reserve := x.disk.space(); spare < reserve {
+			t.Fatalf("block %d leaves %d bytes", b.Number, spare)
+		}
+	}
+}
+
+// Three voters had more of the chain together than one's budget. This disk is old, and has all but the last segment.
+func TestADeadChainsLastSegmentIsTakenAfterTheOthers(t *testing.T) {
+	t.Parallel()
+	x := manual(t, t.TempDir(), Options{
+		BudgetBytes: 2*fullSegmentBytes - pageBytes, Unserved: chainAIsDead, Voters: func() []Voter { return among(3, 0) },
+	})
+	x.finalHeads.Store(chainA, uint64(2*segmentHeights+5))
+	blocks := run(chainA, 0, 2*segmentHeights+10, pageEntries)
+	store(t, x, blocks...)
+	expectOnDisk(t, x, true, blocks...)
 }

@@ -32,7 +32,7 @@ func slackOf(reserveBytes int64) int64 { return reserveBytes / 16 }
 // followSpace brings the shortage up to date.
 func (x *Index) followSpace() {
 	s, total := &x.shortage, x.disk.catalog.totalBytes.Load()
-	spare, reserve := x.disk.space()
+	spare, reserve := x.space()
 	switch {
 	case spare < 0 && s.began.IsZero():
 		s.began, s.heldBytes = time.Now(), total
@@ -52,19 +52,19 @@ func (s *shortage) hasLasted() bool { return time.Since(s.began) > squeezePatien
 
 // awaitsRoom reports whether other files may be the cause of a shortage, and may soon be gone.
 func (x *Index) awaitsRoom() bool {
-	spare, reserve := x.disk.space()
+	spare, reserve := x.space()
 	mayBeBeginning := spare < 0 && spare > -2*slackOf(reserve)
 	return !x.shortage.hasLasted() && (x.shortage.squeezed.Load() || mayBeBeginning)
 }
 
 // fitsInReserve reports whether sizeBytes more leave half of the reserve free.
 func (x *Index) fitsInReserve(sizeBytes int64) bool {
-	spare, reserve := x.disk.space()
+	spare, reserve := x.space()
 	return sizeBytes <= spare+reserve/2
 }
 
 // noteTrimmed says that a full file system has cost a segment. The room that this has made is no reason to fetch it again.
 func (x *Index) noteTrimmed(sizeBytes int64) {
-	_, reserve := x.disk.space()
+	_, reserve := x.space()
 	x.shortage.refillAboveBytes = max(x.shortage.refillAboveBytes, 2*(reserve+sizeBytes))
 }

@@ -24,8 +24,8 @@ func (f *Filler) writeSegment(c *chainFiller, id segmentID, overwrite bool) erro
 	a := f.index.archive
 	if !overwrite && f.index.vouchedFor(id) {
 		a.tables.Remove(a.digest(id))
-		if _, err := a.table(f.ctx, id); !unusable(err) {
-			return err
+		if _, err := a.table(f.ctx, id); err == nil { // Some stores deny access to an object that they lack.
+			return nil
 		}
 	}
 	old := a.digest(id)

@@ -2,6 +2,7 @@ package logindex
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/sleep"
@@ -60,7 +61,9 @@ func (f *Filler) fillBack(c *chainFiller) {
 // step moves a gap on from where it is, and reports whether it could.
 func (w *walk) step(g *gap, at gap) bool {
 	b, passed := w.pass(at)
-	if !passed {
+	if !passed && at.time > 0 && w.index.expiry.passed(w.chain.id, at.time) { // Nobody need have kept it.
+		b = Block{Number: at.next.Number, Time: at.time}
+	} else if !passed {
 		return false
 	}
 	if hole := w.chain.hole.Load(); hole != nil && *hole == at.nextID(w.chain.id) {
@@ -142,7 +145,10 @@ func (w *walk) passBlock(id blockID, at gap, pace *pace) (b Block, held bool) {
 		return b, false
 	}
 	if _, r := w.index.disk.find(id); r == nil { // Memory may outlast a segment that was dropped, or a write that was refused.
-		_ = w.index.save(w.ctx, id) // If there is still no room, the walk is made again once there is.
+		// If there is still no room, the walk is made again once there is.
+		if errors.Is(w.index.save(w.ctx, id), errWriteFailed) {
+			w.chain.unsaved.Store(true)
+		}
 	}
 	w.index.link(id)
 	return b, true

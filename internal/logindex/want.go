@@ -21,6 +21,8 @@ const (
 	// For one account: the pages being fetched, and those together with the ones waiting.
 	// With a store that takes 30 ms, a block's 5,000 old messages take ten round trips.
 	parallelPages, maxPageRequests = 512, 8192
+	// unfetchedKept bounds [chainFiller.unfetched].
+	unfetchedKept = 4096
 	// arrivalPace is how often pages close [Index.Changed]. Thousands may come in a second.
 	arrivalPace = 4 * time.Millisecond
 )
@@ -100,6 +102,10 @@ func (f *Filler) laneFor(id blockID, asker Asker) (_ *lane[blockID], account com
 		return c.lanes[asker.class], asker.account
 	} else if id.wantsFinal() {
 		return nil, account
+	}
+	// The lane of new blocks has no ration. A client may ask for ever about one that the nodes have lost.
+	if !asker.Digests() && c.unfetched.Contains(id) {
+		return c.lanes[asker.class], asker.account
 	}
 	return c.newLane, account
 }

@@ -172,3 +172,16 @@ func TestAWaitForANodeThatHangsEndsAtItsDeadlineAndLaterOnesDoNotBegin(t *testin
 	eventually.Holds(t, "the wait ends", over.Load)
 	eventually.Holds(t, "the fetch is no longer joined", func() bool { return !ask().Joined() })
 }
+
+func TestThePublicIsRationedOnceANewBlockHasProvedLost(t *testing.T) {
+	t.Parallel()
+	n, lost := startNode(t, t.TempDir(), Options{}, new(fakeChain)), newSample(chainA, 5, 0, 1)
+	eventually.Holds(t, "the public's lane has it", func() bool {
+		n.Want(lost.Chain, lost.Number, lost.Hash)
+		l, _ := n.laneFor(lost.id(), Public)
+		return l == n.chain(chainA).lanes[public]
+	})
+	if l, _ := n.laneFor(lost.id(), Digest); l != n.chain(chainA).newLane {
+		t.Error("a block that consumes from it is rationed too")
+	}
+}

@@ -21,6 +21,8 @@ const (
 	stoppedAfter = 3 * time.Second
 	// copiesWait is how long a removal waits for another voter to copy a dead chain's logs.
 	copiesWait = 3 * time.Second
+	// sharesWait is how long it waits for all that stay to hold their shares.
+	sharesWait = 10 * time.Second
 	// skipTimeout is the time within which voters rejoin.
 	skipTimeout = 15 * time.Second
 )
@@ -44,6 +46,9 @@ func (o *Operator) addVoter(ctx context.Context, request api.VoterRequest) error
 			return err
 		}
 		if err := o.CheckCopied(ctx, member); err != nil {
+			return err
+		}
+		if err := o.awaitShares(ctx, request.Replaces); err != nil {
 			return err
 		}
 	}
@@ -78,6 +83,9 @@ func (o *Operator) removeMember(ctx context.Context, name string) error {
 		if err := o.awaitOtherCopies(ctx, member); err != nil {
 			return err
 		}
+		if err := o.awaitShares(ctx, name); err != nil {
+			return err
+		}
 		return o.changeMembers(ctx, func(ctx context.Context) error { return o.Log.RemoveVoter(ctx, name) })
 	case member.Alive:
 		return rpc.Refused("%s is a running reader; stop it first, or shut it out with `belay members revoke`", name)
@@ -103,6 +111,27 @@ func (o *Operator) awaitOtherCopies(ctx context.Context, leaving api.Member) (er
 		}
 	}
 	return err
+}
+
+// awaitShares refuses to let a running voter leave until each running one that stays holds its share of the logs.
+// The nodes may have pruned those, and the last change may have left the one that leaves with the only copy.
+func (o *Operator) awaitShares(ctx context.Context, leaving string) error {
+	if member, _ := o.member(leaving); !member.Voter || !member.Alive {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	for began := time.Now(); ; time.Sleep(retryPause) {
+		var err error
+		for _, m := range o.Node().Members {
+			if err == nil && m.Voter && m.Alive && m.Name != leaving {
+				err = o.CheckShare(ctx, m)
+			}
+		}
+		if err == nil || time.Since(began) > sharesWait {
+			return err
+		}
+	}
 }
 
 // RevokeIfStopped shuts out a former voter, unless it is heard to go on as a reader.

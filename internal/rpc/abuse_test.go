@@ -179,3 +179,15 @@ func TestDeeplyNestedRequestsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+// Notices and exposures add these counts up.
+func TestADeclarationOfMoreMessagesThanABlockCanHaveIsRefused(t *testing.T) {
+	door := open(t, rpctest.NewServer(new(rpctest.Backend)))
+	block := `{"number":"0x9","hash":"0x` + strings.Repeat("9", 64) + `"}`
+	for count, want := range map[string]string{"0xffffffff": `"result":null`, "0xffffffffffffffff": "messages at most"} {
+		declare := callOf("belay_declareLinks", `"901",{"block":`+block+`,"links":[],"messages":"`+count+`"}`)
+		if reply := overHTTP(t, door.URL, keyed(rpctest.SequencerKey), declare); !strings.Contains(reply, want) {
+			t.Errorf("%s messages get %s", count, reply)
+		}
+	}
+}
