@@ -6,10 +6,11 @@
 
 **Cause.** The decoder recurses, so each connection's goroutine kept a stack of 4 MB, which no budget counted.
 
-**Cure.** `internal/base/jsondepth` refuses more than 32 levels, by a loop. It guards requests over HTTP and WebSockets, and nodes' replies.
+**Cure.** `internal/base/jsondepth` refuses more than 32 levels, by a loop. It guards requests over HTTP and WebSockets, and nodes' replies and errors.
+The check stream is binary, has no nesting, and charges each frame before it decodes it. A declaration's `messages` is now under 2³², so that no sum wraps.
 
-**Tests.** `TestDeeplyNestedRequestsAreRefused`, `FuzzRefusesJustWhatTakesADecoderTooDeep`. Nodes' replies have none of their own.
+**Tests.** `TestDeeplyNestedRequestsAreRefused`, `FuzzRefusesJustWhatTakesADecoderTooDeep`. Also `TestTheBodyOfAnHTTPErrorIsNotDecodedIfItIsDeeplyNested` and `TestADeclarationOfMoreMessagesThanABlockCanHaveIsRefused`.
 
 **Cost.** One more pass over each node's reply, and over each request that is not a plain check. It was not measured.
 
-**Not covered.** The agent's local listeners, and the body of a node's HTTP error.
+**Not covered.** The agent's local listeners.

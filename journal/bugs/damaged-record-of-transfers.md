@@ -1,0 +1,13 @@
+# A damaged record of transfers ended or hung its validator
+
+**Found by** a model that was testing replication and storage.
+
+| How it showed | Cause | Cure | Test |
+|---|---|---|---|
+| One flipped bit ended the validator at each start, with a stack overflow. | A branch page named itself, and bbolt recursed for ever. | `internal/transfers/tree.go` reads the branch pages as a file is opened. One that is named twice, or is free, condemns the file. | `TestAFileWhoseBranchesMayLoopIsDeletedAsItIsOpened` |
+| A file that was emptied in use hung the record, and the shutdown. | bbolt panicked while it held a lock. | Each use of bbolt has its own goroutine, for which nobody waits once the file has proved damaged. | `TestAFileThatIsEmptiedInUseHangsNobody` |
+| A damaged file of undone blocks was deleted, and not filled again. | Only a start went through the old notices. | So does the loss of such a file. | `TestAnUndoneBlockIsWantedAgainOnceItsFileProvesDamaged` |
+
+**Cost.** A goroutine for each lookup, and a reading of the branch pages at a start. Neither was measured. A file whose lock is stuck keeps its disk space until the next restart.
+
+**Not covered.** A branch page that comes to loop while the validator runs ends it once. The next start deletes the file.
