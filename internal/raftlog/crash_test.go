@@ -4,7 +4,9 @@ package raftlog
 
 import (
 	"context"
+	"io/fs"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/meridian-network/belay/internal/base/crashpoint"
@@ -26,7 +28,7 @@ func TestCrashWhileSavingACheckpoint(t *testing.T) {
 			l.append(voter, "b")
 			late.start()
 			l.audit(all...)
-			if files, _ := os.ReadDir(voter.Dir); len(files) != 2 {
+			if files, _ := fs.Glob(os.DirFS(voter.Dir), "*"); !slices.Equal(files, []string{"log", "reserve", "state"}) {
 				t.Errorf("the voter keeps %v", files)
 			}
 		})
