@@ -213,6 +213,10 @@ func (q *inquiry) explain(i int, b api.Block) (api.BlockReport, error) {
 	if c.Behind() && report.Standing == api.Unknown || c.Stale() && report.Standing == api.Live && report.Level < api.Finalized {
 		return api.BlockReport{}, quorum.ErrCatchingUp
 	}
+	// A block that is judged again shows no lower level than it had, unless that is to say what it waits for.
+	if report.Standing == api.Live && !c.Behind() && c.IsJudgedAgain(b.Number) && !c.At(b.Number).Digested {
+		return api.BlockReport{}, quorum.ErrCatchingUp
+	}
 	// An announcement keeps out every block on top of its first, up to some height. Those that the chain has built since have not been rolled back.
 	goneWithNoNotice := report.Standing == api.RolledBack && report.Cause == api.CauseRollback && c.UndoneBy(b) == 0
 	if goneWithNoNotice && !q.HasLeft(i, b) {

@@ -60,3 +60,8 @@ func (t *step) takeDigestsBack() (took bool) {
 	}
 	return took
 }
+
+// IsJudgedAgain reports whether a block was cross-unsafe, and has lost its digest to a restore. No notice tells of that.
+func (v Chain) IsJudgedAgain(number uint64) bool {
+	return number > v.c.Heads[api.CrossUnsafe] && number <= v.c.Sound
+}
