@@ -12,7 +12,6 @@ import (
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/meridian-network/belay/api"
@@ -45,8 +44,8 @@ type LostChains struct {
 // chainsNote is the file of added chains.
 type chainsNote struct {
 	// Network is the hash of the network's key. The note of a cluster that was founded here before counts for nothing.
-	Network common.Hash         `json:"network"`
-	Chains  []api.AnchoredChain `json:"chains"`
+	Network common.Hash  `json:"network"`
+	Chains  []knownChain `json:"chains"`
 }
 
 func readChainsNote(cfg *config.Config) (note chainsNote, _ error) {
@@ -85,13 +84,13 @@ func (l *LostChains) Note() {
 	noted, err := recallChains(l.Config, state.Network())
 	note := chainsNote{Network: crypto.Keccak256Hash(state.Network().Key[:]), Chains: lackedBy(state, noted.Chains)}
 	for _, spec := range state.Network().Chains {
-		if old, found := api.FindAnchored(noted.Chains, spec.ID); found && state.Confirmation() != nil && !sameAnchor(old, anchored(spec)) {
+		if old, found := findKnown(noted.Chains, spec.ID); found && state.Confirmation() != nil && !old.allows(spec) {
 			note.Chains = append(note.Chains, old)
 		} else if len(spec.Endpoints) > 0 { // A founding chain has none, and is in every backup.
 			note.Chains = append(note.Chains, anchored(spec))
 		}
 	}
-	if err == nil && !slices.EqualFunc(noted.Chains, note.Chains, sameAnchor) {
+	if err == nil && !slices.EqualFunc(noted.Chains, note.Chains, sameNote) {
 		err = notes.Of(l.Config).Chains().Replace(note)
 	}
 	if err != nil {
@@ -99,16 +98,8 @@ func (l *LostChains) Note() {
 	}
 }
 
-func anchored(spec safety.ChainSpec) api.AnchoredChain {
-	return api.AnchoredChain{ChainID: spec.ID, Anchor: spec.Anchor, AnchorTimestamp: hexutil.Uint64(spec.AnchorTime), Voided: spec.Voided}
-}
-
-func sameAnchor(a, b api.AnchoredChain) bool {
-	return a.ChainID == b.ChainID && a.Anchor == b.Anchor && a.AnchorTimestamp == b.AnchorTimestamp
-}
-
-func lackedBy(state *safety.State, chains []api.AnchoredChain) []api.AnchoredChain {
-	return slices.DeleteFunc(slices.Clone(chains), func(c api.AnchoredChain) bool {
+func lackedBy(state *safety.State, chains []knownChain) []knownChain {
+	return slices.DeleteFunc(slices.Clone(chains), func(c knownChain) bool {
 		_, known := state.IndexOf(c.ChainID)
 		return known
 	})
@@ -121,7 +112,7 @@ const ChainsPath = "/chains"
 type Recollection struct {
 	Name       string
 	Note       chainsNote
-	Configured []api.AnchoredChain
+	Configured []knownChain
 	// Trouble says why the note cannot be read.
 	Trouble string
 }
@@ -186,7 +177,7 @@ func silentMember(answers []Recollection, members []raftlog.Member) (name string
 
 // lostChains lists the chains that a restored cluster lacks, and that some validator's note or configuration has, while the operator can still add them in time.
 // Any note outranks any configuration, as only the notes are never written by an operator.
-func lostChains(state *safety.State, from ...Recollection) ([]api.AnchoredChain, error) {
+func lostChains(state *safety.State, from ...Recollection) ([]knownChain, error) {
 	if state.Confirmation() == nil {
 		return nil, nil
 	}
@@ -195,15 +186,15 @@ func lostChains(state *safety.State, from ...Recollection) ([]api.AnchoredChain,
 			return nil, errors.New(r.Trouble)
 		}
 	}
-	noted, err := anchorsIn(from, "its .memory.chains file", func(r Recollection) []api.AnchoredChain {
+	noted, err := anchorsIn(from, "its .memory.chains file", func(r Recollection) []knownChain {
 		return lackedBy(state, r.Note.of(state.Network()).Chains)
 	})
 	if err != nil {
 		return nil, err
 	}
-	configured, err := anchorsIn(from, "its configuration, and restart it", func(r Recollection) []api.AnchoredChain {
-		return slices.DeleteFunc(lackedBy(state, r.Configured), func(c api.AnchoredChain) bool {
-			_, outranked := api.FindAnchored(noted, c.ChainID)
+	configured, err := anchorsIn(from, "its configuration, and restart it", func(r Recollection) []knownChain {
+		return slices.DeleteFunc(lackedBy(state, r.Configured), func(c knownChain) bool {
+			_, outranked := findKnown(noted, c.ChainID)
 			return outranked
 		})
 	})
@@ -212,15 +203,17 @@ func lostChains(state *safety.State, from ...Recollection) ([]api.AnchoredChain,
 
 // anchorsIn merges one list of each validator's. It fails if they give a chain two anchors, as when it was given up and
 // added anew while one of them was down. Nothing says which is the later: the new one may be higher or lower.
-func anchorsIn(from []Recollection, where string, list func(Recollection) []api.AnchoredChain) (all []api.AnchoredChain, _ error) {
+func anchorsIn(from []Recollection, where string, list func(Recollection) []knownChain) (all []knownChain, _ error) {
 	names := map[message.ChainID]string{}
 	for _, r := range from {
 		for _, chain := range list(r) {
-			if first, listed := api.FindAnchored(all, chain.ChainID); !listed {
+			if first, listed := findKnown(all, chain.ChainID); !listed {
 				all, names[chain.ChainID] = append(all, chain), r.Name
 			} else if !sameAnchor(first, chain) {
 				return nil, fmt.Errorf("chain %s has had two anchors: %s knows block %v, and %s block %v. From any but the last, finalized blocks could become invalid. "+
 					"At each validator that missed its last `belay chains add`, take the chain out of %s", chain.ChainID, names[chain.ChainID], first.Anchor, r.Name, chain.Anchor, where)
+			} else if first.Terms == nil {
+				all[slices.IndexFunc(all, chain.isOf)].Terms = chain.Terms
 			}
 		}
 	}
@@ -230,10 +223,16 @@ func anchorsIn(from []Recollection, where string, list func(Recollection) []api.
 // agreesWith fails if the note gives a chain another anchor than a restored state does. `belay restore` can ask no peer, and may have gone by an old file.
 func (r Recollection) agreesWith(state *safety.State) error {
 	for _, spec := range state.Network().Chains {
-		if noted, found := api.FindAnchored(r.Note.of(state.Network()).Chains, spec.ID); found && !sameAnchor(noted, anchored(spec)) {
+		noted, found := findKnown(r.Note.of(state.Network()).Chains, spec.ID)
+		if found && !sameAnchor(noted, anchored(spec)) {
 			return fmt.Errorf("chain %s has had two anchors: the restored cluster has block %v, and %s knows block %v. From any but the last, finalized blocks could become invalid. "+
 				"If %[3]s missed its last `belay chains add`, take the chain out of that validator's .memory.chains file. "+
 				"Otherwise restore again, at that validator, from a backup that has that anchor or lacks the chain", spec.ID, spec.Anchor, r.Name, noted.Anchor)
+		}
+		if found && !noted.allows(spec) {
+			return fmt.Errorf("chain %s is %v in the restored cluster, and %s knows it as %v. Finalized answers could change. "+
+				"If %[3]s missed its last `belay chains add`, take the chain out of that validator's .memory.chains file. "+
+				"Otherwise restore again, and add the chain as it was", spec.ID, termsOf(spec), r.Name, noted.Terms)
 		}
 	}
 	return nil
@@ -249,17 +248,21 @@ func (l *LostChains) List(ctx context.Context, state *safety.State) ([]api.Ancho
 	if err != nil {
 		return nil, rpc.Refused("%v", err)
 	}
-	return append([]api.AnchoredChain{}, lost...), nil
+	anchors := []api.AnchoredChain{}
+	for _, chain := range lost {
+		anchors = append(anchors, chain.AnchoredChain)
+	}
+	return anchors, nil
 }
 
 // AsBefore reports whether a chain that a restored cluster has lost is being added with its old anchor, and then gives it its old voids too.
-// It fails for another anchor, and if the validator cannot tell.
+// It fails for another anchor or other terms, and if the validator cannot tell.
 func AsBefore(state *safety.State, spec *safety.ChainSpec, newAnchor bool, from ...Recollection) (bool, error) {
 	if _, known := state.IndexOf(spec.ID); known || state.Confirmation() == nil {
 		return false, nil
 	}
 	lost, err := lostChains(state, from...)
-	old, found := api.FindAnchored(lost, spec.ID)
+	old, found := findKnown(lost, spec.ID)
 	switch {
 	case err != nil:
 		return false, err
@@ -268,6 +271,9 @@ func AsBefore(state *safety.State, spec *safety.ChainSpec, newAnchor bool, from 
 	case found && !sameAnchor(old, anchored(*spec)):
 		return false, fmt.Errorf("before the restore its anchor was block %d, with hash %v and timestamp %d. From any other, finalized blocks could become invalid",
 			old.Anchor.Number, old.Anchor.Hash, uint64(old.AnchorTimestamp))
+	case found && !old.allows(*spec):
+		return false, fmt.Errorf("before the restore it was %v, and now it would be %v. Finalized answers could change. "+
+			"Give it `derived` and `activation` as before", old.Terms, termsOf(*spec))
 	}
 	fresh := slices.DeleteFunc(slices.Clone(spec.Voided), func(hash common.Hash) bool { return slices.Contains(old.Voided, hash) })
 	spec.Voided = slices.Concat(old.Voided, fresh)
