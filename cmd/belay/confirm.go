@@ -26,7 +26,7 @@ lists them and refuses. It says how to keep them, and how to give them up.
 
 The voters that were given up must have stopped. Post the takeover that "belay restore" or
 "belay recover" printed, or give --voters-stopped if you know that none of them still runs.
-Do either again if settlement drops the takeover. The cluster stays halted until "belay resume".`,
+A takeover counts only once it is final. The cluster stays halted until "belay resume".`,
 		Example: "  belay chains confirm --config belay.yaml",
 	}
 	abandoned := cmd.Flags().StringSlice("still-abandoned", nil, "a `CHAIN` that is abandoned in the backup, and has not come back since")

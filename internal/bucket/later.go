@@ -15,6 +15,11 @@ func (b *Bucket) CheckFormat(ctx context.Context) error {
 	if b.formatChecked.Load() {
 		return nil
 	}
+	return b.ReadFormat(ctx)
+}
+
+// ReadFormat is [Bucket.CheckFormat], and asks the store whatever it has said before.
+func (b *Bucket) ReadFormat(ctx context.Context) error {
 	for name, err := range b.List(ctx, marksFolder) {
 		if err = cmp.Or(err, format.CheckMark("the archive", name, archiveVersion)); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"path"
 	"slices"
 
 	"github.com/meridian-network/belay/internal/raftlog"
@@ -46,8 +47,29 @@ func (f *folder) list(ctx context.Context) (l listing, err error) {
 	if l.names, err = f.store.list(ctx, f.name); err != nil {
 		return l, err
 	}
-	var parts []part
-	for _, name := range l.names {
+	parts := partsNamed(l.names)
+	for k, p := range parts {
+		if k == 0 || p.history != parts[k-1].history {
+			l.series = append(l.series, nil)
+		}
+		l.series[len(l.series)-1] = append(l.series[len(l.series)-1], p)
+	}
+	return l, nil
+}
+
+// listSeries lists the parts of one history, which may have none.
+func (f *folder) listSeries(ctx context.Context, restore, history uint64) ([]part, error) {
+	place := path.Dir(part{restore: restore, history: history}.String())
+	names, err := f.store.list(ctx, f.name+"/"+place)
+	for k, name := range names {
+		names[k] = place + "/" + name
+	}
+	return partsNamed(names), err
+}
+
+// partsNamed returns the parts among some names, history by history, and each from the one that ends latest.
+func partsNamed(names []string) (parts []part) {
+	for _, name := range names {
 		var p part
 		if _, err := fmt.Sscanf(name, partName, &p.restore, &p.history, &p.after, &p.last); err == nil {
 			parts = append(parts, p)
@@ -56,13 +78,7 @@ func (f *folder) list(ctx context.Context) (l listing, err error) {
 	slices.SortFunc(parts, func(a, b part) int {
 		return cmp.Or(cmp.Compare(a.history, b.history), cmp.Compare(b.last, a.last))
 	})
-	for k, p := range parts {
-		if k == 0 || p.history != parts[k-1].history {
-			l.series = append(l.series, nil)
-		}
-		l.series[len(l.series)-1] = append(l.series[len(l.series)-1], p)
-	}
-	return l, nil
+	return parts
 }
 
 func replacesName(restore uint64) string { return fmt.Sprintf("%d/replaces", restore) }

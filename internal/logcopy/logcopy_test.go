@@ -42,7 +42,6 @@ type voter struct {
 	t       *testing.T
 	history protocol.History
 	records [][]byte // after the entry 1
-	listed  listing
 }
 
 func newVoter(t *testing.T, server *s3test.Server, restore uint64, histories ...uint64) *voter {
@@ -86,9 +85,8 @@ func (v *voter) writesTail() *voter {
 }
 
 func (v *voter) writesWhole() *voter {
-	var err error
-	v.listed, err = v.copyWhole(v.t.Context(), v.listed)
-	v.check(err)
+	v.check(v.copyWhole(v.t.Context()))
+	v.check(v.tidy(v.t.Context()))
 	return v
 }
 
@@ -149,6 +147,7 @@ func TestOneVotersObjectsStandInForAnothersThatAreDamaged(t *testing.T) {
 		t.Errorf("before a gap it finds %d entries, and says that it lacks %d", found[0].Index, found[0].Lacks)
 	}
 	v.check(os.WriteFile(fileOf(t, server, "/1-3"), []byte{objectVersion + 1}, 0o600))
+	v.check(v.store.bucket.Put(t.Context(), "format/version-2", strings.NewReader(""), 0))
 	if _, err := v.store.Latest(t.Context(), key); !errors.Is(err, format.ErrLater) {
 		t.Errorf("an object of a later release gives %v", err)
 	}
@@ -208,6 +207,40 @@ func TestOldCopiesAreDeletedButNoneOfAClusterThatMayStillNeedIt(t *testing.T) {
 	v.agrees(1).writesTail().finds(v, restored)
 	v.check(restored.runs().TakeOver(t.Context(), func([]Found) error { return nil }))
 	v.finds(restored)
+}
+
+// Every voter has started on an old disk, so the later history holds less.
+func TestACopyThatHoldsMoreThanALaterHistoryIsNeverDeleted(t *testing.T) {
+	server := s3test.Start(t)
+	newVoter(t, server, 0, 1).agrees(9).begins()
+	v := newVoter(t, server, 0, 2, 1)
+	for range 3 {
+		v.agrees(1).writesTail().writesWhole()
+	}
+	if kept, err := v.store.Named(t.Context(), key, "1"); err != nil || len(kept.Records) != 9 {
+		t.Errorf("the earlier copy is not kept whole: %v", err)
+	}
+}
+
+func TestAFlippedBitInAnObjectsVersionIsDamage(t *testing.T) {
+	server := s3test.Start(t)
+	v := newVoter(t, server, 0, 1).begins().agrees(2).writesTail().writesWhole()
+	data := must(os.ReadFile(fileOf(t, server, "/0-3")))
+	data[0] ^= 0x10
+	v.check(os.WriteFile(fileOf(t, server, "/0-3"), data, 0o600))
+	v.finds(v)
+}
+
+func TestAnAuditCallsForAWholeLogOnlyIfARestoreWouldFallShort(t *testing.T) {
+	for lost, fallsShort := range map[string]bool{"/0-1": false, "/1-3": false, "/0-3": false, "/3-5": true, "/5-7": true} {
+		server := s3test.Start(t)
+		v := newVoter(t, server, 0, 1).begins().agrees(2).writesTail().writesWhole()
+		v.agrees(2).writesTail().agrees(2).writesTail()
+		v.check(os.Remove(fileOf(t, server, lost)))
+		if v.check(v.audit(t.Context())); v.hasStored(7) == fallsShort || v.whole.Load().covers(v.wanted.Load()) == fallsShort {
+			t.Errorf("without %s, that the log counts as stored is %v", lost, v.hasStored(7))
+		}
+	}
 }
 
 func TestTheCopyGoesOnAfterAnOutage(t *testing.T) {
@@ -294,6 +327,7 @@ func TestAWriterWhoseTailsHaveNoWholeLogIsFailing(t *testing.T) {
 
 func TestAListingGoesOnForAsLongAsItsPagesCome(t *testing.T) {
 	t.Parallel()
+	const listTimeout = 10 * time.Second
 	const page = `<ListBucketResult><IsTruncated>%t</IsTruncated><NextContinuationToken>more</NextContinuationToken>
 		<Contents><Key>a</Key></Contents></ListBucketResult>`
 	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -303,7 +337,9 @@ func TestAListingGoesOnForAsLongAsItsPagesCome(t *testing.T) {
 	t.Cleanup(slow.Close)
 	server := s3test.Start(t)
 	server.Archive.Endpoint = slow.URL
-	if names, err := newVoter(t, server, 0, 1).store.list(t.Context(), "folder"); len(names) != 2 {
+	store := newVoter(t, server, 0, 1).store
+	store.listTimeout = listTimeout
+	if names, err := store.list(t.Context(), "folder"); len(names) != 2 {
 		t.Errorf("it lists %v, and ends with %v", names, err)
 	}
 }

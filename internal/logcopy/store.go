@@ -27,6 +27,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/meridian-network/belay/internal/base/format"
+	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/bucket"
 	"github.com/meridian-network/belay/internal/config"
 )
@@ -43,9 +44,11 @@ const (
 	requestTimeout    = 5 * time.Second
 	minBytesPerSecond = 1 << 20
 	readTimeout       = 10 * time.Minute
-	// A listing may take listTimeout for each page. Old objects are deleted only after a listing, so a limit on the
-	// whole of it, once passed, would never be met again.
-	listTimeout = 10 * time.Second
+	// A listing may take listTimeout for each name, as many pages can be empty. Old objects are deleted only after a
+	// listing, so a limit on the whole of it, once passed, would never be met again. Each page must begin within a minute.
+	listTimeout = 10 * time.Minute
+	// A read or a listing that fails is sent again, until retryTime after it was first sent.
+	retryTime, retryPace = 5 * time.Second, 250 * time.Millisecond
 	// maxListed is about what three voters write in a week.
 	maxListed = 4 << 20
 )
@@ -57,6 +60,8 @@ type Store struct {
 	bucket *bucket.Bucket
 	root   string
 	judge  Judge
+	// listTimeout is the constant, except in tests.
+	listTimeout time.Duration
 }
 
 // Open returns a store without contacting it.
@@ -65,7 +70,7 @@ func Open(archive *config.Archive, cluster string, judge Judge) (*Store, error) 
 	if err != nil {
 		return nil, fmt.Errorf("opening the archive: %w", err)
 	}
-	return &Store{b, "agreed-log/" + cluster, judge}, nil
+	return &Store{b, "agreed-log/" + cluster, judge, listTimeout}, nil
 }
 
 // Close closes the connections that are not in use.
@@ -83,10 +88,24 @@ func (s *Store) delete(ctx context.Context, name string) error {
 	return s.bucket.Delete(ctx, s.root+"/"+name)
 }
 
-func (s *Store) list(ctx context.Context, folder string) (names []string, _ error) {
+// retried outlasts a store that is busy for a moment.
+func retried[T any](ctx context.Context, request func(context.Context, string) (T, error), name string) (T, error) {
+	for began := time.Now(); ; {
+		reply, err := request(ctx, name)
+		if err == nil || time.Since(began) >= retryTime || !sleep.For(ctx, retryPace) {
+			return reply, err
+		}
+	}
+}
+
+func (s *Store) list(ctx context.Context, folder string) ([]string, error) {
+	return retried(ctx, s.listOnce, folder)
+}
+
+func (s *Store) listOnce(ctx context.Context, folder string) (names []string, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stalled := time.AfterFunc(listTimeout, func() { cancel(context.DeadlineExceeded) })
+	stalled := time.AfterFunc(s.listTimeout, func() { cancel(context.DeadlineExceeded) })
 	defer stalled.Stop()
 	for name, err := range s.bucket.List(ctx, s.root+"/"+folder) {
 		if err != nil {
@@ -95,7 +114,7 @@ func (s *Store) list(ctx context.Context, folder string) (names []string, _ erro
 			return nil, fmt.Errorf("%s has over %d objects", folder, maxListed)
 		}
 		names = append(names, name)
-		stalled.Reset(listTimeout)
+		stalled.Reset(s.listTimeout)
 	}
 	return names, nil
 }
@@ -130,14 +149,14 @@ func (f *folder) write(ctx context.Context, name string, value any) error {
 func (f *folder) read(ctx context.Context, name string, into any) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	data, err := f.store.bucket.Get(ctx, f.store.root+"/"+f.name+"/"+name)
+	data, err := retried(ctx, f.store.bucket.Get, f.store.root+"/"+f.name+"/"+name)
 	switch {
 	case err != nil:
 		return err
 	case len(data) == 0:
 		return errDamaged
-	case data[0] > objectVersion:
-		return format.Later("the object "+name, uint64(data[0]), objectVersion)
+	case data[0] > objectVersion: // Nothing authenticates that byte, but a later release marks the store first.
+		return cmp.Or(f.store.bucket.ReadFormat(ctx), errDamaged)
 	}
 	plain, err := f.cipher.Open(nil, nil, data[1:], []byte(name))
 	if err != nil {

@@ -28,7 +28,7 @@ func (w *Writer) TakeOver(ctx context.Context, approve func([]Found) error) erro
 	}
 	_, err := w.whole.Await(ctx, func(whole extent) bool { return whole.index > 0 })
 	if err != nil {
-		return cmp.Or(w.progress.Load().err, w.wholeErr.Load(), err)
+		return cmp.Or(w.progress.Load().err, w.renewed.err(), err)
 	}
 	now := time.Now()
 	w.takeoverAsked.Store(takeover{asked: now, approve: approve})
@@ -57,6 +57,8 @@ func (w *Writer) replaceOthers(ctx context.Context, approve func([]Found) error)
 	if owner == nil {
 		return errRejoining
 	}
+	w.replacing.Lock()
+	defer w.replacing.Unlock()
 	f := w.store.folderOf(owner.Key)
 	now, err := f.list(ctx)
 	if err != nil {

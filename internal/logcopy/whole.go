@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,25 +24,44 @@ const deletesAtOnce = 16
 
 var errRejoining = errors.New("this validator is rejoining")
 
+// renewal is a whole log that has been written.
+type renewal struct {
+	owner *Owner
+	log   *raftlog.Copy
+}
+
 // keepWhole writes a whole log whenever one is wanted. That may take long, so the tails go on meanwhile.
 func (w *Writer) keepWhole(ctx context.Context) {
-	var before listing
-	for pause := tailPace; ; {
-		_, err := w.wanted.Await(ctx, func(wanted extent) bool { return !w.whole.Load().covers(wanted) })
-		if err != nil {
+	for ctx.Err() == nil {
+		wanted, called := w.wanted.Watch()
+		if w.whole.Load().covers(wanted) {
+			sleep.Unless(ctx, tailPace, called) // An audit may find that the whole log is gone.
+		} else {
+			w.persist(ctx, "could not renew the whole copy of the agreed log in the archive", &w.renewed, w.copyWhole)
+		}
+	}
+}
+
+// keepTidy follows each whole log with [Writer.tidy]. No write waits for its listing.
+func (w *Writer) keepTidy(ctx context.Context) {
+	for ctx.Err() == nil {
+		if _, written := w.whole.Watch(); w.untidy.Load() == nil {
+			sleep.Unless(ctx, auditPace, written)
+		} else {
+			w.persist(ctx, "could not tidy the copy of the agreed log in the archive", &w.tidied, w.tidy)
+		}
+	}
+}
+
+// persist repeats some work until it succeeds. It leaves the store alone while the tails fail.
+func (w *Writer) persist(ctx context.Context, warning string, last *outcome, work func(context.Context) error) {
+	for pause := tailPace; ; pause = min(2*pause, requestTimeout) {
+		began := time.Now()
+		err := work(ctx)
+		if last.note(began, err); err == nil || !sleep.For(ctx, pause) {
 			return
 		}
-		before, err = w.copyWhole(ctx, before)
-		w.wholeErr.Store(err)
-		if err == nil {
-			pause = tailPace
-			continue
-		}
-		if !sleep.For(ctx, pause) {
-			return
-		}
-		w.logger.Warn("could not renew the whole copy of the agreed log in the archive", "error", err)
-		pause = min(2*pause, requestTimeout)
+		w.logger.Warn(warning, "error", err)
 		_, _ = w.progress.Await(ctx, func(p progress) bool { return p.err == nil })
 	}
 }
@@ -50,41 +70,63 @@ func (e extent) covers(other extent) bool {
 	return e.history == other.history && e.index >= other.index
 }
 
-// copyWhole writes the whole log, and deletes what is then needless. It takes and returns the last listing.
-func (w *Writer) copyWhole(ctx context.Context, before listing) (listing, error) {
+func (w *Writer) copyWhole(ctx context.Context) error {
 	owner := w.owner()
 	if owner == nil {
-		return before, errRejoining
+		return errRejoining
 	}
-	f := w.store.folderOf(owner.Key)
+	whole := w.log.Whole()
+	if whole == nil || whole.History.Name != owner.History {
+		return errRejoining
+	}
+	name := part{owner.Restore, whole.History.Name, 0, whole.Index}
+	if err := w.store.folderOf(owner.Key).writePart(ctx, name, whole); err != nil {
+		return err
+	}
+	w.untidy.Store(&renewal{owner, whole})
+	w.whole.Store(extent{whole.History.Name, whole.Index, whole.Bytes()})
+	return nil
+}
+
+// tidy notes which copies a restore replaces, and deletes what the last whole log has made needless.
+func (w *Writer) tidy(ctx context.Context) error {
+	written := w.untidy.Load()
+	if written == nil {
+		return nil
+	}
+	f := w.store.folderOf(written.owner.Key)
+	now, err := w.listAndReplace(ctx, f, written.owner)
+	if err != nil {
+		return err
+	}
+	var needless []part
+	for _, s := range now.series {
+		if s[0].restore != written.owner.Restore {
+			continue
+		}
+		parts, err := w.needless(ctx, f, s, written.log, w.listed)
+		if err != nil {
+			return err
+		}
+		needless = append(needless, parts...)
+	}
+	if err := f.deleteAll(ctx, needless); err != nil {
+		return err
+	}
+	w.listed = now
+	w.untidy.CompareAndSwap(written, nil)
+	return nil
+}
+
+func (w *Writer) listAndReplace(ctx context.Context, f *folder, owner *Owner) (listing, error) {
+	w.replacing.Lock()
+	defer w.replacing.Unlock()
 	now, err := f.list(ctx)
 	replaces := owner.Restore != 0 && !owner.Provisional
 	if err == nil && replaces && !slices.Contains(now.names, replacesName(owner.Restore)) {
 		err = f.replaceOthers(ctx, now, owner.Restore)
 	}
-	if err != nil {
-		return before, err
-	}
-	whole := w.log.Whole()
-	if whole == nil || whole.History.Name != owner.History {
-		return before, errRejoining
-	}
-	if err := f.writePart(ctx, part{owner.Restore, whole.History.Name, 0, whole.Index}, whole); err != nil {
-		return before, err
-	}
-	w.whole.Store(extent{whole.History.Name, whole.Index, whole.Bytes()})
-	var needless []part
-	for _, s := range now.series {
-		if s[0].restore != owner.Restore {
-			continue
-		}
-		parts, err := w.needless(ctx, f, s, whole, before)
-		if err != nil {
-			return before, err
-		}
-		needless = append(needless, parts...)
-	}
-	return now, f.deleteAll(ctx, needless)
+	return now, err
 }
 
 func (f *folder) deleteAll(ctx context.Context, parts []part) error {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/rpc"
 )
 
@@ -48,5 +49,9 @@ func (o *Operator) serveBackup(w http.ResponseWriter, r *http.Request) {
 		o.Logger.Warn("a backup failed", "error", err)
 		panic(http.ErrAbortHandler) // so that what was sent is not taken for the whole
 	}
+	// A restore of this backup will look for a copy. The backup is sound without one.
+	ctx, cancel := context.WithTimeout(r.Context(), quorum.ChangeTimeout)
+	defer cancel()
+	_ = o.LogCopy.Writer.AwaitStored(ctx, index)
 	o.Logger.Info("gave a backup", "index", index)
 }

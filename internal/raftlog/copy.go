@@ -26,6 +26,8 @@ type Copy struct {
 	// History and Term order two copies. Term is that of the last entry, or 0 for a backup, which does not hold it.
 	History protocol.History `json:"-"`
 	Term    uint64           `json:"-"`
+	// IsArchived is set for a backup which says that an archive may have a later copy.
+	IsArchived bool `json:"-" rlp:"-"`
 }
 
 // copyEndingAt returns a copy with no records.

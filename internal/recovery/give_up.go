@@ -20,6 +20,9 @@ import (
 // storedRestoreTimeout bounds a confirmation's wait for the store.
 const storedRestoreTimeout = 3 * time.Second
 
+// haltPace is the pause before a halt that failed is tried again.
+const haltPace = 250 * time.Millisecond
+
 // GiveUpOthers must succeed before a restored cluster is confirmed. It refuses while the archive, or a former voter that
 // has given its recollection, holds an act or a notice that the cluster lacks, unless that loss has one of some codes.
 func (c *LogCopy) GiveUpOthers(ctx context.Context, state *safety.State, from []Recollection, codes []string) error {
@@ -88,7 +91,7 @@ func (c *LogCopy) HaltOnLoss(ctx context.Context, access *quorum.Access) {
 			"that it lacks; stop every validator, and run `belay recover`, which lists them", lost[done])
 		if _, err := access.Change(ctx, &safety.Halt{Key: "lost-" + lost[done], Act: quorum.Act("belay", reason)}); err == nil {
 			done++
-		} else if !sleep.For(ctx, storePace) {
+		} else if !sleep.For(ctx, haltPace) {
 			return
 		}
 	}

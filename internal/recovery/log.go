@@ -29,6 +29,7 @@ func OpenLog(cfg raftlog.Config, archive *config.Archive) (_ *raftlog.Log, _ *Lo
 		c.agreed, err = raftlog.Open(cfg)
 		return c.agreed, c, err
 	}
+	cfg.IsArchived = true
 	if c.store, err = logcopy.Open(archive, cfg.Cluster, judge); err != nil {
 		return nil, nil, err
 	}

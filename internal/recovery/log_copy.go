@@ -1,11 +1,14 @@
 package recovery
 
 import (
+	"context"
 	"log/slog"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/logcopy"
 	"github.com/meridian-network/belay/internal/raftlog"
+	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
@@ -41,4 +44,13 @@ func (c *LogCopy) hurryCopy(before, after *safety.State) {
 	if hasNews || !after.SameDemands(before) {
 		c.Writer.Hurry(raftlog.Count(after.NoticeRun()))
 	}
+}
+
+// MayAcknowledge fails unless a restore would find the log up to an index in the archive, or that is down.
+func (c *LogCopy) MayAcknowledge(ctx context.Context, index uint64, what string) error {
+	defer admit.Pause(ctx).Resume()
+	if c.Writer.AwaitStored(ctx, index) != nil {
+		return &api.Error{Code: api.CodeRetry, Message: what + " is in force, but the archive lacks it; it is safe to repeat"}
+	}
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +20,9 @@ import (
 
 // maxLossLines bounds what is shown of a loss.
 const maxLossLines = 20
+
+// restoreKey matches the key of a restore's own halt, and not a caller's such as "restored-db".
+var restoreKey = regexp.MustCompile(`^restored-\d+$`)
 
 // loss describes each act and notice that one log has, and another lacks.
 type loss []string
@@ -53,7 +57,7 @@ func lacks(state, other *safety.State) (lost loss) {
 func haltsOf(state *safety.State) (facts []fact, full bool) {
 	for _, h := range state.Halts() {
 		f := fact{number: uint64(h.Number)}
-		if !strings.HasPrefix(h.Key, "restored-") {
+		if !restoreKey.MatchString(h.Key) {
 			f.text = fmt.Sprintf("halt %d at %s: %q", f.number, stamp(h.At), h.Reason)
 		}
 		facts = append(facts, f)

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/meridian-network/belay/internal/base/format"
 	"github.com/meridian-network/belay/internal/logcopy"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/safety"
@@ -16,32 +15,39 @@ import (
 // NoCopy, as [Restoration.Copy], has the archive's copies of the log ignored.
 const NoCopy = "none"
 
+const orNoCopy = "--copy " + NoCopy + " goes on without a copy, and loses what only the archive has"
+
+var errNoCopies = errors.New("it has no copy of this cluster's log; check that `archive` is as the voters had it")
+
 // fromLatestCopy returns a configuration by which the restoration goes on from the latest copy of the log.
 func (r *Restoration) fromLatestCopy() raftlog.Config {
 	cfg := LogConfig(r.Config)
+	cfg.IsDrill = r.Drill
 	cfg.Latest = func(ctx context.Context, own *raftlog.Copy) (*raftlog.Copy, error) {
 		switch {
-		case r.Copy == NoCopy, r.Copy == "" && r.Config.Archive == nil:
+		case r.Copy == NoCopy, r.Copy == "" && r.Config.Archive == nil && (!own.IsArchived || r.Drill):
 			return own, nil
+		case r.Copy == "" && r.Config.Archive == nil:
+			return nil, fmt.Errorf("the backup's cluster copied its log to an archive, and this configuration has none; "+
+				"give it the `archive` that the voters had\n%s", orNoCopy)
 		case r.Config.Archive == nil:
 			return nil, errors.New("--copy names a copy in the archive, and the configuration has no archive")
 		}
-		latest, err := r.latestCopy(ctx, own)
-		if err != nil && !errors.Is(err, format.ErrLater) {
-			err = fmt.Errorf("looking in the archive for a later copy of the log: %w\n"+
-				"--copy %s goes on without one, and loses what only the archive has", err, NoCopy)
+		state, err := stateOf(own.Contents())
+		if err != nil {
+			return nil, err
 		}
-		return latest, err
+		latest, err := r.latestCopy(ctx, own, state)
+		if err != nil {
+			return nil, fmt.Errorf("looking in the archive for a later copy of the log: %w\n%s", err, orNoCopy)
+		}
+		return latest, nil
 	}
 	return cfg
 }
 
 // latestCopy chooses between the archive's copies, and a backup or a voter's own log.
-func (r *Restoration) latestCopy(ctx context.Context, own *raftlog.Copy) (*raftlog.Copy, error) {
-	state, err := stateOf(own.Contents())
-	if err != nil {
-		return nil, err
-	}
+func (r *Restoration) latestCopy(ctx context.Context, own *raftlog.Copy, state *safety.State) (*raftlog.Copy, error) {
 	store, err := logcopy.Open(r.Config.Archive, r.Config.Cluster, judge)
 	if err != nil {
 		return nil, err
@@ -72,6 +78,14 @@ func (r *Restoration) choose(
 	} else if err != nil {
 		return nil, err
 	}
+	// A drill has a prefix of its own, and de916af3 copied no log.
+	if len(all) == 0 && !r.Drill && state.Rules() > safety.Rules1 {
+		return nil, errNoCopies
+	}
+	if k := slices.IndexFunc(all, func(c logcopy.Found) bool { return losesEntries(c, own) }); k >= 0 {
+		return nil, fmt.Errorf("the last %d entries of the copy %s are lost, as an object is missing or damaged; "+
+			"to give them up, name the copy to go on from:%s", all[k].Lacks, all[k].Name(), offer(all))
+	}
 	latest, err := latestAmong(ctx, store, all, own, state)
 	if err != nil {
 		return nil, err
@@ -85,6 +99,12 @@ func (r *Restoration) choose(
 	}
 	r.sole = len(all) == 1
 	return r.take(latest), nil
+}
+
+// losesEntries reports whether a copy has entries that cannot be read, and that own does not have either.
+func losesEntries(c logcopy.Found, own *raftlog.Copy) bool {
+	order, ordered := own.Compare(&raftlog.Copy{History: c.History, Index: c.Index + c.Lacks})
+	return c.Lacks > 0 && (!ordered || order < 0)
 }
 
 // latestAmong orders some copies and own by their histories.

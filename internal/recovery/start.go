@@ -6,13 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
 // A start of every voter asks a store that fails again and again, for storePatience. Silence is then no sign of a loss.
-const storePatience, storePace = 5 * time.Second, 250 * time.Millisecond
+const storePatience = 5 * time.Second
 
 // reviewStart says whether the voters may go on from a log.
 func (c *LogCopy) reviewStart(ctx context.Context, start raftlog.Start) raftlog.Verdict {
@@ -33,8 +32,12 @@ func (c *LogCopy) reviewStart(ctx context.Context, start raftlog.Start) raftlog.
 	if sign == "" {
 		return raftlog.Verdict{Counts: counts}
 	}
+	remedy := "run `belay recover` there"
+	if state.Network() == nil {
+		remedy = "restore a backup there. For a new cluster, delete every voter's memory files instead"
+	}
 	return raftlog.Verdict{Obstacle: fmt.Sprintf("every voter's log has gone back in time, as %s. Put a later data folder back "+
-		"if there is one. Otherwise stop %s, and run `belay recover` there", sign, c.name)}
+		"if there is one. Otherwise stop %s, and %s", sign, c.name, remedy)}
 }
 
 // wouldErase says what to do about the voters whose logs hold what a state lacks, if there are any.
@@ -58,18 +61,18 @@ func (c *LogCopy) wouldErase(state *safety.State, erased []raftlog.Saved) (obsta
 
 // notedLoss says how the voters' memory files show that a log lacks what was acknowledged, if they do.
 func notedLoss(state *safety.State, start raftlog.Start) string {
-	if state.Network() == nil {
-		return ""
-	}
 	run := state.NoticeRun()
 	for _, count := range start.Counts {
-		if count.From == run.From && count.Latest > run.Latest {
+		if state.Network() != nil && count.From == run.From && count.Latest > run.Latest { // Counts outlast a new founding.
 			return fmt.Sprintf("a voter remembers notice %d", count.Latest)
 		}
 	}
 	for _, mark := range start.Marks {
 		switch {
-		case mark.History == 0, slices.Contains(start.Log.History.Earlier, mark.History):
+		case mark.History == 0:
+		case state.Network() == nil: // A mark is noted only once the cluster's founding is agreed.
+			return "a voter remembers that the cluster has run"
+		case slices.Contains(start.Log.History.Earlier, mark.History):
 		case mark.Restore == state.NoticeBase() && mark.Act > state.LatestAct():
 			return fmt.Sprintf("a voter remembers act %d", mark.Act)
 		case mark.Restore != state.NoticeBase() && !start.Restored && !slices.Contains(start.Log.Histories, mark.History):
@@ -86,21 +89,15 @@ func (c *LogCopy) storedLoss(ctx context.Context, state *safety.State, log *raft
 	}
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
-	var known []raftlog.Count
-	for {
-		var later string
-		counts, err := c.store.Counts(ctx)
-		if known = append(known, counts...); err == nil && state.Network() != nil && !state.Drill() {
-			later, err = c.store.Beyond(ctx, state.Network().Key, state.NoticeBase(), log)
-		}
-		switch {
-		case later != "":
-			return "the archive has the later copy " + later, nil
-		case err == nil:
-			return "", known
-		case !sleep.For(ctx, storePace):
-			c.logger.Warn("starting without the archive's word on how far the log had gone", "error", err)
-			return "", known
-		}
+	var later string
+	counts, err := c.store.Counts(ctx)
+	if err == nil && state.Network() != nil && !state.Drill() {
+		later, err = c.store.Beyond(ctx, state.Network().Key, state.NoticeBase(), log)
 	}
+	if later != "" {
+		return "the archive has the later copy " + later, nil
+	} else if err != nil {
+		c.logger.Warn("starting without the archive's word on how far the log had gone", "error", err)
+	}
+	return "", counts
 }

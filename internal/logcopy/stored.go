@@ -1,0 +1,113 @@
+package logcopy
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/internal/base/latest"
+	"github.com/meridian-network/belay/internal/base/sleep"
+)
+
+// An entry is copied only once a restore could read it: in a whole log, or in unbroken tails after one.
+// A store may lose what it has taken, so each writer audits its copy, and writes the whole log again if that falls short.
+
+const (
+	// auditPace bounds how long the loss of an object goes unseen. A failed write brings an audit at once.
+	auditPace = 10 * time.Second
+	// A store is down once it has failed for downAfter. No halt's reply then waits for it.
+	downAfter = time.Second
+	// storedPace is how often such a reply looks at the copy.
+	storedPace = 2 * time.Millisecond
+)
+
+// run is a row of tails with no gap. It counts once a whole log covers first, the entry that it follows.
+type run struct{ first, last extent }
+
+// outcome is the error of the last attempt at some work, or nil.
+type outcome struct{ last latest.Value[failure] }
+
+// failure says too when the first attempt began of those that have failed in a row.
+type failure struct {
+	err   error
+	since time.Time
+}
+
+func (o *outcome) note(began time.Time, err error) {
+	if before := o.last.Load(); before.err != nil {
+		began = before.since
+	}
+	o.last.Store(failure{err, began})
+}
+
+func (o *outcome) err() error { return o.last.Load().err }
+
+func (o *outcome) keepsFailing() bool {
+	last := o.last.Load()
+	return last.err != nil && time.Since(last.since) >= downAfter
+}
+
+// AwaitStored waits until a restore would find the log up to an index, or the store is down. It fails if ctx ends first.
+func (w *Writer) AwaitStored(ctx context.Context, index uint64) error {
+	for w != nil && !w.hasStored(index) && !w.storeIsDown() {
+		if !sleep.For(ctx, storedPace) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (w *Writer) hasStored(index uint64) bool {
+	owner := w.owner()
+	if owner == nil {
+		return true
+	}
+	need, tails, whole := extent{history: owner.History, index: index}, w.unbroken.Load(), w.whole.Load()
+	return !w.inDoubt() && (whole.covers(need) || (whole.covers(tails.first) && tails.last.covers(need)))
+}
+
+func (w *Writer) storeIsDown() bool {
+	return w.tailed.keepsFailing() || w.renewed.keepsFailing() || (w.inDoubt() && w.audited.keepsFailing())
+}
+
+// inDoubt reports whether a write has failed since the last audit began. The store may have come back empty.
+func (w *Writer) inDoubt() bool { return w.doubtedAt.Load().After(w.auditedAt.Load()) }
+
+// keepAuditing has its own goroutine, as a listing may take far longer than a write.
+func (w *Writer) keepAuditing(ctx context.Context) {
+	w.auditedAt.Store(time.Now())
+	for sleep.For(ctx, tailPace) {
+		isDue := w.inDoubt() || time.Since(w.auditedAt.Load()) >= auditPace
+		if began := time.Now(); isDue && !w.tailFails() {
+			err := w.audit(ctx)
+			if w.audited.note(began, err); err == nil {
+				w.auditedAt.Store(began)
+			}
+		}
+	}
+}
+
+// audit calls for a whole log unless the store lists all that this writer takes to be there.
+func (w *Writer) audit(ctx context.Context) error {
+	owner, tails, whole := w.owner(), w.unbroken.Load(), w.whole.Load()
+	if owner == nil || whole.history != owner.History || !whole.covers(tails.first) {
+		return nil // A whole log is due anyway.
+	}
+	listed, err := w.store.folderOf(owner.Key).listSeries(ctx, owner.Restore, owner.History)
+	if err != nil || reachOf(listed) >= max(whole.index, tails.last.index) {
+		return err
+	}
+	w.logger.Warn("the archive has lost part of the agreed log's copy, so the whole log is written again")
+	w.whole.Store(extent{})
+	return nil
+}
+
+// reachOf returns the last entry that a restore would get from one history's parts, if none is damaged.
+func reachOf(latestFirst []part) (end uint64) {
+	for _, p := range slices.Backward(latestFirst) {
+		if p.after <= end {
+			end = p.last
+		}
+	}
+	return end
+}
