@@ -41,6 +41,10 @@ Tests: `TestNoticeCountsTheMessagesOfEveryBlockThatWasRead` and `TestNoticeSaysH
 
 ## Old voters that no takeover reaches
 
+A later review found that these proofs claim too much. The first holds only for exact clones of whole machines, as a copied folder has another inode.
+The second assumed the promised 50 s, and [is now cured](bugs/a-dropped-takeover-counted.md). The third assumes that a change of key leaves no trace on settlement, which it could.
+The fourth holds only if timestamps mean nothing.
+
 **Copies of most voters' folders are started elsewhere, at the same addresses, with no restore.** In one world the voters have only restarted, and must serve within 15 s with no operator.
 In the other their originals still run, cut off. The copies have the same disks, addresses and replies in both. The originals see nothing new, as nobody has posted anything, and must serve too.
 An object store cannot part the two, since no check may wait for it. `belay recover` is the input that differs.

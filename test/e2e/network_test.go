@@ -29,6 +29,8 @@ type network struct {
 	// belay asks any validator, and each of each asks only one.
 	belay *client.Client
 	each  []*client.Client
+	// serving has the validators' processes.
+	serving []daemon
 	// holds has batcher.hold for each chain that init is told has an agent.
 	holds map[*geth]string
 	// meanwhile is called again and again while the test waits.
@@ -77,7 +79,7 @@ func (n *network) startCluster(nodes ...any) {
 	var urls []string
 	for i := range 3 {
 		n.each = append(n.each, n.client("http://"+n.validator(i)))
-		start(t, n.program("belay", "serve", "--config", n.config(i)))
+		n.serving = append(n.serving, start(t, n.program("belay", "serve", "--config", n.config(i))))
 		urls = append(urls, "http://"+n.validator(i))
 	}
 	n.belay = n.client(urls...)

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -25,7 +26,10 @@ func run(cmd *exec.Cmd) (string, error) {
 }
 
 // daemon runs until its test ends, and keeps its output in a file.
-type daemon struct{ log string }
+type daemon struct {
+	log  string
+	stop func()
+}
 
 func start(t *testing.T, cmd *exec.Cmd) daemon {
 	t.Helper()
@@ -33,11 +37,13 @@ func start(t *testing.T, cmd *exec.Cmd) daemon {
 	must(t, err)
 	defer file.Close()
 	proctest.Start(t, cmd, file)
-	d := daemon{file.Name()}
-	t.Cleanup(func() {
+	d := daemon{file.Name(), sync.OnceFunc(func() {
 		cmd.Process.Signal(syscall.SIGTERM)
 		defer time.AfterFunc(30*time.Second, func() { cmd.Process.Kill() }).Stop()
 		cmd.Wait()
+	})}
+	t.Cleanup(func() {
+		d.stop()
 		if output := d.output(); t.Failed() {
 			t.Logf("%v said:\n%s", cmd, output[max(0, len(output)-3000):])
 		}

@@ -20,7 +20,7 @@ func TestAPrintedTakeoverStopsTheOldCluster(t *testing.T) {
 	backup, path := filepath.Join(dir, "backup"), filepath.Join(dir, "belay.yaml")
 	n.command(0, "The backup is in", "backup", backup)
 
-	// The new voters have other addresses, so the restore does not find the old ones.
+	// The new voters have other addresses, and the old ones are down during the restore.
 	cfg := sure(config.Load(n.config(0)))
 	cfg.TLS = nil
 	for i := range cfg.Voters {
@@ -31,14 +31,19 @@ func TestAPrintedTakeoverStopsTheOldCluster(t *testing.T) {
 		cfg.Listen = config.Listen{RPC: fmt.Sprintf("%s%d:9650", host, i), Admin: fmt.Sprintf("%s%d:9651", host, i), Peer: voter.Peer}
 		must(t, os.WriteFile(fmt.Sprint(path, i), sure(cfg.Marshal()), 0o600))
 	}
+	for _, old := range n.serving {
+		old.stop()
+	}
 	said := sure(run(n.program("belay", "restore", backup, "--config", path+"0")))
 	for i := range cfg.Voters {
+		start(t, n.program("belay", "serve", "--config", n.config(i)))
 		start(t, n.program("belay", "serve", "--config", fmt.Sprint(path, i)))
 	}
 
 	code := regexp.MustCompile(`cast send .* --create (0x\w+)`).FindStringSubmatch(said)[1]
 	n.seal(n.settlement, call{nil, common.FromHex(code)})
 	n.command(4, "has taken over", "status")
+	n.settlement.finalize(n.settlement.blockAt("latest"))
 	n.until(func() error {
 		_, err := run(n.program("belay", "chains", "confirm", "--yes", "--config", path+"0"))
 		return err

@@ -115,7 +115,7 @@ func TestArchive_AConsumerOfArchivedLogsDoesNotFallThoughTheirDigestItsNotesAndT
 func TestArchive_ADrillsIndexIsNotBelievedByTheRealCluster(t *testing.T) {
 	n, v := alone(t)
 	fork, backup := newNetwork(struct{ testing.TB }{t}), filepath.Join(t.TempDir(), "backup")
-	drill := fork.copyOf(v)
+	drill := fork.copyOf(v, v.config.Archive)
 	madeUp := fork.finalize(5, emit("mint a million"))
 	drill.shows("finalized", madeUp[4])
 	drill.hasFilled()

@@ -27,7 +27,7 @@ func archivingAlone(t *testing.T) (*network, *node, *s3test.Server) {
 func TestArchive_ObjectsFromARestoredCopyOfTheClusterProveNothing(t *testing.T) {
 	n, v, store := archivingAlone(t)
 	fork := newNetwork(struct{ testing.TB }{t})
-	drill := fork.copyOf(v)
+	drill := fork.copyOf(v, v.config.Archive)
 	madeUp := fork.finalize(600, emit("mint a million"))
 	waitFor(t, "the copy's objects", func() bool { return len(store.Objects()) == 2 })
 	drill.stop()

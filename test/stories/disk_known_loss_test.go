@@ -3,6 +3,7 @@ package stories
 import (
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -105,6 +106,26 @@ func TestDisk_AClusterHaltsWhenTheStoreShowsALossAndKeepsThatCopy(t *testing.T) 
 	})
 	v.stop()
 	if v.mustRestore(backup, v.copyWithMore(v.tryRestore(backup, ""))); !v.start().hasHalt("an incident") {
+		t.Error("the halt is lost")
+	}
+}
+
+// The folders are from an image that was taken before the first start.
+func TestDisk_VotersThatRememberAClusterFoundNoSecondOne(t *testing.T) {
+	voters, backup := newNetwork(t).found(3), filepath.Join(t.TempDir(), "backup")
+	putBack := keepFolders(t, voters...)
+	start(voters...)
+	voters[0].halt("an incident")
+	voters[0].saveBackup(backup)
+	killAll(voters...)
+	putBack()
+	launchAll(voters...)
+	for _, v := range voters {
+		v.refusesToServe("restore a backup there")
+	}
+	killAll(voters...)
+	voters[0].mustRestore(backup, "")
+	if start(voters...); !voters[1].hasHalt("an incident") {
 		t.Error("the halt is lost")
 	}
 }

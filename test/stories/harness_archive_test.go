@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/s3test"
 )
@@ -52,18 +53,20 @@ func forgetPast(n *network, voters []*node) {
 }
 
 // copyOf starts a lone validator of this network from a backup of v, and with v's bucket, as a drill would.
-func (n *network) copyOf(v *node) *node {
+func (n *network) copyOf(v *node, archive *config.Archive, env ...string) *node {
 	backup, err := os.Create(filepath.Join(n.t.TempDir(), "backup"))
 	must(n.t, err)
 	must(n.t, errors.Join(v.admin.Backup(n.t.Context(), backup), backup.Close()))
 	drill := n.configure(v.config.Name)
-	drill.config.Archive = v.config.Archive
+	drill.config.Archive = archive
 	drill.writeConfig()
 	restore := exec.Command(cmp.Or(os.Getenv("BELAY_BIN"), os.Args[0]), "restore", backup.Name(), "--config", drill.configPath)
-	restore.Env = []string{restoreVariable + "=1"}
-	if said, err := restore.CombinedOutput(); err != nil {
-		n.t.Fatalf("%v: %s", err, said)
-	}
+	restore.Env = append(env, restoreVariable+"=1")
+	whileDown([]*node{v}, func() {
+		if said, err := restore.CombinedOutput(); err != nil {
+			n.t.Fatalf("%v: %s", err, said)
+		}
+	})
 	if drill.start().status().AwaitsConfirmation {
 		must(n.t, drill.admin.ConfirmChains(n.t.Context(), votersStopped))
 	}

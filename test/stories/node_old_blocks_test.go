@@ -84,7 +84,7 @@ func TestTakeover_AnOldVoterSaysNothingValidAsItsNodeCatchesUp(t *testing.T) {
 	settlesEvery(3 * time.Second)(fresh)
 	stop := n.keepProducing(n.S, time.Second)
 	final, backup := old.start().finalizeAndBackUp()
-	takeover := takeoverIn(t, fresh.takeOver(backup))
+	takeover := takeoverIn(t, fresh.takeOverUnseen(backup, old))
 	fresh.start()
 	old.outlives(final)
 	stop()

@@ -92,9 +92,11 @@ func TestRestoreOffersTheCopyBeforeOneThatCannotBeRead(t *testing.T) {
 func TestRestore_NamingACopyLosesNothingOfALaterBackupOfItsCluster(t *testing.T) {
 	v, store, backup := backedUpWithStore(t)
 	waitFor(t, "a whole log", func() bool { return len(wholeLogs(store)) > 0 })
-	realLog, drill := wholeLogs(store)[0], v.configure("validator-0")
+	earlier, drill := wholeLogs(store), v.configure("validator-0")
 	drill.config.Archive = &store.Archive
-	drill.mustRestore(backup, "")
+	drill.takeOverUnseen(backup, v)
+	v.halt("before the drill")
+	realLog := slices.DeleteFunc(wholeLogs(store), func(path string) bool { return slices.Contains(earlier, path) })[0]
 	drill.start().confirm()
 	drill.stop()
 	v.halt("in the archive")

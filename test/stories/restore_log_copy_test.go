@@ -97,8 +97,7 @@ func TestRestore_ADrillSpoilsNothingOfTheRealClustersCopy(t *testing.T) {
 	v, store, backup := backedUpWithStore(t)
 	drill := v.configure("validator-0")
 	drill.config.Archive = &store.Archive
-	_, err := drill.tryRestore(backup, "")
-	must(t, err)
+	drill.takeOverUnseen(backup, v)
 	drill.start().confirm()
 	v.halt("real")
 	time.Sleep(copyTime)
@@ -125,9 +124,9 @@ func TestRestore_ADrillsCopyIsNotTakenInPlaceOfALaterBackup(t *testing.T) {
 	n, v := alone(t)
 	drill, backup := n.configure("validator-0"), filepath.Join(t.TempDir(), "backup")
 	v.saveBackup(backup)
-	shareStore(v, drill)
-	_, err := drill.tryRestore(backup, "")
-	must(t, err)
+	store := shareStore(drill)
+	whileDown([]*node{v}, func() { drill.mustRestore(backup, recovery.NoCopy) })
+	v.config.Archive = &store.Archive
 	drill.start().confirm()
 	v.halt("real")
 	v.saveBackup(backup)
@@ -154,7 +153,7 @@ func TestRestore_AClusterThatWasTakenOverIsNoRivalThoughItWroteLast(t *testing.T
 	old, store, backup := backedUpWithStore(t)
 	fresh := old.elsewhere()
 	fresh.config.Archive = &store.Archive
-	takeover := takeoverIn(t, fresh.takeOver(backup))
+	takeover := takeoverIn(t, fresh.takeOverUnseen(backup, old))
 	fresh.start().confirm()
 	fresh.halt("real")
 	fresh.stop()

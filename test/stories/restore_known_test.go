@@ -1,0 +1,73 @@
+package stories
+
+import (
+	"net/http"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/test/known"
+)
+
+func TestRestoreAsksForAnArchiveThatWasSetUpAfterItsBackup(t *testing.T) {
+	if known.Bug(t, "archive-unknown", `the halt is lost`) {
+		return
+	}
+	n, old := alone(t)
+	v, backup := n.elsewhere(), filepath.Join(t.TempDir(), "backup")
+	old.saveBackup(backup)
+	whileDown([]*node{old}, func() { withStore(old) })
+	old.halt("only in the archive")
+	old.stop()
+	if _, err := v.tryRestore(backup, ""); err == nil && !v.start().hasHalt("only in the archive") {
+		t.Error("the halt is lost")
+	}
+}
+
+func TestRestoreHasANoticeThatWasToldOverASecondAgoThoughTheStoreIsSlow(t *testing.T) {
+	if known.Bug(t, "slow-copy", `the notice is lost`) {
+		return
+	}
+	var slow atomic.Bool
+	v, backup := backedUpBehindGateway(t, func(_ http.ResponseWriter, r *http.Request) bool {
+		if !slow.Load() || r.Method != http.MethodPut {
+			return false
+		}
+		<-t.Context().Done()
+		return true
+	})
+	slow.Store(true)
+	v.cascadeOnB()
+	time.Sleep(copyTime)
+	v.kill()
+	slow.Store(false)
+	v.mustRestore(backup, "")
+	v.start().status()
+	if former, err := v.client.FormerNotices(t.Context(), 0); err == nil && len(former) == 0 {
+		t.Error("the notice is lost")
+	}
+}
+
+// Two machines go back to snapshots, with their memory files. The third has the halt, and is skipped.
+func TestDisk_ASkippedVoterErasesNoHaltAsItRejoins(t *testing.T) {
+	if known.Bug(t, "rejoin-erases", `the halt is lost`) {
+		return
+	}
+	_, voters := threeVoters(t)
+	voters[0].status()
+	var putBack func()
+	whileDown(voters, func() { putBack = keepDisks(t, voters[:2]...) })
+	holder := voters[2]
+	holder.halt("an incident")
+	killAll(voters...)
+	putBack()
+	launchAll(voters[:2]...)
+	waitFor(t, "the skip", func() bool {
+		return voters[0].admin.Call(t.Context(), nil, "admin_skipVoters", []string{holder.config.Name}) == nil
+	})
+	voters[0].status()
+	if !holder.start().hasHalt("an incident") {
+		t.Error("the halt is lost")
+	}
+}

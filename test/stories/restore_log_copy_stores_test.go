@@ -1,0 +1,166 @@
+package stories
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/internal/recovery"
+	"github.com/meridian-network/belay/test/s3test"
+)
+
+// backedUpBehindGateway is [backedUpWithStore], with a gateway that may answer a request itself.
+func backedUpBehindGateway(t *testing.T, answers func(http.ResponseWriter, *http.Request) bool) (v *node, backup string) {
+	v, backup = newNetwork(t).configure("validator-0"), filepath.Join(t.TempDir(), "backup")
+	behindGateway(s3test.Start(t), []*node{v}, answers)
+	v.start().saveBackup(backup)
+	return v, backup
+}
+
+// restoresHalt demands that a stopped voter which has lost its disk gets a halt back from the archive, unasked.
+func (v *node) restoresHalt(backup, key string) {
+	v.t.Helper()
+	if v.mustRestore(backup, ""); !v.start().hasHalt(key) {
+		v.t.Error("the halt is lost")
+	}
+}
+
+// restoreAsksFor demands that a restore is refused in some words.
+func (v *node) restoreAsksFor(backup, words string) {
+	v.t.Helper()
+	if said, err := v.tryRestore(backup, ""); err == nil || !strings.Contains(said, words) {
+		v.t.Fatalf("the restore was to ask for %s, and ends with %v, having said: %s", words, err, said)
+	}
+}
+
+func TestRestore_AnAcknowledgedHaltIsInASlowStore(t *testing.T) {
+	eachCase(t, []string{"slow from a start", "slow later"}, func(t *testing.T, how string) {
+		var slow atomic.Bool
+		v, backup := backedUpBehindGateway(t, func(_ http.ResponseWriter, r *http.Request) bool {
+			if !slow.Load() || r.Method != http.MethodPut {
+				return false
+			}
+			time.Sleep(1500 * time.Millisecond)
+			return !slow.Load() // What was on its way is lost with its sender.
+		})
+		v.halt("earlier")
+		if how == "slow from a start" {
+			v.stop()
+			slow.Store(true)
+			v.start()
+		}
+		slow.Store(true)
+		v.halt("acknowledged")
+		v.kill()
+		slow.Store(false)
+		v.restoresHalt(backup, "acknowledged")
+	})
+}
+
+func TestRestore_TheLogIsCopiedAgainToAStoreThatComesBackEmpty(t *testing.T) {
+	v, store, backup := backedUpWithStore(t)
+	v.halt("earlier")
+	waitFor(t, "a whole log", func() bool { return len(wholeLogs(store)) > 0 })
+	store.Kill()
+	must(t, os.RemoveAll(store.Folder()))
+	v.halt("during the outage")
+	v.logs("cannot copy the agreed log")
+	store.Restart()
+	v.logs("copying the agreed log to the archive again")
+	v.halt("acknowledged")
+	v.kill()
+	v.restoresHalt(backup, "acknowledged")
+}
+
+func TestRestore_AGatewaysPageIsNoWrite(t *testing.T) {
+	var pages atomic.Int32
+	v, backup := backedUpBehindGateway(t, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method != http.MethodPut || pages.Add(-1) < 0 {
+			return false
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		fmt.Fprint(w, "<html>Back soon</html>")
+		return true
+	})
+	time.Sleep(copyTime)
+	pages.Store(1)
+	v.halt("met by the page")
+	v.halt("acknowledged")
+	v.stop()
+	v.restoresHalt(backup, "acknowledged")
+}
+
+// A versioned bucket passes over its delete markers before it gives a name.
+func TestRestore_ASlowListingHoldsUpNoWriteAndFailsNoRestore(t *testing.T) {
+	var slow atomic.Bool
+	v, backup := backedUpBehindGateway(t, func(_ http.ResponseWriter, r *http.Request) bool {
+		if slow.Load() && strings.Contains(r.URL.Query().Get("prefix"), "/key-") {
+			select {
+			case <-r.Context().Done():
+			case <-time.After(12 * time.Second):
+			}
+		}
+		return false
+	})
+	v.stop()
+	slow.Store(true)
+	v.start().halt("acknowledged")
+	v.kill()
+	v.mustRestore(backup, "")
+	if slow.Store(false); !v.start().hasHalt("acknowledged") {
+		t.Error("the halt is lost")
+	}
+}
+
+func TestRestoreOutlastsAStoreThatSaysSlowDown(t *testing.T) {
+	var busy atomic.Bool
+	var requests atomic.Int32
+	v, backup := backedUpBehindGateway(t, func(w http.ResponseWriter, _ *http.Request) bool {
+		return busy.Load() && requests.Add(1)%2 == 1 && slowDown(w)
+	})
+	v.halt("acknowledged")
+	v.stop()
+	busy.Store(true)
+	v.restoresHalt(backup, "acknowledged")
+}
+
+func TestRestoreAsksBeforeItGivesUpWhatIsBeyondAMissingTail(t *testing.T) {
+	v, store, backup := backedUpWithStore(t)
+	v.halt("kept")
+	time.Sleep(copyTime)
+	kept := store.LogCopy()
+	v.halt("in the missing tail")
+	time.Sleep(copyTime)
+	missing := slices.DeleteFunc(store.LogCopy(), func(file string) bool { return slices.Contains(kept, file) })
+	v.halt("beyond it")
+	v.stop()
+	for _, file := range missing {
+		must(t, os.Remove(file))
+	}
+	if v.mustRestore(backup, v.isOffered(backup, wholeLogs(store)[0])); !v.start().hasHalt("kept") {
+		t.Error("the halt is lost")
+	}
+}
+
+// `belay init member` knows nothing of an archive that was set up later, on the voters' own machines.
+func TestRestoreAsksBeforeItGoesOnWithoutTheClustersArchive(t *testing.T) {
+	eachCase(t, []string{"none is configured", "the prefix is wrong"}, func(t *testing.T, how string) {
+		v, store, backup := backedUpWithStore(t)
+		v.halt("only in the archive")
+		v.stop()
+		wrong := store.Archive
+		wrong.URL += "-other"
+		if v.config.Archive = &wrong; how == "none is configured" {
+			v.config.Archive = nil
+		}
+		v.restoreAsksFor(backup, "--copy none")
+		v.mustRestore(backup, recovery.NoCopy)
+	})
+}

@@ -1,0 +1,96 @@
+package stories
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+func TestRestoreRefusesBesideAServingClusterAtOtherAddressesUnlessItIsADrill(t *testing.T) {
+	n, old := alone(t)
+	v, backup := n.elsewhere(), filepath.Join(t.TempDir(), "backup")
+	old.saveBackup(backup)
+	v.restoreAsksFor(backup, "the cluster is serving")
+	v.takeOver(backup, drillVariable+"=1")
+}
+
+func TestRestore_ALostChainComesBackOnlyAsItWas(t *testing.T) {
+	_, v := alone(t)
+	restore, d := v.backUp(), chaintest.New("D", 4, genesisTime)
+	add := func(derived bool, activation uint64) error {
+		return v.admin.Call(t.Context(), nil, "admin_addChain", api.ChainRequest{
+			ChainID: d.ID, Endpoints: []string{d.Serve(t).URL}, Anchor: d.Head().Block, AnchorTimestamp: genesisTime,
+			Derived: derived, Activation: hexutil.Uint64(activation),
+		})
+	}
+	const activation = genesisTime + 5
+	must(t, add(true, activation))
+	restore()
+	for _, err := range []error{add(false, activation), add(true, 0), add(true, activation+1)} {
+		if !strings.Contains(fmt.Sprint(err), fmt.Sprint("it was derived, with the activation ", activation)) {
+			t.Fatalf("adding the chain on other terms gives %v", err)
+		}
+	}
+	must(t, add(true, activation))
+	v.confirm()
+}
+
+func TestRestore_NoFinalizedBlockIsVoidedWhileItsNodesCannotShowIt(t *testing.T) {
+	eachCase(t, []string{"down", "behind"}, func(t *testing.T, how string) {
+		n, v := alone(t)
+		final := n.finalize(2, hello)
+		open := n.A.Add(hello)
+		v.shows("finalized", final...)
+		v.shows("cross-unsafe", open)
+		v.backUp()()
+		v.stop()
+		if how == "down" {
+			refusesAll(v.endpoints[n.A])
+		} else {
+			v.follows(n.A).RPC = chaintest.New("A", 1, genesisTime).Serve(t).URL
+		}
+		v.start().status()
+		void := func(b *block) error {
+			_, err := v.admin.VoidBlock(t.Context(), api.VoidRequest{ChainID: n.A.ID, Hash: b.Hash, Reason: "a story"})
+			return err
+		}
+		wantCode(t, void(final[0]), api.CodeRetry)
+		must(t, void(open))
+	})
+}
+
+// Derived A waits for finality. B has caught up, and consumes nothing. A cross-safe block of A is then voided.
+func TestRestore_AChainThatHasCaughtUpShowsNoLowerHeadWithoutANotice(t *testing.T) {
+	n, v, _ := withOpNode(t, chainA)
+	n.ticks(n.S)
+	a1 := n.A.Add(hello)
+	n.derive(a1)
+	v.shows("cross-safe", a1)
+	v.backUp()()
+	v.confirm()
+	b1 := n.B.Add(hello)
+	head := func() *api.Block { return v.status().Chains[1].Heads.CrossUnsafe }
+	showsB1 := func() bool { shown := head(); return shown != nil && *shown == b1.Block }
+	waitFor(t, "B's head", showsB1)
+
+	v.endpoints[n.B].Hold(chaintest.Receipts)
+	_, err := v.admin.VoidBlock(t.Context(), api.VoidRequest{ChainID: n.A.ID, Hash: a1.Hash, Reason: "a story"})
+	must(t, err)
+	for began := time.Now(); time.Since(began) < time.Second; time.Sleep(lookPace) {
+		if shown := head(); shown != nil && *shown != b1.Block {
+			t.Fatalf("B's cross-unsafe head has fallen to %v", shown)
+		}
+		if report, err := v.client.BlockByHash(t.Context(), n.B.ID, b1.Hash); err == nil && report.Level < api.CrossUnsafe {
+			t.Fatalf("B1 has fallen to %v", report.Level)
+		}
+	}
+	v.endpoints[n.B].Heal()
+	waitFor(t, "B's head again", showsB1)
+}
