@@ -71,3 +71,17 @@ func TestDisk_ASkippedVoterErasesNoHaltAsItRejoins(t *testing.T) {
 		t.Error("the halt is lost")
 	}
 }
+
+// The originals take a halt after their folders were copied. The copies then start at the same addresses, with no later notes.
+func TestDisk_NoHaltIsLostWithCopiesOfTheVotersFolders(t *testing.T) {
+	if known.Bug(t, "copied-folders", `the halt is lost`) {
+		return
+	}
+	_, voters := threeVoters(t)
+	goBack := snapshotOf(t, keepDisks, voters...)
+	voters[0].halt("an incident")
+	goBack()
+	if start(voters...); !voters[0].hasHalt("an incident") {
+		t.Error("the halt is lost")
+	}
+}

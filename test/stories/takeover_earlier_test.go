@@ -50,3 +50,27 @@ func TestTakeover_NoHaltIsAcknowledgedOnOneThatAReplacedSecretSigned(t *testing.
 	v.start().halt("theft")
 	running.neverSays(3*time.Second, "valid", final.Message(0), api.Finalized)
 }
+
+func TestTakeoverFromBeforeARestoreThatSkippedSettlementIsHarmless(t *testing.T) {
+	if known.Bug(t, "skipped-settlement", `a restored cluster has taken over`) {
+		return
+	}
+	n, v := alone(t)
+	final, backup := v.finalizeAndBackUp()
+	v.stop()
+	grow(n.S, 3)
+	n.S.Finalize(n.S.Add(takeoverIn(t, v.takeOver(backup))))
+	v.takeOver(backup, skipSettlementVariable+"=1")
+	v.start().status()
+	_ = v.admin.ConfirmChains(t.Context(), votersStopped) // It may stop before it replies.
+	waitFor(t, "heads", func() bool {
+		status, err := v.client.Status(t.Context())
+		if err != nil && strings.Contains(err.Error(), "has taken over") {
+			t.Fatal(err)
+		}
+		n.S.Add()
+		return err == nil && status.Chains[0].Heads.Finalized != nil
+	})
+	v.resumeEveryHalt()
+	v.outlives(final)
+}
