@@ -3,6 +3,7 @@ package recovery
 import (
 	"math/rand/v2"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/safety"
 )
@@ -16,12 +17,20 @@ func restarted(counts []raftlog.Count) []byte {
 	return safety.Encode(safety.NewRestarted(rand.Uint64(), seen))
 }
 
-// noteProgress notes the latest notice and act outside the data folder, before anyone can be told of them.
+// noteProgress notes the latest notice, act and finality outside the data folder, before anyone can be told of them.
 func (c *LogCopy) noteProgress(state *safety.State) {
 	if state.Network() != nil {
 		c.agreed.Count(raftlog.Count(state.NoticeRun()))
-		c.agreed.Mark(state.NoticeBase(), state.LatestAct())
+		c.agreed.Mark(state.NoticeBase(), state.LatestAct(), finalityOf(state))
 	}
+}
+
+// finalityOf adds up the chains' finalized heights.
+func finalityOf(state *safety.State) (sum uint64) {
+	for i := range state.Network().Chains {
+		sum += state.Chain(i).Height(api.Finalized)
+	}
+	return sum
 }
 
 // Observe is given each change of the state before any question can see it.
@@ -32,7 +41,8 @@ func (c *LogCopy) Observe(before, after *safety.State) {
 	if was.From != is.From {
 		c.agreed.Count(raftlog.Count{From: was.From, Latest: is.From})
 	}
-	if was != is || before.LatestAct() != after.LatestAct() || before.Network() == nil {
+	hasNews := was != is || before.LatestAct() != after.LatestAct()
+	if hasNews || before.Network() == nil || finalityOf(before) != finalityOf(after) {
 		c.noteProgress(after)
 	}
 }

@@ -75,6 +75,8 @@ func notedLoss(state *safety.State, start raftlog.Start) string {
 		case slices.Contains(start.Log.History.Earlier, mark.History):
 		case mark.Restore == state.NoticeBase() && mark.Act > state.LatestAct():
 			return fmt.Sprintf("a voter remembers act %d", mark.Act)
+		case mark.Restore == state.NoticeBase() && mark.Finalized > finalityOf(state):
+			return "a voter remembers a higher finalized head"
 		case mark.Restore != state.NoticeBase() && !start.Restored && !slices.Contains(start.Log.Histories, mark.History):
 			return "a voter remembers a later restore"
 		}

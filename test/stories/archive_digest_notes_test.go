@@ -83,7 +83,9 @@ func TestArchive_ANoteOfDigestsServesWhenEveryVoterStartsOnAnOldDisk(t *testing.
 	v.endpoints[n.A].Tamper(chaintest.Everything, func(string) string { return "" })
 	must(t, os.RemoveAll(v.config.DataDir))
 	must(t, os.CopyFS(v.config.DataDir, os.DirFS(old)))
-	must(t, os.RemoveAll(filepath.Join(store.Folder(), "agreed-log"))) // With that it would know of the loss, and not start.
+	// With either of these it would know of the loss, and not start.
+	must(t, os.RemoveAll(filepath.Join(store.Folder(), "agreed-log")))
+	must(t, os.RemoveAll(v.configPath+".memory.acts"))
 	defer n.keepProducing(n.S, 300*time.Millisecond)()
 	v.start().shows("cross-unsafe", n.C.Add(hello))
 	waitFor(t, "an abandon", func() bool { return v.abandon(n.A) == nil })

@@ -129,3 +129,15 @@ func TestDisk_VotersThatRememberAClusterFoundNoSecondOne(t *testing.T) {
 		t.Error("the halt is lost")
 	}
 }
+
+// No act and no notice is lost. But a cluster that served would show a lower finalized head, and take a void of A1.
+func TestDisk_VotersThatRememberAHigherFinalizedHeadWaitForARecovery(t *testing.T) {
+	n, voters := threeVoters(t)
+	v, goBack := voters[0], snapshotOf(t, keepFolders, voters...)
+	a1 := n.finalize(1, hello)[0]
+	v.shows("finalized", a1)
+	goBack()
+	recoverAsAsked(voters...)
+	defer n.keepProducing(n.S, 300*time.Millisecond)()
+	v.neverShowsLess(a1)
+}

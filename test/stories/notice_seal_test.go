@@ -26,7 +26,7 @@ func unagreedRollback(t *testing.T) (survivor *node, others []*node, b1 *block, 
 	for _, v := range others {
 		v.pause() // A running validator renames files under the copy.
 	}
-	putBack = keepFolders(t, others...)
+	putBack = keepDisks(t, others...)
 	for _, v := range others {
 		v.wake()
 	}

@@ -19,10 +19,10 @@ import (
 // reviewTimeouts is the pause before a review that could not be finished is asked for again.
 const reviewTimeouts = 2
 
-// Mark is the last operator's act that a validator has shown. The engine only brings it to a [Review].
+// Mark is the last operator's act, and the finality, that a validator has shown. The engine only brings it to a [Review].
 type Mark struct {
-	// History is that of the log which the validator then followed. Restore and Act are the machine's own numbers.
-	History, Restore, Act uint64
+	// History is that of the log which the validator then followed. The rest are the machine's own numbers.
+	History, Restore, Act, Finalized uint64
 }
 
 // Review asks whether a cluster may start from a log.
@@ -56,8 +56,8 @@ type review struct {
 	endedAt time.Time
 }
 
-// Marked takes this validator's mark.
-func (e *Engine) Marked(mark Mark) { e.mark, e.news = mark, true }
+// Marked takes this validator's mark, of which only a report tells.
+func (e *Engine) Marked(mark Mark) { e.mark, e.news = mark, e.news || e.wait != nil }
 
 // Reviewed takes the answer to a review.
 func (e *Engine) Reviewed(now time.Time, r *Review, verdict Verdict) {
