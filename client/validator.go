@@ -30,7 +30,9 @@ type validator struct {
 	index int
 	url   string
 	host  string
-	pool  *pool
+	// bare is set if url has nothing that could be a key.
+	bare bool
+	pool *pool
 	// waits has the connections of calls that wait for a transaction, so that those leave other calls theirs.
 	waits *pool
 	// streams is for what fasthttp cannot do: WebSockets, and a backup.
@@ -56,6 +58,7 @@ func newValidator(index int, address string, options Options) (*validator, error
 	}
 	secure := parsed.Scheme == "https"
 	v := &validator{index: index, url: address, host: fasthttp.AddMissingPort(parsed.Host, secure)}
+	v.bare = parsed.User == nil && parsed.RequestURI() == "/"
 	dial := new(net.Dialer).DialContext
 	if secure {
 		dial = (&tls.Dialer{Config: options.TLS}).DialContext
@@ -99,12 +102,20 @@ func (v *validator) post(connections *pool, timeout time.Duration, body []byte, 
 
 func (v *validator) refusal(status int, body []byte) error {
 	if status == fasthttp.StatusUnauthorized {
-		return fmt.Errorf("%w by %s: %.200s", ErrUnauthorized, v.host, body)
+		return fmt.Errorf("%w by %s%s", ErrUnauthorized, v.host, v.quote(body))
 	}
 	var r response
 	hasError := status == fasthttp.StatusServiceUnavailable && json.Unmarshal(body, &r) == nil && r.Error != nil
 	if hasError && r.Error.Code == api.CodeRetry { // With that status any other is a gateway's own.
 		return r.Error
 	}
-	return fmt.Errorf("belay: %s: HTTP %d: %.200s", v.host, status, body)
+	return fmt.Errorf("belay: %s: HTTP %d%s", v.host, status, v.quote(body))
+}
+
+// quote returns the start of an error page, unless that might repeat a key from the URL.
+func (v *validator) quote(page []byte) string {
+	if !v.bare {
+		return ""
+	}
+	return fmt.Sprintf(": %.200s", page)
 }

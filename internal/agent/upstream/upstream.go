@@ -12,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/meridian-network/belay/internal/base/urlkeys"
 	"github.com/meridian-network/belay/internal/config"
 )
 
@@ -48,14 +49,41 @@ func (u *Client) Call(ctx context.Context, result any, method string, params ...
 	if err == nil {
 		err = client.CallContext(ctx, result, method, params...)
 	}
-	if _, itsOwn := errors.AsType[rpc.Error](err); itsOwn || err == nil {
-		return err
+	if err == nil {
+		return nil
+	}
+	keys := u.keys()
+	if own, itsOwn := errors.AsType[rpc.Error](err); itsOwn {
+		r := &refusal{code: own.ErrorCode(), text: keys.Hide(own.Error())}
+		if withData, has := errors.AsType[rpc.DataError](err); has {
+			r.data = withData.ErrorData()
+		}
+		return r
 	}
 	if withURL, ok := errors.AsType[*url.Error](err); ok {
 		err = withURL.Err // The URL may hold a secret.
 	}
-	return fmt.Errorf("asking %s: %w", u.Name(), err)
+	return fmt.Errorf("asking %s: %w", u.Name(), keys.HideIn(err))
 }
+
+func (u *Client) keys() urlkeys.Keys {
+	endpoint, headers, err := config.SplitNodeURL(u.url)
+	if err != nil { // Nothing was sent, so nothing is quoted.
+		return nil
+	}
+	return urlkeys.Of(endpoint, headers)
+}
+
+// refusal is a program's own error, without the keys of its URL.
+type refusal struct {
+	code int
+	text string
+	data any
+}
+
+func (r *refusal) Error() string  { return r.text }
+func (r *refusal) ErrorCode() int { return r.code }
+func (r *refusal) ErrorData() any { return r.data }
 
 // Ask is [Client.Call] with the method's name in any error.
 func (u *Client) Ask(ctx context.Context, result any, method string, params ...any) error {

@@ -1,0 +1,13 @@
+# A URL's key reached the public status, and the log
+
+**Who found it.** A model that was testing the agent.
+
+**How it showed.** A proxy's error page quoted the path of `rollup_node`, and `belay_status` showed it to a caller with no credential. A provider's JSON-RPC error under HTTP 200 put a node's key in the validator's log.
+
+**The cause.** Keys were removed only from a node's replies with a bad HTTP status.
+
+**The cure.** `urlkeys` removes them from every error of a node's connection and of the agent's calls. The Go client had the same hole, by which a key in `belay.urls` could reach the agent's troubles. Unescaped keys, short passwords and the Basic form are now removed too.
+
+**Tests.** `TestAProxysPageShowsNoKey`, `TestAProgramsOwnErrorKeepsItsCodeAndShowsNoKey`, `TestANodesOwnErrorShowsNoKey`, `TestAGatewaysPageShowsNoKey` and `TestEveryFormOfAKeyIsHidden`.
+
+**Cost.** A word of eight letters or more that is also in the URL is left out of an error.
