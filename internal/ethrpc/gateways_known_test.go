@@ -27,9 +27,6 @@ func pollThrough(t *testing.T, address string) error {
 }
 
 func TestANodesOwnErrorShowsNoKey(t *testing.T) {
-	if known.Bug(t, "key-in-validators-log", `the error shows the key`) {
-		return
-	}
 	node := optest.Serve(t, func(optest.Call) (any, error) { return nil, errors.New("s3cr3tK3y0123 is not allowed") })
 	if err := pollThrough(t, node.URL+"/v2/s3cr3tK3y0123"); strings.Contains(err.Error(), "s3cr3t") {
 		t.Errorf("the error shows the key: %v", err)

@@ -125,7 +125,7 @@ func (p *pool) run(ctx context.Context, c *conn, calls func(*conn) error) error 
 	defer loan.Repay()
 	c.memory, c.ration, c.requests = holding{loan: loan}, p.rationFor(ctx), 0
 	return c.during(ctx, func() error {
-		return p.throttle.pass(func() error { return calls(c) })
+		return p.throttle.pass(func() error { return c.withoutKeys(calls(c)) })
 	})
 }
 

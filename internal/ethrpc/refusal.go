@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/meridian-network/belay/internal/base/urlkeys"
 )
 
 // refusal is a node's own error: JSON-RPC's, or an HTTP status.
@@ -88,27 +90,25 @@ func (c *conn) refusalIn(reply *http.Response, body []byte) *refusal {
 	} else if text != "" && !isPage {
 		r.Message += ": " + strconv.Quote(text)
 	}
-	r.Message = c.withoutKeys(r.Message)
+	r.Message = c.keys().Hide(r.Message)
 	r.status, r.retryAfter = reply.StatusCode, retryAfter(reply.Header)
 	return r
 }
 
-// mayBeKey matches the parts of a URL that are long enough to be a key.
-var mayBeKey = regexp.MustCompile(`[^/?&=:]{8,}`)
+func (c *conn) keys() urlkeys.Keys { return urlkeys.Of(c.url, c.httpHeaders) }
 
-// mayBeToken does the same for the words of a header's value.
-var mayBeToken = regexp.MustCompile(`\S{4,}`)
-
-// withoutKeys removes the keys in the URL and in its headers from a proxy's words, which may quote the request.
-func (c *conn) withoutKeys(text string) string {
-	keys := mayBeKey.FindAllString(c.url.User.String()+c.url.RequestURI(), -1)
-	for _, values := range c.httpHeaders {
-		keys = append(keys, mayBeToken.FindAllString(strings.Join(values, " "), -1)...)
+// withoutKeys takes the connection's keys out of an error, and out of the refusal in it, which a throttle may keep.
+func (c *conn) withoutKeys(err error) error {
+	if err == nil {
+		return nil
 	}
-	for _, key := range keys {
-		text = strings.ReplaceAll(text, key, "...")
+	keys := c.keys()
+	if r, refused := errors.AsType[*refusal](err); refused {
+		if text := keys.Hide(r.Message); text != r.Message { // One that is kept already is shared, and has none.
+			r.Message = text
+		}
 	}
-	return text
+	return keys.HideIn(err)
 }
 
 // retryAfter reads the header Retry-After, which gives seconds or a date. A date is by the server's clock.
