@@ -862,6 +862,7 @@ components:
               name: { type: string }
               heads: { $ref: "#/components/schemas/Heads" }
               posted: { $ref: "#/components/schemas/Block" }
+              mayHavePostedMore: { type: boolean, description: "`posted` is only a lower bound, as settlement, or a derived chain's nodes, are unread for a second or show more." }
               rebuild: { $ref: "#/components/schemas/Rebuild" }
               silent: { type: boolean, description: Fewer than `agree` of its nodes are heard. }
               agree: { $ref: "#/components/schemas/Quantity" }
