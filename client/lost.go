@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
@@ -78,7 +77,7 @@ func (c *Client) findUnposted(
 		return nil, cmp.Or(err, ErrBehind)
 	}
 	lost, err := c.findLost(ctx, chain, *posted, onBranch)
-	if lost != nil && status.Posted == nil {
+	if lost != nil && !vouchesForPosted(status) {
 		return nil, errMayBeBehind
 	}
 	return lost, err
@@ -120,24 +119,46 @@ func (c *Client) chainStatus(ctx context.Context, chain message.ChainID) (api.Ch
 	if err := c.insist(ctx, &status, "belay_status"); err != nil {
 		return api.ChainStatus{}, err
 	}
-	k := slices.IndexFunc(status.Chains, func(s api.ChainStatus) bool { return s.ChainID == chain })
-	if k < 0 && status.AwaitsConfirmation { // It may have been added since the backup.
-		return api.ChainStatus{}, nil
-	} else if k < 0 {
-		text := fmt.Sprintf("chain %v is not followed", chain)
-		return api.ChainStatus{}, &api.Error{Code: api.CodeUnknownChain, Message: text}
+	first, followed := statusOf(chain, status)
+	if !followed && !status.AwaitsConfirmation { // Otherwise it may have been added since the backup.
+		return first, &api.Error{Code: api.CodeUnknownChain, Message: fmt.Sprintf("chain %v is not followed", chain)}
 	}
-	var other struct {
-		Derived struct {
-			Number uint64
-			Hash   common.Hash
+	if vouchesForPosted(first) {
+		return first, nil
+	}
+	body, _ := encodeRequest("belay_status") // It has nothing that could fail.
+	others := make(chan api.ChainStatus, len(c.validators))
+	for _, v := range c.validators {
+		go func() {
+			var status api.Status
+			_ = v.call(c.options.Timeout, body).into(&status) // One that fails vouches for nothing.
+			other, _ := statusOf(chain, status)
+			others <- other
+		}()
+	}
+	for range c.validators {
+		select {
+		case other := <-others:
+			if vouchesForPosted(other) {
+				return other, nil
+			}
+		case <-ctx.Done():
 		}
 	}
-	// This method says retry where the status has null.
-	if status.Chains[k].Posted == nil && c.Call(ctx, &other, "supervisor_localSafe", chain) == nil {
-		status.Chains[k].Posted = new(api.Block(other.Derived))
+	return first, nil
+}
+
+func statusOf(chain message.ChainID, status api.Status) (_ api.ChainStatus, followed bool) {
+	k := slices.IndexFunc(status.Chains, func(s api.ChainStatus) bool { return s.ChainID == chain })
+	if k < 0 {
+		return api.ChainStatus{}, false
 	}
-	return status.Chains[k], nil
+	return status.Chains[k], true
+}
+
+// vouchesForPosted reports whether a status shows that no block above its posted head is posted.
+func vouchesForPosted(status api.ChainStatus) bool {
+	return status.Posted != nil && !status.MayHavePostedMore
 }
 
 // highestWhere returns the highest number for which a condition holds, given that it holds up to some number from low

@@ -80,3 +80,35 @@ func TestAnnouncement_ADerivedChainsSequencerThatIsBehindAnnouncesNothing(t *tes
 	v.endpoints[n.A].Lag(nil)
 	v.keeps("cross-unsafe", source, consumer)
 }
+
+// The status still has a posted head, but a later block is posted during the outage.
+func TestAnnouncement_APostedHeadThatIsOutOfDateLetsNothingBeAnnounced(t *testing.T) {
+	play := func(t *testing.T, n *network, v *node, cut, heal func(), postUnseen func(*block)) {
+		behind := n.A.Head()
+		safe := n.A.Add(hello)
+		_, consumer := n.pair()
+		v.shows("cross-unsafe", consumer)
+		sequencer := v.sequencerOf(n.A)
+		cut()
+		postUnseen(safe)
+		passesUnstalled(t, 1500*time.Millisecond)
+		outage, end := context.WithTimeout(t.Context(), 3*time.Second)
+		defer end()
+		wantBehind(outage, t, sequencer, behind)
+		heal()
+		n.keepProducing(n.S, time.Second/2)
+		v.shows("cross-safe", safe)
+		v.keeps("cross-unsafe", consumer)
+		v.told()
+	}
+	t.Run("settlement is unheard", func(t *testing.T) {
+		n, v := alone(t)
+		node := v.endpoints[n.S]
+		play(t, n, v, func() { node.Hold(chaintest.Everything) }, node.Heal, func(b *block) { n.S.Add(post(b, b)) })
+	})
+	t.Run("the rollup node is unheard", func(t *testing.T) {
+		n, v, rollups := derived(t, 1)
+		node := rollups[0]
+		play(t, n, v, func() { node.Hold(chaintest.Everything) }, node.Heal, func(b *block) { n.derive(b) })
+	})
+}

@@ -2,8 +2,9 @@
 import { setTimeout as sleep } from 'node:timers/promises'
 import { announce, unlessAborted } from './announce.js'
 import type { Cluster } from './cluster.js'
+import type { ChainStatus } from './reports.js'
 import type { Draft } from './seal.js'
-import { type Block, decode, definite } from './wire.js'
+import { type Block, decode, definite, encodeRequest } from './wire.js'
 
 /** `onBranch` says whether a block is on the sequencer's branch. The client tries until the signal aborts, or for 30 s. */
 export type Lost = { chainID: bigint; onBranch: Draft['onBranch']; signal?: AbortSignal }
@@ -72,13 +73,18 @@ async function findLost(cluster: Cluster, posted: Block, { chainID, onBranch, si
 /** Returns a chain's posted head if any validator vouches for it, and otherwise a block that is posted in any case. */
 async function postedHead(cluster: Cluster, chainID: bigint, signal: AbortSignal): Promise<{ posted?: Block; atLeast?: Block | null }> {
   const status = await insist(cluster, 'belay_status', [], signal)
-  const chain = status.chains?.find((c: { chainID: string }) => BigInt(c.chainID) === BigInt(chainID))
+  const chainIn = (status?: { chains?: ChainStatus[] }) => decode<ChainStatus[]>(status?.chains ?? []).find((c) => c.chainID === BigInt(chainID))
+  const vouched = (chain?: ChainStatus) => (chain?.mayHavePostedMore ? undefined : (chain?.posted ?? undefined))
+  const chain = chainIn(status)
   if (!chain && status.awaitsConfirmation) return {} // It may have been added since the backup.
   if (!chain) throw new Error(`belay: chain ${chainID} is not followed`)
-  if (chain.posted) return { posted: decode<Block>(chain.posted) }
-  // This method says retry where the status has null, so the other validators are asked.
-  const { result } = await unlessAborted(cluster.race('supervisor_localSafe', [chainID], signal), signal)
-  return result ? { posted: decode<Block>(result.derived) } : { atLeast: decode<Block | null>(chain.heads['cross-safe'] ?? chain.heads.finalized) }
+  if (vouched(chain)) return { posted: vouched(chain) }
+  const others = cluster.validators.map(async (v) => {
+    const { result } = await cluster.ask(v, encodeRequest('belay_status', []), cluster.timeoutMs, signal)
+    return vouched(chainIn(result)) ?? Promise.reject()
+  })
+  const posted = await Promise.any(others).catch(() => undefined)
+  return { posted, atLeast: chain.posted ?? chain.heads['cross-safe'] ?? chain.heads.finalized }
 }
 
 async function insist(cluster: Cluster, method: string, params: unknown, signal: AbortSignal) {

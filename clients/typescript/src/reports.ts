@@ -46,6 +46,8 @@ export type ChainStatus = Source & {
   heads: Record<Level, Block | null>
   /** The highest settled block. The chain's next batch must extend it. */
   posted: Block | null
+  /** A higher block may be posted, on settlement or by nodes that are yet to be read. */
+  mayHavePostedMore?: boolean
   rebuild: Rebuild | null
   abandoned?: boolean
   retired?: boolean

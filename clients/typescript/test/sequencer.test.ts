@@ -7,7 +7,6 @@ import { block, cluster, hash, type Script, wireBlock } from './validator.js'
 function following(vouches: boolean): Script {
   const replies: Record<string, unknown> = {
     belay_status: { chains: [{ chainID: '0x1', posted: vouches ? wireBlock(10) : null, heads: { 'cross-safe': null, finalized: wireBlock(8) } }] },
-    supervisor_localSafe: vouches && { derived: { number: 10, hash: hash(10) } },
     belay_announceRewind: { outcome: 'posted', lastAnnouncement: '0x1' },
   }
   return ({ method, params }) => {
@@ -27,6 +26,13 @@ for (const vouching of [[true], [false, true], [false]]) {
     assert.deepEqual(validators.flatMap(({ asked }) => asked).filter(({ method }) => method === 'belay_announceRewind'), [])
   })
 }
+
+test('a posted head that may be out of date lets a sequencer announce nothing', async (t) => {
+  const chains = [{ chainID: '0x1', posted: wireBlock(9), mayHavePostedMore: true, heads: {} }]
+  const { urls, validators } = await cluster(t, (request) => (request.method === 'belay_status' ? { result: { chains } } : following(true)(request)))
+  await assert.rejects(createBelayClient(urls).announceLost({ chainID: 1n, onBranch: upTo(9n), signal: AbortSignal.timeout(3000) }), BehindError)
+  assert.ok(validators[0].asked.every(({ method }) => method !== 'belay_announceRewind'))
+})
 
 test('a sequencer that has lost nothing waits for nobody to vouch', async (t) => {
   const { urls } = await cluster(t, following(false))
