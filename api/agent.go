@@ -50,7 +50,7 @@ type AgentFilter struct {
 
 // AgentEngine describes an agent that stands on the Engine API.
 type AgentEngine struct {
-	// Passed counts the blocks that were sealed with their messages, and Emptied those that got only their deposits.
+	// Passed counts the blocks that were sealed with their messages, and Emptied those that lost them.
 	Passed  hexutil.Uint64 `json:"passed"`
 	Emptied hexutil.Uint64 `json:"emptied"`
 	// Declared counts the blocks whose links it declared.

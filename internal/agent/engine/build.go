@@ -35,6 +35,13 @@ func (a Attributes) Forced() []hexutil.Bytes {
 	return forced
 }
 
+// Forcing returns the same attributes with other forced transactions.
+func (a Attributes) Forcing(transactions []hexutil.Bytes) Attributes {
+	changed := maps.Clone(a)
+	changed.set("transactions", transactions)
+	return changed
+}
+
 // Recipe is all that it takes to build a block. Every node gets the same block from it.
 type Recipe struct {
 	// Choice has the block's parent as its head.
@@ -42,8 +49,9 @@ type Recipe struct {
 	Attributes Attributes `json:"attributes"`
 	// Version is the first version of engine_getPayload to try.
 	Version int `json:"version"`
-	// ExtraData is for plain go-ethereum only.
-	ExtraData hexutil.Bytes `json:"extraData,omitempty"`
+	// ExtraData and GasLimit are for plain go-ethereum only. With no limit, the node's own settings choose one.
+	ExtraData hexutil.Bytes  `json:"extraData,omitempty"`
+	GasLimit  hexutil.Uint64 `json:"gasLimit,omitempty"`
 }
 
 // Payload is a block that a node has built, and has not yet imported.
@@ -125,22 +133,4 @@ func (n *Node) buildOnOPStack(
 			return envelope, err
 		}
 	}
-}
-
-// buildOnGeth uses the one method by which go-ethereum leaves out its pool. That builds only on the head.
-func (n *Node) buildOnGeth(ctx context.Context, reason Reason, recipe Recipe) (envelope json.RawMessage, err error) {
-	if _, err := n.choose(ctx, reason, recipe.Choice, nil); err != nil {
-		return nil, err
-	}
-	forced := append([]hexutil.Bytes{}, recipe.Attributes.Forced()...) // Null would mean the pool.
-	err = n.geth.Ask(
-		ctx,
-		&envelope,
-		"testing_buildBlockV1",
-		recipe.Choice.Head,
-		recipe.Attributes,
-		forced,
-		recipe.ExtraData,
-	)
-	return envelope, err
 }

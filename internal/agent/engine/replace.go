@@ -9,6 +9,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
 )
 
 const depositType = 0x7e
@@ -44,6 +46,7 @@ func (n *Node) Replacement(ctx context.Context, replaced, on *Header) (Recipe, e
 	recipe.Attributes.set("parentBeaconBlockRoot", replaced.ParentBeaconBlockRoot)
 	if n.geth != nil {
 		recipe.ExtraData = replaced.Hash[:] // So the hash is new, even if the block was empty already.
+		recipe.GasLimit = on.GasLimit       // The replaced block's may be too far from this parent's.
 		return recipe, nil
 	}
 	if replaced.ParentHash != on.Hash {
@@ -52,15 +55,23 @@ func (n *Node) Replacement(ctx context.Context, replaced, on *Header) (Recipe, e
 	return recipe, n.addOPStackAttributes(ctx, recipe.Attributes, replaced)
 }
 
-func (n *Node) addOPStackAttributes(ctx context.Context, attributes Attributes, replaced *Header) error {
+// Transactions returns all of a block's transactions, encoded.
+func (n *Node) Transactions(ctx context.Context, block api.Block) ([]hexutil.Bytes, error) {
 	var bodies []*struct{ Transactions []hexutil.Bytes }
-	if err := n.Ask(ctx, &bodies, "engine_getPayloadBodiesByHashV1", []common.Hash{replaced.Hash}); err != nil {
-		return err
+	if err := n.Ask(ctx, &bodies, "engine_getPayloadBodiesByHashV1", []common.Hash{block.Hash}); err != nil {
+		return nil, err
 	}
 	if len(bodies) != 1 || bodies[0] == nil {
-		return fmt.Errorf("the node does not serve the transactions of %v", replaced.Block())
+		return nil, fmt.Errorf("the node does not serve the transactions of %v", block)
 	}
-	all := bodies[0].Transactions
+	return bodies[0].Transactions, nil
+}
+
+func (n *Node) addOPStackAttributes(ctx context.Context, attributes Attributes, replaced *Header) error {
+	all, err := n.Transactions(ctx, replaced.Block())
+	if err != nil {
+		return err
+	}
 	deposits := slices.DeleteFunc(slices.Clone(all), func(tx hexutil.Bytes) bool { return !IsDeposit(tx) })
 	if len(deposits) == len(all) {
 		return fmt.Errorf("%w, as it has only deposits, and so would be built again", ErrIrreplaceable)

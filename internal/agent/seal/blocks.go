@@ -23,11 +23,14 @@ func (g *Guard) noteForkchoice(c call, issued int64, result json.RawMessage) {
 	if json.Unmarshal(result, &begun) == nil && begun.PayloadID != "" && recipe.Attributes != nil {
 		g.building.Add(begun.PayloadID, recipe)
 	}
-	if begun.PayloadStatus.Status == "VALID" {
-		g.chosen = datedHead{recipe.Choice.Head, issued}
+	if begun.PayloadStatus.Status != "VALID" {
+		return
 	}
-	if block, found := g.sealed.Get(recipe.Choice.Head); found {
-		g.sealed.Remove(block.Hash)
+	g.chosen = datedHead{recipe.Choice.Head, issued}
+	if g.chosen.hash != g.head.hash {
+		g.sawABlock.Store(true)
+	}
+	if block, _ := g.sealed.Get(recipe.Choice.Head); g.sealed.Remove(recipe.Choice.Head) && g.hasKey {
 		select {
 		case g.published <- block:
 		default: // The block still falls with its sources, once its receipts are read.
@@ -44,12 +47,7 @@ func (g *Guard) recipeOf(getPayload call) (recipe engine.Recipe, known bool) {
 
 // maySeal judges the block that a call of engine_getPayload gave.
 func (g *Guard) maySeal(ctx context.Context, c call, envelope json.RawMessage) bool {
-	payload, err := engine.ParsePayload(envelope)
-	if err == nil {
-		// The sequencer builds blocks from batches by the same calls. Their transactions are forced, and must pass.
-		recipe, _ := g.recipeOf(c)
-		err = g.check(ctx, payload, len(recipe.Attributes.Forced()))
-	}
+	err := g.checkFetched(ctx, c, envelope)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if err == nil {
@@ -58,14 +56,33 @@ func (g *Guard) maySeal(ctx context.Context, c call, envelope json.RawMessage) b
 	}
 	g.emptiedInARow, g.emptiedFor = g.emptiedInARow+1, err
 	g.emptied.Add(1)
-	g.logger.Warn("the next block gets only its deposits", "reason", err)
+	g.logger.Warn("the next block gets no messages", "reason", err)
 	g.evict("a block could not be sealed: " + err.Error())
 	return false
 }
 
-// withoutPool answers a call of engine_getPayload with the same block, less what came from the pool.
-func (g *Guard) withoutPool(ctx context.Context, c call) reply {
-	payload, err := g.buildAgain(ctx, c)
+func (g *Guard) checkFetched(ctx context.Context, c call, envelope json.RawMessage) error {
+	g.sawABlock.Store(true)
+	payload, err := engine.ParsePayload(envelope)
+	if err != nil {
+		return err
+	}
+	// The sequencer builds blocks from batches by the same calls. Their transactions are forced, and must pass.
+	recipe, _ := g.recipeOf(c)
+	block, err := blockOf(payload, len(recipe.Attributes.Forced()))
+	if err != nil || len(block.claims) == 0 {
+		g.sealed.Remove(block.Hash) // The same block may once have come from the pool.
+		return err
+	}
+	if err = g.check(ctx, block); err == nil {
+		g.passed.Add(1)
+	}
+	return err
+}
+
+// withoutMessages answers a call of engine_getPayload with the same block, less the pool's messages.
+func (g *Guard) withoutMessages(ctx context.Context, c call, envelope json.RawMessage) reply {
+	payload, err := g.buildAgain(ctx, c, envelope)
 	if err != nil {
 		refusal := &api.Error{
 			Code:    codeUnknownPayload,
@@ -76,7 +93,7 @@ func (g *Guard) withoutPool(ctx context.Context, c call) reply {
 	return reply{Version: "2.0", ID: c.ID, Result: payload.Envelope}
 }
 
-func (g *Guard) buildAgain(ctx context.Context, c call) (_ *engine.Payload, err error) {
+func (g *Guard) buildAgain(ctx context.Context, c call, envelope json.RawMessage) (_ *engine.Payload, err error) {
 	recipe, known := g.recipeOf(c)
 	if !known {
 		return nil, errors.New("the agent did not see it begun")
@@ -93,5 +110,15 @@ func (g *Guard) buildAgain(ctx context.Context, c call) (_ *engine.Payload, err 
 	}
 	recipe.Choice = engine.Forkchoice{Head: head.Hash} // The safe and the finalized head may have risen since.
 	onParent := func(context.Context) (engine.Expected, error) { return engine.Expected{Block: head}, nil }
+	forced := recipe.Attributes.Forced()
+	if plain := plainTransactions(envelope, len(forced)); len(plain) > 0 {
+		fuller := recipe
+		fuller.Attributes = recipe.Attributes.Forcing(append(forced, plain...))
+		payload, err := g.node.Build(ctx, onParent, fuller)
+		if err == nil {
+			return payload, nil
+		}
+		g.logger.Warn("the block's other transactions need its messages, so it gets only its deposits", "error", err)
+	}
 	return g.node.Build(ctx, onParent, recipe)
 }

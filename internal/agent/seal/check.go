@@ -20,25 +20,25 @@ import (
 // claimsPerCheck keeps each check far below what a validator accepts.
 const claimsPerCheck = 256
 
-// check returns nil if a block may be sealed now. Its first few transactions are forced, and are not judged.
-func (g *Guard) check(ctx context.Context, payload *engine.Payload, forced int) error {
+// blockOf reads a block's messages. Its first few transactions are forced, and are not judged.
+func blockOf(payload *engine.Payload, forced int) (checkedBlock, error) {
 	claims, err := claimsOf(payload.Transactions[min(forced, len(payload.Transactions)):])
-	if err != nil || len(claims) == 0 {
-		return err
-	}
+	return checkedBlock{Block: payload.Block, timestamp: payload.Timestamp, claims: claims}, err
+}
+
+// check returns nil if a block may be sealed now, and keeps its pass.
+func (g *Guard) check(ctx context.Context, block checkedBlock) error {
 	ctx, cancel := context.WithTimeout(ctx, g.blockTime/2)
 	defer cancel()
 	for {
-		draft, err := g.draft(ctx, claims, payload.Timestamp)
+		draft, err := g.draft(ctx, block.claims, block.timestamp)
 		if err != nil {
 			return err
 		}
 		switch decision := g.belay.BeforeSeal(ctx, draft); {
 		case decision.MaySeal(g.blockTime):
-			g.passed.Add(1)
-			if g.hasKey {
-				g.sealed.Add(payload.Block.Hash, checkedBlock{payload.Block, claims, draft.Notice})
-			}
+			block.notice, block.pass = draft.Notice, decision
+			g.sealed.Add(block.Hash, block)
 			return nil
 		case decision.Err != nil:
 			return fmt.Errorf("asking Belay: %w", decision.Err)

@@ -20,11 +20,13 @@ const (
 	lookupsAtOnce = 8
 )
 
-// checkedBlock is a block whose messages were all valid as of a notice.
+// checkedBlock is a block with messages. If it has a pass, they were all valid as of a notice.
 type checkedBlock struct {
 	api.Block
-	claims []message.Claim
-	notice uint64
+	timestamp uint64
+	pass      client.Decision
+	claims    []message.Claim
+	notice    uint64
 }
 
 // Run declares the links of each block that the sequencer publishes, until ctx ends.

@@ -2,6 +2,7 @@ package seal
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/agent/engine"
 )
 
@@ -34,21 +36,33 @@ func issuedAt(r *http.Request) int64 {
 	return claims.IssuedAt.Unix()
 }
 
-// passForkchoice has next serve a call of engine_forkchoiceUpdated, unless that has been overtaken.
+// passForkchoice has next serve a call of engine_forkchoiceUpdated, unless that is overtaken, or its pass has lapsed.
 func (g *Guard) passForkchoice(w http.ResponseWriter, r *http.Request, c call, next http.Handler) {
 	var choice engine.Forkchoice
 	c.param(0, &choice)
 	err := g.node.Alone(r.Context(), func(ctx context.Context) error {
-		err := engine.Freshly(func() error { return g.refuseIfOvertaken(ctx, choice.Head, issuedAt(r)) })
+		err := engine.Freshly(func() error {
+			if err := g.refuseIfOvertaken(ctx, choice.Head, issuedAt(r)); err != nil {
+				return err
+			}
+			return g.renewPass(ctx, choice.Head)
+		})
 		if err == nil {
 			next.ServeHTTP(w, r.WithContext(ctx))
 		}
 		return err
 	})
-	if err != nil {
-		g.logger.Warn("a forkchoice was not passed on", "head", choice.Head, "reason", err)
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	if err == nil {
+		return
 	}
+	g.logger.Warn("a forkchoice was not passed on", "head", choice.Head, "reason", err)
+	if !errors.Is(err, errLapsed) {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	refusal := &api.Error{Code: codeInvalidForkchoice, Message: err.Error()}
+	_ = json.NewEncoder(w).Encode(reply{Version: "2.0", ID: c.ID, Error: refusal}) // The sequencer will call again.
 }
 
 func (g *Guard) refuseIfOvertaken(ctx context.Context, chosen common.Hash, issued int64) error {

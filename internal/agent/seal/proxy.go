@@ -2,7 +2,7 @@
 // It does what the client's BeforeSeal and DeclareLinks do for a sequencer that has code for Belay.
 //
 // When the sequencer fetches a block that the node has built, the agent checks that block's messages. If they may not
-// be sealed, the sequencer gets the same block with only its deposits. So the chain goes on, even while Belay is down.
+// be sealed, the sequencer gets the same block without them. So the chain goes on, even while Belay is down.
 package seal
 
 import (
@@ -37,9 +37,11 @@ const (
 	forkchoicePrefix, getPayloadPrefix = "engine_forkchoiceUpdatedV", "engine_getPayloadV"
 	// codeUnknownPayload is the Engine API's error at which a sequencer begins its block anew.
 	codeUnknownPayload = -38001
+	// codeInvalidForkchoice is the one at which it reads its head from the node again.
+	codeInvalidForkchoice = -38002
 	// remembered bounds the blocks that are being built, and those whose links are yet to be declared.
 	remembered = 16
-	// troubleAfterEmptied is how many blocks in a row must lose their transactions before an operator is told.
+	// troubleAfterEmptied is how many blocks in a row must lose their messages before an operator is told.
 	troubleAfterEmptied = 10
 )
 
@@ -64,6 +66,8 @@ type Guard struct {
 	// head is the last that the node has shown, and chosen the last that it has accepted from the sequencer, whose
 	// own clock dates it. Both are used only within [engine.Node.Alone].
 	head, chosen datedHead
+	// sawABlock is set once the sequencer has fetched or published a block through this process.
+	sawABlock atomic.Bool
 
 	passed, emptied, declared atomic.Uint64
 	mu                        sync.Mutex
@@ -116,7 +120,7 @@ func (g *Guard) Report(status *agentlink.Status) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.emptiedInARow >= troubleAfterEmptied {
-		status.Troubles = append(status.Troubles, "its chain's blocks have only deposits: "+g.emptiedFor.Error())
+		status.Troubles = append(status.Troubles, "its chain's blocks lose their messages: "+g.emptiedFor.Error())
 	}
 }
 
@@ -195,7 +199,7 @@ func (g *Guard) intercept(r *http.Request, c call, response *http.Response) erro
 	case strings.HasPrefix(c.Method, forkchoicePrefix):
 		g.noteForkchoice(c, issuedAt(r), got.Result)
 	case !g.maySeal(r.Context(), c, got.Result):
-		if body, err = json.Marshal(g.withoutPool(r.Context(), c)); err != nil {
+		if body, err = json.Marshal(g.withoutMessages(r.Context(), c, got.Result)); err != nil {
 			return err
 		}
 	}

@@ -150,7 +150,7 @@ func TestTheChainGoesOnWithoutMessagesWhileBelayIsDown(t *testing.T) {
 	r = newRig(t, 20*time.Millisecond, plain, consumer)
 	r.belay.Intercept(optest.Down)
 	for range troubleAfterEmptied {
-		r.wantSealed()
+		r.wantSealed(plain)
 	}
 	var status agentlink.Status
 	if r.guard.Report(&status); len(status.Troubles) != 1 {
