@@ -67,7 +67,11 @@ func (a *agent) obey(ctx context.Context, belay *client.Client, node *engine.Nod
 	if a.config.Obey == nil {
 		return nil
 	}
-	obeyer, err := obey.Open(a.config, belay, node, a.holdback, a.logger)
+	var holdback obey.Holdback
+	if a.holdback != nil {
+		holdback = a.holdback
+	}
+	obeyer, err := obey.Open(a.config, belay, node, holdback, a.logger)
 	if err != nil {
 		return err
 	}

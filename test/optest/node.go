@@ -1,6 +1,7 @@
 package optest
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -41,6 +42,8 @@ type Node struct {
 	mu                    sync.Mutex
 	genesis, safe, unsafe api.Block
 	active, verifiesLate  bool
+	deposed               bool
+	frozenHeadL1          *reference
 	resetting             int
 	gossip                map[common.Hash]Sealed
 }
@@ -74,6 +77,21 @@ func (n *Node) VerifyLate() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.verifiesLate = true
+}
+
+// SetLeader says whether the node's conductor leads. Conductors elect even while they are paused, and a node whose own
+// does not lead refuses to start.
+func (n *Node) SetLeader(leads bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.deposed = !leads
+}
+
+// FreezeHeadL1 makes head_l1 stand still, while derivation goes on.
+func (n *Node) FreezeHeadL1() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.frozenHeadL1 = new(reference(n.settlement()))
 }
 
 func (n *Node) verified() api.Block {
@@ -195,6 +213,9 @@ func (n *Node) handle(c Call) (any, error) {
 		n.active = false
 		return n.unsafe.Hash, nil
 	case "admin_startSequencer":
+		if n.deposed {
+			return nil, errors.New("sequencer is not the leader")
+		}
 		if n.active || Param[common.Hash](c, 0) != n.unsafe.Hash {
 			return nil, errors.New("the sequencer runs already, or that is not its head")
 		}
@@ -213,7 +234,7 @@ type reference struct {
 func (n *Node) syncStatus() (status map[string]reference, err error) {
 	head := reference(n.settlement())
 	status = map[string]reference{
-		"current_l1": head, "head_l1": head,
+		"current_l1": head, "head_l1": *cmp.Or(n.frozenHeadL1, &head),
 		"unsafe_l2": reference(n.unsafe), "local_safe_l2": reference(n.safe), "safe_l2": reference(n.verified()),
 	}
 	switch n.resetting {

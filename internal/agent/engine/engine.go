@@ -98,10 +98,15 @@ func (n *Node) ByHash(ctx context.Context, hash common.Hash) (header *Header, er
 	return header, err
 }
 
+// At returns the block of the node's branch at a height, or the zero block if the node is below that.
+func (n *Node) At(ctx context.Context, number uint64) (found api.Block, err error) {
+	err = n.Ask(ctx, &found, "eth_getBlockByNumber", hexutil.Uint64(number), false)
+	return found, err
+}
+
 // OnBranch reports whether a block is the node's head, or an ancestor of it.
 func (n *Node) OnBranch(ctx context.Context, block api.Block) (bool, error) {
-	var found api.Block
-	err := n.Ask(ctx, &found, "eth_getBlockByNumber", hexutil.Uint64(block.Number), false)
+	found, err := n.At(ctx, block.Number)
 	return err == nil && found == block, err
 }
 

@@ -42,8 +42,12 @@ func newBeside(f *Filter, url string, logger *slog.Logger) *beside {
 }
 
 type (
-	besideInterop struct{ beside *beside }
-	besideAdmin   struct{ beside *beside }
+	besideInterop struct {
+		beside *beside
+		// namespace is the one in which the pool calls. The other filter may serve no other.
+		namespace string
+	}
+	besideAdmin struct{ beside *beside }
 )
 
 func (m besideAdmin) GetFailsafeEnabled(ctx context.Context) (json.RawMessage, error) {
@@ -69,7 +73,7 @@ func (m besideInterop) CheckAccessList(
 		}()
 	default:
 	}
-	err := b.other.Call(ctx, nil, "interop_checkAccessList", entries, safety, at)
+	err := b.other.Call(ctx, nil, m.namespace+"_checkAccessList", entries, safety, at)
 	theirs <- err
 	return err
 }

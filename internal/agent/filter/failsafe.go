@@ -22,6 +22,9 @@ const (
 	// raisedFor is how long the failsafe stays up once a poll has seen it. That poll may be an operator's, so the time
 	// spans two of op-reth's, which come each second.
 	raisedFor = 2500 * time.Millisecond
+	// No pool acknowledges a reply. But one that gets none waits for 2 s, so its next poll comes after over lateAfter,
+	// and that time then begins anew. A pool that merely polls slowly is excused after maxLatePolls.
+	lateAfter, maxLatePolls = 1500 * time.Millisecond, 30
 	// maxPollWait bounds a poll's wait for Belay. A poll that fails leaves the pool with its last value.
 	maxPollWait = time.Second
 	// retryPace is the pause after Belay has given no answer.
@@ -39,11 +42,11 @@ const (
 type failsafe struct {
 	chain     message.ChainID
 	blockTime time.Duration
-	// raisedFor and maxPollWait are those constants, except in tests.
-	raisedFor, maxPollWait time.Duration
-	belay                  *client.Client
-	logger                 *slog.Logger
-	prompt                 latest.Prompt
+	// These three are those constants, except in tests.
+	raisedFor, lateAfter, maxPollWait time.Duration
+	belay                             *client.Client
+	logger                            *slog.Logger
+	prompt                            latest.Prompt
 	// reviewed is the last review that Belay answered, and failure is why the latest one failed, or nil.
 	reviewed latest.Value[review]
 	failure  latest.Value[error]
@@ -58,6 +61,9 @@ type failsafe struct {
 	// owed is set from a raise until the next poll. The failsafe is then up until raisedUntil.
 	owed        bool
 	raisedUntil time.Time
+	// renewals is how many more late polls may prolong the raise. It is zero once the pool has been seen to keep pace.
+	renewals int
+	polledAt time.Time
 	// wasLost is whether the last poll found Belay lost.
 	wasLost bool
 	// unpolledSince, unless zero, is the first admission since the last poll.
@@ -68,7 +74,7 @@ type review struct{ began, ended time.Time }
 
 func newFailsafe(cfg *config.Agent, belay *client.Client, logger *slog.Logger) *failsafe {
 	return &failsafe{
-		chain: cfg.Chain, blockTime: cfg.BlockTime, raisedFor: raisedFor, maxPollWait: maxPollWait,
+		chain: cfg.Chain, blockTime: cfg.BlockTime, raisedFor: raisedFor, lateAfter: lateAfter, maxPollWait: maxPollWait,
 		belay: belay, logger: logger, prompt: latest.NewPrompt(), admitted: admissions{},
 		owed: true, // Nobody knows what an earlier process admitted.
 	}
@@ -118,14 +124,26 @@ func (f *failsafe) poll(ctx context.Context) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	lost := f.lost()
-	if newlyLost := lost && !f.wasLost; f.owed || newlyLost {
-		f.raisedUntil = time.Now().Add(f.raisedFor)
-	}
+	f.prolong(arrived, f.owed || (lost && !f.wasLost))
 	unvouched := unreviewed != nil && (f.inHand || len(f.admitted) > 0)
 	raised := f.owed || lost || unvouched || f.halted.Load() || time.Now().Before(f.raisedUntil)
 	f.owed, f.wasLost, f.unpolledSince = false, lost, time.Time{}
 	f.shown.Store(raised)
 	return raised
+}
+
+// prolong sets how long the failsafe stays up, given a poll, and whether that is the first to see a raise.
+func (f *failsafe) prolong(arrived time.Time, first bool) {
+	late := arrived.Sub(f.polledAt) > f.lateAfter
+	f.polledAt = arrived
+	switch now := time.Now(); {
+	case first:
+		f.raisedUntil, f.renewals = now.Add(f.raisedFor), maxLatePolls
+	case late && f.renewals > 0:
+		f.raisedUntil, f.renewals = now.Add(f.raisedFor), f.renewals-1
+	case !now.Before(f.raisedUntil):
+		f.renewals = 0
+	}
 }
 
 // run reviews at each poll, and four times in a block time, so that lost is true of the moment.

@@ -50,12 +50,13 @@ type Filter struct {
 func New(cfg *config.Agent, belay *client.Client, logger *slog.Logger) (*Filter, error) {
 	f := &Filter{chain: cfg.Chain, belay: belay, server: rpc.NewServer(), failsafe: newFailsafe(cfg, belay, logger)}
 	f.server.SetBatchLimits(maxBatchCalls, 0)
-	var interop, admin any = interopMethods{f}, adminMethods{f}
+	var interop, supervisor, admin any = interopMethods{f}, interopMethods{f}, adminMethods{f}
 	if cfg.Filter.Beside != "" {
 		f.beside = newBeside(f, cfg.Filter.Beside, logger)
-		interop, admin = besideInterop{f.beside}, besideAdmin{f.beside}
+		interop, supervisor = besideInterop{f.beside, "interop"}, besideInterop{f.beside, "supervisor"}
+		admin = besideAdmin{f.beside}
 	}
-	return f, errors.Join(f.server.RegisterName("interop", interop), f.server.RegisterName("supervisor", interop),
+	return f, errors.Join(f.server.RegisterName("interop", interop), f.server.RegisterName("supervisor", supervisor),
 		f.server.RegisterName("admin", admin))
 }
 
@@ -202,6 +203,7 @@ func (f *Filter) answers(ctx context.Context, sources [][]message.Claim, check a
 	switch len(checks) {
 	case 0:
 		gate, err := f.belay.Gate(ctx, f.chain)
+		gate.Halts = slices.DeleteFunc(gate.Halts, func(h api.Halt) bool { return h.Key == api.SettlementUnread && h.Number == 0 })
 		if whollyHalted(f.chain, gate) {
 			return []api.Answer{{Verdict: api.Retry, Reason: api.ReasonHalted, HaltedAltogether: true}}, nil
 		}

@@ -291,3 +291,17 @@ func TestATransactionWithTwoSourcesIsHeldToEachOnesLevel(t *testing.T) {
 		t.Error("a transaction was admitted for one of its two messages")
 	}
 }
+
+func TestAnotherFilterGetsThePoolsOwnMethod(t *testing.T) {
+	other := optest.Serve(t, func(c optest.Call) (any, error) {
+		if c.Method != "supervisor_checkAccessList" {
+			return nil, optest.ErrNoMethod
+		}
+		return nil, nil
+	})
+	r := newRig(t, func(c *config.Agent) { c.Filter.Beside = other.URL })
+	at := map[string]string{"timestamp": "0x64"}
+	if err := optest.Dial(t, r.url).Call(nil, "supervisor_checkAccessList", entries, "cross-unsafe", at); err != nil {
+		t.Errorf("the pool is refused: %v", err)
+	}
+}

@@ -6,9 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/test/known"
-	"github.com/meridian-network/belay/test/optest"
 )
 
 func TestTheFailsafeOutlastsRepliesThatAreLost(t *testing.T) {
@@ -23,22 +21,5 @@ func TestTheFailsafeOutlastsRepliesThatAreLost(t *testing.T) {
 	poll.Header.Set("Content-Type", "application/json")
 	if r.filter.ServeHTTP(httptest.NewRecorder(), poll); !r.raised() {
 		t.Error("the pool never sees the failsafe")
-	}
-}
-
-func TestAnotherFilterGetsThePoolsOwnMethod(t *testing.T) {
-	if known.Bug(t, "beside-renames-the-call", `the pool is refused`) {
-		return
-	}
-	other := optest.Serve(t, func(c optest.Call) (any, error) {
-		if c.Method != "supervisor_checkAccessList" {
-			return nil, optest.ErrNoMethod
-		}
-		return nil, nil
-	})
-	r := newRig(t, func(c *config.Agent) { c.Filter.Beside = other.URL })
-	at := map[string]string{"timestamp": "0x64"}
-	if err := optest.Dial(t, r.url).Call(nil, "supervisor_checkAccessList", entries, "cross-unsafe", at); err != nil {
-		t.Errorf("the pool is refused: %v", err)
 	}
 }

@@ -32,6 +32,8 @@ type ages struct {
 	// heads are blocks of the present branch that were seen as its head, lowest first.
 	// A block that was never seen as the head is as old as the next one that was.
 	heads []seenHead
+	// began is when the first head was seen.
+	began time.Time
 	// head is the number of the latest.
 	head uint64
 	// highestOld is the highest block that was old enough at the last look.
@@ -78,7 +80,9 @@ func (a *ages) observe(head ethrpc.Header, now time.Time, ask onBranch) error {
 	if isNew && kept < maxHeads {
 		a.heads = append(a.heads, seenHead{blockID{head.Number, head.Hash}, now})
 	}
-	a.head = head.Number
+	if a.head = head.Number; a.began.IsZero() {
+		a.began = now
+	}
 	return nil
 }
 
@@ -99,16 +103,18 @@ func countStanding(heads []seenHead, ask onBranch) (int, error) {
 	return low, nil
 }
 
-// allowed returns what the batcher may have. If no block is known to be old enough, as just after a start, it may have
+// allowed returns what the batcher may have. For the first hold no block is known to be old enough, so it may have
 // those heights that count as released anyway.
 func (a *ages) allowed(now time.Time, released uint64) allowance {
 	old := 0
 	for old < len(a.heads) && now.Sub(a.heads[old].at) >= a.hold {
 		old++
 	}
-	height := min(released, a.head)
+	var height uint64
 	if old > 0 {
 		height = a.heads[old-1].Number
+	} else if now.Sub(a.began) < a.hold {
+		height = min(released, a.head)
 	}
 	a.heads = a.heads[max(0, old-keptOldHeads):]
 

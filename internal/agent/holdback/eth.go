@@ -64,6 +64,9 @@ func (p *Proxy) blockAt(ctx context.Context, method string, number rpc.BlockNumb
 		if reply == nil {
 			return nil, err
 		}
+		if err := p.notePosted(ctx, id.Number); err != nil {
+			return nil, err
+		}
 		return reply, p.released.raise(id.Number)
 	}
 	return p.block(ctx, method, params...)

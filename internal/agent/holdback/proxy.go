@@ -33,7 +33,9 @@ const (
 
 // Proxy serves a batcher. It has only the methods that a batcher needs, as any other might show a block that is held.
 type Proxy struct {
+	// soleSource is the operator's word, and bypassed is set once a posted block has shown it false.
 	soleSource bool
+	bypassed   atomic.Bool
 	logger     *slog.Logger
 	now        func() time.Time
 	// headers and node are the same node. The first verifies what it reads, and the second passes replies on as they are.
@@ -105,7 +107,31 @@ func (p *Proxy) Observe(ctx context.Context) {
 // It reports whether the batcher is known never to have had them.
 func (p *Proxy) Withhold(number, timestamp uint64) (unsent bool) {
 	p.released.limit(number - 1)
-	return p.soleSource && p.released.bound().Excludes(number, timestamp, p.now())
+	return p.word().Excludes(number, timestamp, p.now())
+}
+
+// word returns nil unless the batcher has only the blocks that the proxy has released.
+func (p *Proxy) word() *agentlink.Released {
+	bound := p.released.bound() // It is read first, as it rises only after bypassed is set.
+	if !p.soleSource || p.bypassed.Load() {
+		return nil
+	}
+	return bound
+}
+
+// notePosted must be called before a posted block counts as released, which would hide from validators that it never was.
+func (p *Proxy) notePosted(ctx context.Context, number uint64) error {
+	word := p.word()
+	if word == nil || number <= word.Height {
+		return nil
+	}
+	return p.inTurn(ctx, func(ctx context.Context) error {
+		header, err := p.headers.HeaderAt(ctx, number)
+		if err == nil && word.Excludes(number, header.Time, p.now()) && !p.bypassed.Swap(true) {
+			p.logger.Error(troubleBypassed, "block", number)
+		}
+		return err
+	})
 }
 
 // StopWithholding leaves only their age to hold blocks back.
@@ -113,8 +139,8 @@ func (p *Proxy) StopWithholding() { p.released.limit(noCeiling) }
 
 // Report adds the proxy's part to the agent's status. It never waits.
 func (p *Proxy) Report(status *agentlink.Status) {
-	if p.soleSource {
-		status.Released = p.released.bound()
+	if status.Released = p.word(); p.bypassed.Load() {
+		status.Troubles = append(status.Troubles, troubleBypassed)
 	}
 	last := p.last.Load()
 	status.HeldBlocks = last.head - last.height
@@ -127,8 +153,9 @@ func (p *Proxy) Report(status *agentlink.Status) {
 }
 
 const (
-	troubleOpened  = "no new block lasts for batcher.hold, so the batcher gets them all at once"
-	troubleUnsaved = "the height that the batcher has had cannot be saved"
+	troubleOpened   = "no new block lasts for batcher.hold, so the batcher gets them all at once"
+	troubleBypassed = "a block was posted that it never released, so its sole_source is false"
+	troubleUnsaved  = "the height that the batcher has had cannot be saved"
 )
 
 // allowed reads the node's head, and returns what the batcher may have of that branch.

@@ -137,3 +137,36 @@ func TestTheProxyOpensWhenNoBlockLasts(t *testing.T) {
 		t.Errorf("the troubles are still %q", r.status().Troubles)
 	}
 }
+
+func TestARivalOfEveryHeadThatWasSeenWaitsItsOwnTime(t *testing.T) {
+	r := newRig(t)
+	base := r.chain.Head()
+	r.build(1)
+	r.stop()
+	r.start()
+	r.pass(3 * hold)
+	rival := r.move(base.Child())
+	if r.load(rival.Number) != (common.Hash{}) {
+		t.Error("the batcher got the rival at once")
+	}
+	if r.pass(hold); r.load(rival.Number) != rival.Hash {
+		t.Error("the rival is still held")
+	}
+}
+
+func TestNoPollHidesThatTheBatcherHasAnotherSource(t *testing.T) {
+	for method, params := range map[string][]any{"optimism_syncStatus": nil, "eth_getBlockByNumber": {"safe", false}} {
+		t.Run(method, func(t *testing.T) {
+			r := newRig(t)
+			blocks := r.build(3)
+			r.must(r.call(nil, method, params...))
+			r.wantUnsent(true, blocks...)
+			r.safe.Store(blocks[1])
+			r.must(r.call(nil, method, params...))
+			r.wantUnsent(false, blocks...)
+			if r.proxy.Withhold(blocks[2].Number, blocks[2].Time) || len(r.status().Troubles) != 1 {
+				t.Errorf("the agent still trusts its word, or has the troubles %q", r.status().Troubles)
+			}
+		})
+	}
+}

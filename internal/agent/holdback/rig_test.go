@@ -51,7 +51,7 @@ func newRig(t *testing.T, changes ...func(*config.Agent)) *rig {
 		if r.down.Load() {
 			panic(http.ErrAbortHandler)
 		}
-		w.Write(methods.Answer(request, chaintest.View{Chain: r.chain, Head: r.chain.Head()}).Body.Bytes())
+		w.Write(methods.Answer(request, chaintest.View{Chain: r.chain, Head: r.chain.Head(), Safe: r.safe.Load()}).Body.Bytes())
 	}))
 	t.Cleanup(node.Close)
 	r.config = config.Agent{

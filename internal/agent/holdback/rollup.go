@@ -54,7 +54,11 @@ func (m rollupMethods) SyncStatus(ctx context.Context) (syncStatus, error) {
 	}
 	// No node has an unsafe head below a safe one.
 	for _, field := range []string{"safe_l2", "local_safe_l2"} {
-		if safe := status.reference(field); !safe.isZero() && safe.Number >= newest.Number {
+		safe := status.reference(field)
+		if err := p.notePosted(ctx, safe.Number); err != nil {
+			return nil, err
+		}
+		if !safe.isZero() && safe.Number >= newest.Number {
 			newest = safe
 		}
 	}

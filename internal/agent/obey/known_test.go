@@ -1,134 +1,53 @@
 package obey
 
 import (
-	"net/http"
 	"testing"
-	"time"
 
-	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/agentlink"
-	"github.com/meridian-network/belay/test/agenttest"
-	"github.com/meridian-network/belay/test/eventually"
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/test/known"
 	"github.com/meridian-network/belay/test/optest"
 )
 
-func patientWithBatches(r *rig) { r.config.Obey.BatchWait = time.Hour }
-
-func (r *rig) wantBatcherStopped() {
-	r.t.Helper()
-	if running, _ := r.batcher.State(); running {
-		r.t.Error("the batcher runs on the invalid block")
-	}
+// withSecondNode returns a rig whose chain has a second node, and that node's agent.
+func withSecondNode(t *testing.T, obey func(*rig) *config.AgentObey) (*rig, *optest.Node, *Obeyer) {
+	execution := optest.NewExecution(t)
+	var second *optest.Node
+	r := newRig(t, func(r *rig) {
+		second = r.newRollupNode(execution)
+		r.rollup.Replicas = []*optest.Node{second}
+	})
+	return r, second, r.open(config.Agent{
+		Chain: chain, RollupNode: second.URL, DataDir: t.TempDir(), Obey: obey(r),
+		Engine: &config.AgentEngine{URL: execution.URL, JWTSecretFile: r.config.Engine.JWTSecretFile},
+	})
 }
 
-func TestASecondRebuildOutlastsAMomentWithoutBelay(t *testing.T) {
-	if known.Bug(t, "second-order-forgotten", `the batcher runs on the invalid block`) {
+func TestARebuildOutlastsAnElectionOfTheConductors(t *testing.T) {
+	if known.Bug(t, "nobody-sequences", `nobody sequences`) {
 		return
 	}
-	r := newRig(t, patientWithBatches, func(r *rig) { r.holdback = sentUpTo(2) })
-	r.order(r.oldHead)
-	r.heldUpBy("waiting for the rollup node to reset")
-	r.order(r.invalid)
-	r.heldUpBy("what the batcher has sent")
-	r.belay.Intercept(optest.Down)
-	r.passes()
-	r.wantBatcherStopped()
-}
-
-func TestANodeThatIsBehindHasNotLeftTheBlock(t *testing.T) {
-	if known.Bug(t, "behind-taken-for-left", `the batcher runs on the invalid block`) {
-		return
-	}
-	r := newRig(t, patientWithBatches)
-	r.heldUpBy("what the batcher has sent")
-	r.execution.FallBack(0)
-	r.passes()
-	r.wantBatcherStopped()
-}
-
-func TestNoTimeOutPostsAnInvalidBlock(t *testing.T) {
-	if known.Bug(t, "gives-up-by-time", `the batcher runs on the invalid block`) {
-		return
-	}
-	r := newRig(t, func(r *rig) { r.standsStill.Store(true) })
+	r, standby, itsAgent := withSecondNode(t, func(r *rig) *config.AgentObey { return r.config.Obey })
+	standby.SetLeader(false)
 	r.heldUpBy("to pass settlement's block")
-	r.loseAllPatience()
-	r.passes()
-	r.wantBatcherStopped()
-}
-
-func TestARestartedAgentStillWithholdsTheBlock(t *testing.T) {
-	if known.Bug(t, "withholding-forgotten", `nothing is withheld`) {
-		return
+	r.rollup.SetLeader(false)
+	standby.SetLeader(true)
+	for range 12 {
+		_, _ = r.obeyer.pass(t.Context()), itsAgent.pass(t.Context())
 	}
-	proxy := new(neverSent)
-	r := newRig(t, func(r *rig) { r.holdback = proxy })
-	during(r.execution.Server, "engine_newPayloadV4", func() { panic(http.ErrAbortHandler) })
-	r.heldUpBy("engine_newPayloadV4")
-	r.belay.Intercept(optest.Down)
-	proxy.StopWithholding()
-	r.restart()
-	if r.passes(); proxy.from == 0 {
-		t.Error("nothing is withheld")
+	if !standby.Active() && !r.rollup.Active() {
+		t.Error("nobody sequences")
 	}
 }
 
-func TestTheConductorsAreResumedThoughTheSequencerComesBackStopped(t *testing.T) {
-	if known.Bug(t, "conductors-stay-paused", `nobody will sequence`) {
+func TestAReplicaKeepsABlockWhoseBatchIsOnItsWay(t *testing.T) {
+	if known.Bug(t, "replica-does-not-wait", `the replica has replaced`) {
 		return
 	}
-	r := newRig(t)
-	r.heldUpBy("the conductors stay paused")
-	r.rollup.SetActive(false)
-	r.passes()
-	r.loseAllPatience()
-	r.passes()
-	if paused, _ := r.conductors[0].Look(); paused && !r.rollup.Active() {
-		t.Error("nobody will sequence")
-	}
-}
-
-func TestALostCallStartsNoBatcherThatAnOperatorStopped(t *testing.T) {
-	if known.Bug(t, "starts-a-stopped-batcher", `the agent has started the batcher`) {
-		return
-	}
-	r := newRig(t)
-	must(t, optest.Dial(t, r.batcher.URL).Call(nil, "admin_stopBatcher"))
-	during(r.batcher.Server, "admin_stopBatcher", func() { panic(http.ErrAbortHandler) })
-	r.settle()
-	if running, _ := r.batcher.State(); running {
-		t.Error("the agent has started the batcher")
-	}
-}
-
-func TestAReplicaCatchesUpAfterNineRebuilds(t *testing.T) {
-	if known.Bug(t, "late-replica-stays", `the replica is still on the invalid block`) {
-		return
-	}
-	r, _, _, obeyer := replicaRig(t, (*rig).replacement)
-	r.belay.With(func(s *agenttest.Script) {
-		for number := uint64(10); number < 18; number++ {
-			s.Notify(api.Fall{ChainID: chain, FirstReplaced: &api.Block{Number: number + 1}, RebuildOn: &api.Block{Number: number}})
-		}
-	})
-	eventually.Succeeds(t, func() error { return obeyer.pass(t.Context()) })
-	if stays, _ := obeyer.node.OnBranch(t.Context(), r.invalid.Block()); stays {
-		t.Error("the replica is still on the invalid block")
-	}
-}
-
-func TestAStepThatHangsIsReported(t *testing.T) {
-	if known.Bug(t, "hung-step-unreported", `no trouble is reported`) {
-		return
-	}
-	r := newRig(t)
-	var status agentlink.Status
-	during(r.conductors[0].Server, "conductor_paused", func() {
-		time.Sleep(troubleAfter + time.Second)
-		r.obeyer.Report(&status)
-	})
-	if r.passes(); len(status.Troubles) == 0 {
-		t.Error("no trouble is reported")
+	r, _, itsAgent := withSecondNode(t, func(*rig) *config.AgentObey { return new(config.AgentObey) })
+	must(t, r.batcher.Load())
+	r.batcher.Send()
+	_ = itsAgent.pass(t.Context())
+	if stays, _ := itsAgent.node.OnBranch(t.Context(), r.invalid.Block()); !stays {
+		t.Error("the replica has replaced a block whose batch is on its way")
 	}
 }

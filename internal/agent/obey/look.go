@@ -45,6 +45,9 @@ func (o *Obeyer) mayAdopt(built api.Block) engine.Reason {
 	}
 }
 
+// errGoneOn says that the block will be replaced, but not by this agent.
+var errGoneOn = fmt.Errorf("%w, as the chain has gone on", engine.ErrIrreplaceable)
+
 func goneOnWith(agreed common.Hash) error {
-	return fmt.Errorf("%w, as the chain has gone on with %v, which the node must import", engine.ErrIrreplaceable, agreed)
+	return fmt.Errorf("%w with %v, which the node must import", errGoneOn, agreed)
 }

@@ -28,11 +28,10 @@ import (
 const (
 	// A pass begins at each notice. Otherwise it follows the last after idlePace, or after busyPace during a rebuild.
 	idlePace, busyPace = time.Second, 100 * time.Millisecond
-	// troubleAfter is how long passes must fail before an operator is told.
+	// troubleAfter is how long passes must fail, or one must last, before an operator is told.
 	troubleAfter = 3 * time.Second
-	// giveUpAfter is how long, beyond batch_wait, the agent may hold the chain up without moving its head.
-	// It then lets the chain go on. Once the block is posted, the chain's own consensus replaces it.
-	giveUpAfter = 5 * time.Minute
+	// handBackAfter is how long the other programs wait for the sequencer, once it may run.
+	handBackAfter = 5 * time.Minute
 )
 
 // Holdback is the agent's proxy for the batcher.
@@ -56,10 +55,9 @@ type Obeyer struct {
 	file *planFile
 	plan plan
 	wait batchWait
-	// heldSince, unless zero, is since when the agent has held the chain up without moving its head.
-	heldSince time.Time
-	// letGo is set while the other programs no longer wait for a sequencer that the agent cannot start.
-	letGo bool
+	// restarting is the wait for the sequencer to start, and rising for the head to pass risenTo.
+	restarting, rising patience
+	risenTo            uint64
 	// resetAt is when the rollup node was last told to reset, or zero if the head has been moved since.
 	resetAt time.Time
 	// left is the last block that the agent chose not to replace, and leftFor says why. That is nil in a dry run.
@@ -68,6 +66,8 @@ type Obeyer struct {
 
 	rebuilds atomic.Uint64
 	failure  atomic.Pointer[failure]
+	// passBegan is nil between passes.
+	passBegan atomic.Pointer[time.Time]
 }
 
 // failure is why the last pass did not finish, and since when none has.
@@ -88,8 +88,8 @@ func Open(
 		o.conductors = append(o.conductors, upstream.New(url))
 	}
 	o.file, o.plan, err = openPlan(cfg.DataDir)
-	if o.plan.begun() {
-		o.hold()
+	if first := o.plan.Owed.FirstReplaced.Number; first > 0 && holdback != nil {
+		holdback.Withhold(first, 0)
 	}
 	return o, err
 }
@@ -127,23 +127,15 @@ func (o *Obeyer) close() {
 
 // pass returns nil once the node is on no block that it must leave, and all that the agent stopped runs again.
 func (o *Obeyer) pass(ctx context.Context) error {
-	order, unknown := o.orders.current(ctx)
-	if unknown != nil {
-		// Once the node has left the block, or the agent has given it up, starting again must not wait for Belay.
-		if o.heldSince.IsZero() || o.hasLeftBlock(ctx) || o.overdue() {
-			return errors.Join(o.finish(ctx), unknown)
-		}
-		return unknown
-	}
+	o.passBegan.Store(new(time.Now()))
+	defer o.passBegan.Store(nil)
+	order, unknown := o.orders.current(ctx, o.unbuilt())
 	if order == nil {
-		return o.finish(ctx)
+		return errors.Join(o.finish(ctx), unknown) // Once the node has left the block, that needs no validator.
 	}
 	if order.FirstReplaced != o.left {
-		err := o.carryOut(ctx, *order)
-		if err != nil && o.overdue() {
-			err = fmt.Errorf("%w in time: %w", engine.ErrIrreplaceable, err)
-		}
-		if errors.Is(err, engine.ErrIrreplaceable) {
+		o.restarting, o.rising = patience{}, patience{}
+		if err := o.carryOut(ctx, *order); errors.Is(err, engine.ErrIrreplaceable) {
 			o.left, o.leftFor = order.FirstReplaced, fmt.Errorf("block %v must go, but %w", order.FirstReplaced, err)
 		} else if err != nil {
 			return fmt.Errorf("replacing block %v: %w", order.FirstReplaced, err)
@@ -155,22 +147,12 @@ func (o *Obeyer) pass(ctx context.Context) error {
 	return o.finish(ctx)
 }
 
-func (o *Obeyer) hold() {
-	if o.heldSince.IsZero() {
-		o.heldSince, o.letGo = time.Now(), false
+// unbuilt returns the block that is owed, unless the agent has come to moving the head for it.
+func (o *Obeyer) unbuilt() api.Block {
+	if first := o.plan.Owed.FirstReplaced; first != o.plan.Order.FirstReplaced {
+		return first
 	}
-}
-
-func (o *Obeyer) overdue() bool {
-	return !o.heldSince.IsZero() && time.Since(o.heldSince) >= o.config.BatchWait+giveUpAfter
-}
-
-func (o *Obeyer) hasLeftBlock(ctx context.Context) bool {
-	if o.plan.Recipe == nil {
-		return false
-	}
-	stays, err := o.node.OnBranch(ctx, o.plan.Order.FirstReplaced)
-	return err == nil && !stays
+	return api.Block{}
 }
 
 // note logs the outcome of a pass, if it is news.
@@ -195,5 +177,7 @@ func (o *Obeyer) Report(status *agentlink.Status) {
 	status.Parts.Obey = &api.AgentObey{DryRun: o.config.DryRun, Rebuilds: hexutil.Uint64(o.rebuilds.Load())}
 	if failed := o.failure.Load(); failed != nil && time.Since(failed.since) >= troubleAfter {
 		status.Troubles = append(status.Troubles, fmt.Sprintf("obeying is held up: %.300v", failed.err))
+	} else if began := o.passBegan.Load(); began != nil && time.Since(*began) >= troubleAfter {
+		status.Troubles = append(status.Troubles, "obeying is held up: a call has had no reply; `belay doctor agent` says whose")
 	}
 }

@@ -49,6 +49,7 @@ func changesSomething(method string) bool {
 // The agent dies at each call that changes something, both before the call takes effect and after.
 func TestTheAgentSurvivesItsCrashAtEachStep(t *testing.T) {
 	const steps = 14 // two pauses, three stops, three calls of the engine, a reset, two starts, a flush and two resumes
+	const firstStopOfBatcher = 4
 	for step := int64(1); step <= steps; step++ {
 		for _, takesEffect := range []bool{false, true} {
 			t.Run(fmt.Sprint(step, takesEffect), func(t *testing.T) {
@@ -79,6 +80,10 @@ func TestTheAgentSurvivesItsCrashAtEachStep(t *testing.T) {
 					return changes.Load() == step
 				})
 				r.restart()
+				if step == firstStopOfBatcher && takesEffect {
+					r.asksForAnOperator()
+					must(t, optest.Dial(t, r.batcher.URL).Call(nil, "admin_startBatcher"))
+				}
 				r.settle()
 				r.wantRunningOn(r.replacement())
 			})
@@ -240,22 +245,6 @@ func TestANodeThatStaysPutIsFoundOutAndADryRunEndsTheStop(t *testing.T) {
 	r.restart()
 	r.settle()
 	r.wantRunningOn(r.oldHead.Block())
-}
-
-func TestNoFailureHoldsTheChainUpForEver(t *testing.T) {
-	for name, belay := range map[string]optest.Interceptor{"Belay is up": nil, "Belay is down": optest.Down} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t, func(r *rig) { r.standsStill.Store(true) })
-			r.heldUpBy("to pass settlement's block")
-			r.belay.Intercept(belay)
-			r.restart()
-			r.obeyer.heldSince = r.obeyer.heldSince.Add(-giveUpAfter - time.Second)
-			if r.obeyer.pass(t.Context()) == nil {
-				t.Error("the agent reports no failure")
-			}
-			r.wantRunningOn(r.oldHead.Block())
-		})
-	}
 }
 
 func TestAnOrderThatIsTakenBackEndsTheStop(t *testing.T) {

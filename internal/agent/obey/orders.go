@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -17,9 +18,9 @@ import (
 )
 
 const (
-	// noticesAtStart is how many past notices a new process reads.
-	noticesAtStart = 256
-	// keptFalls is how many of the chain's falls the node is compared with.
+	// noticesAtStart is how many past notices a new process reads: all that Belay keeps.
+	noticesAtStart = 4096
+	// keptFalls is how many of the chain's newest falls are kept, though the node is not on their blocks.
 	keptFalls = 8
 )
 
@@ -53,15 +54,22 @@ func (o *orders) promptWhenOwed(ctx context.Context, prompt latest.Prompt) {
 	}
 }
 
-// current returns nil if the node is on no block that it must leave.
-func (o *orders) current(ctx context.Context) (*order, error) {
+// current returns nil if the node is on no block that it must leave. A node that has merely fallen back to the
+// parent of a block that is under way, as in a restart, still needs that block's replacement.
+func (o *orders) current(ctx context.Context, underWay api.Block) (*order, error) {
 	gate, err := o.askGate(ctx)
 	if err != nil {
 		return nil, err
 	}
 	o.gate = gate
 	if owed := gate.Rebuild; owed != nil {
-		if applies, err := o.node.OnBranch(ctx, owed.FirstReplaced); err != nil {
+		applies, err := o.node.OnBranch(ctx, owed.FirstReplaced)
+		if err == nil && !applies && owed.FirstReplaced == underWay {
+			var head api.Block
+			head, err = o.node.Head(ctx)
+			applies = head == owed.RebuildOn
+		}
+		if err != nil {
 			return nil, err
 		} else if applies {
 			return &order{FirstReplaced: owed.FirstReplaced, RebuildOn: owed.RebuildOn}, nil
@@ -69,6 +77,9 @@ func (o *orders) current(ctx context.Context) (*order, error) {
 	}
 	if err := o.readUpTo(ctx, uint64(gate.Notice)); err != nil {
 		return nil, fmt.Errorf("reading Belay's notices: %w", err)
+	}
+	if err := o.forgetOldFalls(ctx); err != nil {
+		return nil, err
 	}
 	for _, fall := range o.falls {
 		if missed, err := o.missed(ctx, fall); missed != nil || err != nil {
@@ -115,14 +126,17 @@ func (o *orders) missed(ctx context.Context, fall order) (*order, error) {
 }
 
 func (o *orders) readUpTo(ctx context.Context, newest uint64) error {
-	oldestWanted := newest - min(newest, noticesAtStart)
-	if o.read < oldestWanted || o.read > newest {
-		o.read = oldestWanted
+	if o.read == 0 || o.read > newest {
+		o.read = newest - min(newest, noticesAtStart)
 	}
 	for o.read < newest {
 		notices, err := o.belay.Notices(ctx, o.read)
 		if refusal, refused := errors.AsType[*api.Error](err); refused && refusal.Code == api.CodeCursorTooOld {
-			o.read++
+			status, err := o.belay.Status(ctx)
+			if err != nil {
+				return err
+			}
+			o.read = max(o.read+2, uint64(status.OldestNotice)) - 1
 			continue
 		}
 		if len(notices) == 0 {
@@ -142,5 +156,16 @@ func (o *orders) keep(notice api.Notice) {
 			o.falls = append(o.falls, order{FirstReplaced: *fall.FirstReplaced, RebuildOn: *fall.RebuildOn})
 		}
 	}
-	o.falls = o.falls[max(0, len(o.falls)-keptFalls):]
+}
+
+// forgetOldFalls keeps the newest falls, and any whose block the node is still on.
+func (o *orders) forgetOldFalls(ctx context.Context) error {
+	for k := len(o.falls) - keptFalls - 1; k >= 0; k-- {
+		if applies, err := o.node.OnBranch(ctx, o.falls[k].FirstReplaced); err != nil {
+			return err
+		} else if !applies {
+			o.falls = slices.Delete(o.falls, k, k+1)
+		}
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package obey
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,19 +20,26 @@ const planFormat = 1
 // plan is what the agent must remember of a rebuild that is under way. Each field is saved before the call that it
 // accounts for. So whatever the agent has stopped, the next process starts, and it starts nothing else.
 type plan struct {
+	// Owed is the newest order for which anything is stopped or withheld. Left is set if the node, when it last
+	// answered, had another block at that height.
+	Owed order `json:"owed,omitzero"`
+	Left bool  `json:"left,omitempty"`
 	// Conductors names those that the agent has paused. Sequencer and Batcher are set if it has stopped them.
 	Conductors []string `json:"conductors,omitempty"`
 	Sequencer  bool     `json:"sequencer,omitempty"`
 	Batcher    bool     `json:"batcher,omitempty"`
-	// The rest is set once the agent begins to move the head, as the node may then forget the old blocks.
-	Order   order          `json:"order,omitzero"`
-	Recipe  *engine.Recipe `json:"recipe,omitempty"`
-	OldHead uint64         `json:"oldHead,omitempty"`
+	// BatcherUnsure is set if a call to stop the batcher has had no reply. An operator may have stopped it before.
+	BatcherUnsure bool `json:"batcherUnsure,omitempty"`
+	// Order and Recipe are set once the agent begins to move the head, as the node may then forget the old blocks.
+	Order  order          `json:"order,omitzero"`
+	Recipe *engine.Recipe `json:"recipe,omitempty"`
+	// OldHead is the highest that the node has been since the sequencer stopped.
+	OldHead uint64 `json:"oldHead,omitempty"`
 }
 
-func (p *plan) begun() bool {
-	return len(p.Conductors) > 0 || p.Sequencer || p.Batcher || p.Recipe != nil
-}
+func (p *plan) begun() bool { return p.stoppedAny() || p.Recipe != nil || p.Owed != (order{}) }
+
+func (p *plan) stoppedAny() bool { return len(p.Conductors) > 0 || p.Sequencer || p.Batcher }
 
 // savedPlan is the content of the file.
 type savedPlan struct {
@@ -74,6 +82,7 @@ func (f *planFile) read() (plan, error) {
 		return plan{}, fmt.Errorf("%s is damaged: %w. Delete it, and start the chain's sequencer, batcher and "+
 			"conductors if they are stopped", f.path, err)
 	}
+	saved.Owed = cmp.Or(saved.Owed, saved.Order) // 659892ff saved only the order for which it moved the head.
 	return saved.plan, nil
 }
 

@@ -76,7 +76,7 @@ func (o *Obeyer) refuseIfPosted(ctx context.Context, order order) error {
 type batchWait struct {
 	stoppedAt time.Time
 	// landedBy, unless nil, is settlement's head once batch_wait had passed.
-	landedBy *reference
+	landedBy *uint64
 }
 
 // awaitBatches is for a block that the batcher may have had. It returns nil once the safe head shows whether that
@@ -123,11 +123,11 @@ func (o *Obeyer) awaitSettlement(ctx context.Context, stopsBatcher bool) error {
 	case !stopsBatcher:
 		return nil
 	case o.wait.landedBy == nil:
-		o.wait.landedBy = &status.HeadL1
+		o.wait.landedBy = new(max(status.HeadL1.Number, status.CurrentL1.Number)) // head_l1 may stand still.
 	}
 	// current_l1 names the block that the node is reading, and the safe head may not have all of that one yet.
-	if status.CurrentL1.Number <= o.wait.landedBy.Number {
-		return fmt.Errorf("waiting for the rollup node to pass settlement's block %d", o.wait.landedBy.Number)
+	if status.CurrentL1.Number <= *o.wait.landedBy {
+		return fmt.Errorf("waiting for the rollup node to pass settlement's block %d", *o.wait.landedBy)
 	}
 	return nil
 }

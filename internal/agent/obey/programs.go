@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/agent/engine"
+	"github.com/meridian-network/belay/internal/agent/upstream"
 )
 
 // This file stops and starts the chain's programs. Each function may be called again after any failure.
@@ -54,26 +56,54 @@ func (o *Obeyer) stopSequencer(ctx context.Context, unsent bool) error {
 	return o.rollup.Ask(ctx, nil, "admin_stopSequencer")
 }
 
-// pauseConductors keeps them from taking the stop for a failure. It leaves alone one that an operator has paused.
+// pauseConductors keeps them from taking the stop for a failure. A minority that fails can elect nobody, and is left.
 func (o *Obeyer) pauseConductors(ctx context.Context) error {
+	var failures []error
 	for _, conductor := range o.conductors {
-		var paused bool
-		if err := conductor.Ask(ctx, &paused, "conductor_paused"); err != nil {
-			return err
+		if err := o.pause(ctx, conductor); err != nil {
+			failures = append(failures, err)
 		}
-		if paused {
-			continue
-		}
-		if name := conductor.Name(); !slices.Contains(o.plan.Conductors, name) {
-			if err := o.amend(func(p *plan) { p.Conductors = append(p.Conductors, name) }); err != nil {
-				return err
-			}
-		}
-		if err := conductor.Ask(ctx, nil, "conductor_pause"); err != nil {
+	}
+	err := errors.Join(failures...)
+	if err != nil && o.isMajority(len(o.conductors)-len(failures)) {
+		o.logger.Warn("going on without a conductor", "error", err)
+		return nil
+	}
+	return err
+}
+
+func (o *Obeyer) isMajority(conductors int) bool { return 2*conductors > len(o.conductors) }
+
+// pause leaves alone a conductor that an operator has paused.
+func (o *Obeyer) pause(ctx context.Context, conductor *upstream.Client) error {
+	var paused bool
+	if err := conductor.Ask(ctx, &paused, "conductor_paused"); paused || err != nil {
+		return err
+	}
+	if name := conductor.Name(); !slices.Contains(o.plan.Conductors, name) {
+		if err := o.amend(func(p *plan) { p.Conductors = append(p.Conductors, name) }); err != nil {
 			return err
 		}
 	}
-	return nil
+	return conductor.Ask(ctx, nil, "conductor_pause")
+}
+
+// conductorsHaveResumed reports whether most of those that answer are not paused. They then choose the sequencer.
+func (o *Obeyer) conductorsHaveResumed(ctx context.Context) (bool, error) {
+	var failures error
+	saying := map[bool]int{}
+	for _, conductor := range o.conductors {
+		var paused bool
+		if err := conductor.Ask(ctx, &paused, "conductor_paused"); err != nil {
+			failures = errors.Join(failures, err)
+		} else if saying[paused]++; o.isMajority(saying[paused]) {
+			break
+		}
+	}
+	if len(saying) == 0 {
+		return false, failures
+	}
+	return saying[false] >= saying[true], nil
 }
 
 // says reports whether a program refused a call with some words. op-batcher has no other way to tell if it runs.
@@ -82,29 +112,55 @@ func says(err error, words string) bool {
 	return refused && strings.Contains(strings.ToLower(refusal.Error()), words)
 }
 
+// stopBatcher takes a stop for the agent's own only if the batcher says that it was running.
 func (o *Obeyer) stopBatcher(ctx context.Context) (wasRunning bool, err error) {
-	triedBefore := o.plan.Batcher
-	if err := o.amend(func(p *plan) { p.Batcher = true }); err != nil {
+	wasUnsure := o.plan.BatcherUnsure
+	if err := o.amend(func(p *plan) { p.BatcherUnsure = !p.Batcher }); err != nil {
 		return false, err
 	}
 	o.logger.Info("stopping the batcher, if it runs")
-	err = o.batcher.Ask(ctx, nil, "admin_stopBatcher")
-	if says(err, "not running") { // Unless the agent stopped it, an operator did, and it stays stopped.
-		return false, o.amend(func(p *plan) { p.Batcher = triedBefore })
+	if err = o.batcher.Ask(ctx, nil, "admin_stopBatcher"); err == nil {
+		return true, o.amend(func(p *plan) { p.Batcher, p.BatcherUnsure = true, false })
+	}
+	stoppedNothing := func(p *plan) { p.BatcherUnsure = wasUnsure }
+	if says(err, "not running") {
+		return false, o.amend(stoppedNothing)
+	}
+	if failed, is := errors.AsType[*net.OpError](err); is && failed.Op == "dial" {
+		return true, errors.Join(err, o.amend(stoppedNothing))
 	}
 	return true, err
 }
 
-// resetRollupNode returns nil once the rollup node's unsafe head is on the new branch.
+// settleBatcher fails for as long as a batcher is stopped, and the agent cannot tell by whom.
+func (o *Obeyer) settleBatcher(ctx context.Context) error {
+	if o.plan.BatcherUnsure && o.batcher != nil && !o.config.DryRun {
+		// No other call shows whether it runs, and leaves it so.
+		if err := o.batcher.Ask(ctx, nil, "admin_flushBatcher"); err != nil {
+			return fmt.Errorf("a reply was lost, so the agent cannot tell who stopped the batcher. "+
+				"If it should run, call admin_startBatcher: %w", err)
+		}
+	}
+	return o.amend(func(p *plan) { p.BatcherUnsure = false })
+}
+
+// resetRollupNode returns nil once the rollup node's unsafe head is on the new branch, if there is one.
 func (o *Obeyer) resetRollupNode(ctx context.Context) error {
-	if o.rollup == nil {
-		return nil
+	if err := o.lookAtOwed(ctx); err != nil || o.rollup == nil {
+		return err
+	}
+	on := o.plan.Owed.RebuildOn
+	if !o.plan.Left {
+		if o.plan.Recipe == nil || o.unbuilt() == (api.Block{}) {
+			return nil
+		}
+		on = o.plan.Order.RebuildOn // The newest order's block stays, but an earlier one's was replaced.
 	}
 	status, err := o.syncStatus(ctx)
 	if err != nil {
 		return err
 	}
-	if status.Unsafe.Number > o.plan.Order.RebuildOn.Number {
+	if status.Unsafe.Number > on.Number {
 		if follows, err := o.node.OnBranch(ctx, api.Block(status.Unsafe)); follows || err != nil {
 			return err
 		}
@@ -127,16 +183,26 @@ func (o *Obeyer) startSequencer(ctx context.Context) error {
 		return err
 	}
 	if !active {
-		status, err := o.syncStatus(ctx)
-		if err != nil {
+		if err := o.startUnlessResumed(ctx); err != nil {
 			return err
 		}
-		if err := o.rollup.Ask(ctx, nil, "admin_startSequencer", status.Unsafe.Hash); err != nil {
-			return err
-		}
-		o.logger.Info("started the sequencer", "on", api.Block(status.Unsafe))
 	}
 	return o.amend(func(p *plan) { p.Sequencer = false })
+}
+
+func (o *Obeyer) startUnlessResumed(ctx context.Context) error {
+	if resumed, err := o.conductorsHaveResumed(ctx); resumed || err != nil {
+		return err
+	}
+	status, err := o.syncStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if err := o.rollup.Ask(ctx, nil, "admin_startSequencer", status.Unsafe.Hash); err != nil {
+		return err
+	}
+	o.logger.Info("started the sequencer", "on", api.Block(status.Unsafe))
+	return nil
 }
 
 func (o *Obeyer) startBatcher(ctx context.Context) error {
@@ -156,15 +222,20 @@ func (o *Obeyer) startBatcher(ctx context.Context) error {
 }
 
 // resumeConductors first waits for a new branch to pass the old one. A conductor's record of the head only rises,
-// and it stops a sequencer that is below that.
+// and it stops a sequencer that is below that. But if the head has long stood still, this sequencer will not pass it.
 func (o *Obeyer) resumeConductors(ctx context.Context, replaced bool) error {
 	if len(o.plan.Conductors) == 0 {
 		return nil
 	}
 	if replaced {
-		if head, err := o.node.Head(ctx); err != nil {
+		head, err := o.node.Head(ctx)
+		if err != nil {
 			return err
-		} else if head.Number <= o.plan.OldHead {
+		}
+		if head.Number != o.risenTo {
+			o.risenTo, o.rising = head.Number, patience{}
+		}
+		if head.Number <= o.plan.OldHead && !o.rising.spent() {
 			return fmt.Errorf("the conductors stay paused until the chain has passed block %d", o.plan.OldHead)
 		}
 	}

@@ -14,10 +14,13 @@ import (
 
 // These tests have one of the chain's programs die, fail or restart during a rebuild.
 
-// loseAllPatience has the agent's time run out, if it is running.
+// loseAllPatience has each wait run out that the next pass finds.
 func (r *rig) loseAllPatience() {
-	if since := &r.obeyer.heldSince; !since.IsZero() {
-		*since = since.Add(-r.config.Obey.BatchWait - giveUpAfter)
+	_ = r.obeyer.pass(r.t.Context())
+	for _, wait := range []*patience{&r.obeyer.restarting, &r.obeyer.rising} {
+		if !wait.since.IsZero() {
+			wait.since = wait.since.Add(-handBackAfter)
+		}
 	}
 }
 
@@ -44,17 +47,19 @@ func TestADeadBatcherKeepsNoConductorPaused(t *testing.T) {
 }
 
 func TestTheConductorsMayReplaceASequencerThatDiesWhileItIsStopped(t *testing.T) {
-	for _, step := range []string{"to pass settlement's block", "waiting for the rollup node to reset"} {
-		t.Run(step, func(t *testing.T) {
+	for name, node := range map[string]optest.Interceptor{"its node lives": nil, "its node dies too": optest.Down} {
+		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			r.heldUpBy(step)
+			r.heldUpBy("waiting for the rollup node to reset")
 			r.rollup.Intercept(optest.Down)
+			r.execution.Intercept(node)
 			r.loseAllPatience()
 			r.awaitResumed(r.conductors[0])
 			if running, _ := r.batcher.State(); !running {
 				t.Error("the batcher is still stopped")
 			}
 			r.rollup.Intercept(nil)
+			r.execution.Intercept(nil)
 			eventually.Holds(t, "the rebuild ends", func() bool {
 				_ = r.obeyer.pass(t.Context())
 				return !r.obeyer.plan.begun()
@@ -124,7 +129,7 @@ func TestAStartThatFailsIsTriedAgainWhileBelayIsDown(t *testing.T) {
 	r.heldUpBy("to pass settlement's block")
 	r.belay.Intercept(optest.Down)
 	r.batcher.Intercept(optest.Down)
-	r.loseAllPatience()
+	must(t, r.rollup.Derive(r.invalid.Block()))
 	r.heldUpBy("admin_startBatcher")
 	r.batcher.Intercept(nil)
 	r.heldUpBy("asking Belay")

@@ -27,9 +27,14 @@ func (o *Obeyer) carryOut(ctx context.Context, order order) error {
 		o.rebuilds.Add(1)
 		return nil
 	}
-	o.hold()
+	if err := o.amend(func(p *plan) { p.Owed, p.Left = order, false }); err != nil {
+		return err
+	}
 	unsent := o.holdback != nil && o.holdback.Withhold(order.FirstReplaced.Number, uint64(replaced.Timestamp))
 	if err := o.stopSequencer(ctx, unsent); err != nil {
+		return err
+	}
+	if err := o.noteOldHead(ctx); err != nil { // The node may restart lower during the wait.
 		return err
 	}
 	if !unsent {
@@ -40,15 +45,18 @@ func (o *Obeyer) carryOut(ctx context.Context, order order) error {
 	if err := o.refuseIfPosted(ctx, order); err != nil {
 		return err
 	}
+	if err := o.amend(func(p *plan) { p.Order, p.Recipe = order, &recipe }); err != nil {
+		return err
+	}
+	return o.replace(ctx)
+}
+
+func (o *Obeyer) noteOldHead(ctx context.Context) error {
 	head, err := o.node.Head(ctx)
 	if err != nil {
 		return err
 	}
-	err = o.amend(func(p *plan) { p.Order, p.Recipe, p.OldHead = order, &recipe, max(p.OldHead, head.Number) })
-	if err != nil {
-		return err
-	}
-	return o.replace(ctx)
+	return o.amend(func(p *plan) { p.OldHead = max(p.OldHead, head.Number) })
 }
 
 // prepare reads the block to replace, and works out its replacement.
@@ -99,63 +107,24 @@ func (o *Obeyer) moveHead(ctx context.Context) error {
 	if err := o.node.Adopt(ctx, o.mayAdopt(payload.Block), payload); err != nil {
 		return err
 	}
-	o.heldSince = time.Time{}
 	o.rebuilds.Add(1)
 	o.logger.Info(fmt.Sprint("rebuilt on ", order.RebuildOn), "replaced", order.FirstReplaced, "with", payload.Block)
 	return nil
 }
 
-// finish starts whatever the agent has stopped. No program that is dead keeps the others stopped for ever.
-func (o *Obeyer) finish(ctx context.Context) error {
-	replaced, err := o.restartChain(ctx)
-	if err != nil && !o.letGo {
-		if o.hold(); !o.overdue() {
-			return err
-		}
-	}
-	o.heldSince, o.letGo = time.Time{}, err != nil
-	if o.letGo && len(o.plan.Conductors) > 0 { // They will choose a sequencer, so the agent must not start a second.
-		if err := o.amend(func(p *plan) { p.Sequencer = false }); err != nil {
-			return err
-		}
-	}
-	if o.holdback != nil {
-		o.holdback.StopWithholding()
-	}
-	if err := errors.Join(err, o.startBatcher(ctx), o.resumeConductors(ctx, replaced && !o.letGo)); err != nil {
-		return err
-	}
-	return o.amend(func(p *plan) { *p = plan{} })
-}
-
-// restartChain completes a replacement that was cut short, and starts the sequencer.
-func (o *Obeyer) restartChain(ctx context.Context) (replaced bool, err error) {
-	if replaced, err = o.completeReplacement(ctx); err == nil && replaced {
-		err = o.resetRollupNode(ctx)
-	}
-	if err != nil {
-		return replaced, err
-	}
-	return replaced, o.startSequencer(ctx)
-}
-
-// completeReplacement reports whether the node is on a new branch. It is not if the agent has given the order up.
-func (o *Obeyer) completeReplacement(ctx context.Context) (replaced bool, err error) {
+// completeReplacement goes on with a replacement that was cut short after the node had gone back to its parent.
+func (o *Obeyer) completeReplacement(ctx context.Context) error {
 	if o.plan.Recipe == nil {
-		return false, nil
-	}
-	order := o.plan.Order
-	if stays, err := o.node.OnBranch(ctx, order.FirstReplaced); stays || err != nil {
-		return false, err
+		return nil
 	}
 	head, err := o.node.Head(ctx)
-	switch {
+	switch on := o.plan.Order.RebuildOn; {
 	case err != nil:
-		return false, err
-	case head == order.RebuildOn:
-		return true, o.replace(ctx)
-	case head.Number < order.RebuildOn.Number: // A sequencer that started there would roll sound blocks back.
-		return false, fmt.Errorf("waiting for the node to catch up with %v", order.RebuildOn)
+		return err
+	case head == on:
+		return o.replace(ctx)
+	case head.Number < on.Number: // A sequencer that started there would roll sound blocks back.
+		return fmt.Errorf("waiting for the node to catch up with %v", on)
 	}
-	return true, nil
+	return nil
 }

@@ -2,6 +2,7 @@ package obey
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -46,7 +47,13 @@ func TestAnAgentThatIsHeldUpLeavesAChainThatHasGoneOn(t *testing.T) {
 	for _, method := range []string{"conductor_paused", "engine_getPayloadV5", "engine_newPayloadV4"} {
 		t.Run(method, func(t *testing.T) {
 			// This conductor makes no health checks, at which it would give up on a sequencer that has gone back.
-			conductor := optest.Serve(t, func(optest.Call) (any, error) { return false, nil })
+			var paused atomic.Bool
+			conductor := optest.Serve(t, func(c optest.Call) (any, error) {
+				if c.Method != "conductor_paused" {
+					paused.Store(c.Method == "conductor_pause")
+				}
+				return paused.Load(), nil
+			})
 			r := newRig(t, func(r *rig) { r.conductors, r.config.Obey.Conductors = nil, []string{conductor.URL} })
 			var sound api.Block
 			for _, server := range []*optest.Server{conductor, r.execution.Server} {
@@ -111,6 +118,14 @@ func TestASavedOrderIsFinishedOnlyIfItStillHolds(t *testing.T) {
 			r.restart()
 			if r.passes(); r.execution.Head().Block() != r.sound.Block() {
 				t.Errorf("the agent has moved the head to %v", r.execution.Head().Block())
+			}
+			if name == "the chain has another block there" {
+				if r.wantBatcherStopped(); r.rollup.Active() {
+					t.Error("the sequencer runs, and will split the chain")
+				}
+				imported := r.goOnWithoutTheAgent()
+				r.settle()
+				r.wantRunningOn(imported)
 			}
 			if r.obeyer.plan.begun() {
 				t.Errorf("the rebuild has not ended: %+v", r.obeyer.plan)

@@ -1,0 +1,175 @@
+package obey
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/agentlink"
+	"github.com/meridian-network/belay/test/agenttest"
+	"github.com/meridian-network/belay/test/eventually"
+	"github.com/meridian-network/belay/test/optest"
+)
+
+func patientWithBatches(r *rig) { r.config.Obey.BatchWait = time.Hour }
+
+func (r *rig) wantBatcherStopped() {
+	r.t.Helper()
+	if running, _ := r.batcher.State(); running {
+		r.t.Error("the batcher runs on the invalid block")
+	}
+}
+
+func TestASecondRebuildOutlastsAMomentWithoutBelay(t *testing.T) {
+	r := newRig(t, patientWithBatches, func(r *rig) { r.holdback = sentUpTo(2) })
+	r.order(r.oldHead)
+	r.heldUpBy("waiting for the rollup node to reset")
+	r.order(r.invalid)
+	r.heldUpBy("what the batcher has sent")
+	r.belay.Intercept(optest.Down)
+	r.passes()
+	r.wantBatcherStopped()
+}
+
+func TestANodeThatIsBehindHasNotLeftTheBlock(t *testing.T) {
+	r := newRig(t, patientWithBatches)
+	r.heldUpBy("what the batcher has sent")
+	r.execution.FallBack(0)
+	r.passes()
+	r.wantBatcherStopped()
+}
+
+func TestARestartedAgentStillWithholdsTheBlock(t *testing.T) {
+	proxy := new(neverSent)
+	r := newRig(t, func(r *rig) { r.holdback = proxy })
+	during(r.execution.Server, "engine_newPayloadV4", func() { panic(http.ErrAbortHandler) })
+	r.heldUpBy("engine_newPayloadV4")
+	r.belay.Intercept(optest.Down)
+	proxy.StopWithholding()
+	r.restart()
+	if r.passes(); proxy.from == 0 {
+		t.Error("nothing is withheld")
+	}
+}
+
+func TestTheConductorsAreResumedThoughTheSequencerComesBackStopped(t *testing.T) {
+	r := newRig(t)
+	r.heldUpBy("the conductors stay paused")
+	r.rollup.SetActive(false)
+	r.passes()
+	r.loseAllPatience()
+	r.passes()
+	if paused, _ := r.conductors[0].Look(); paused && !r.rollup.Active() {
+		t.Error("nobody will sequence")
+	}
+}
+
+func TestALostCallStartsNoBatcherThatAnOperatorStopped(t *testing.T) {
+	r := newRig(t)
+	must(t, optest.Dial(t, r.batcher.URL).Call(nil, "admin_stopBatcher"))
+	during(r.batcher.Server, "admin_stopBatcher", func() { panic(http.ErrAbortHandler) })
+	r.asksForAnOperator()
+	if running, _ := r.batcher.State(); running {
+		t.Error("the agent has started the batcher")
+	}
+}
+
+func TestAReplicaCatchesUpAfterNineRebuilds(t *testing.T) {
+	r, _, _, obeyer := replicaRig(t, (*rig).replacement)
+	r.belay.With(func(s *agenttest.Script) {
+		for number := uint64(10); number < 18; number++ {
+			s.Notify(api.Fall{ChainID: chain, FirstReplaced: &api.Block{Number: number + 1}, RebuildOn: &api.Block{Number: number}})
+		}
+	})
+	eventually.Succeeds(t, func() error { return obeyer.pass(t.Context()) })
+	if stays, _ := obeyer.node.OnBranch(t.Context(), r.invalid.Block()); stays {
+		t.Error("the replica is still on the invalid block")
+	}
+}
+
+func TestAStepThatHangsIsReported(t *testing.T) {
+	r := newRig(t)
+	var status agentlink.Status
+	during(r.conductors[0].Server, "conductor_paused", func() {
+		time.Sleep(troubleAfter + time.Second)
+		r.obeyer.Report(&status)
+	})
+	if r.passes(); len(status.Troubles) == 0 {
+		t.Error("no trouble is reported")
+	}
+}
+
+func TestNoTimeOutPostsAnInvalidBlock(t *testing.T) {
+	for name, failing := range map[string]func(*rig) *optest.Server{
+		"only settlement stands still": func(r *rig) *optest.Server { return new(optest.Server) },
+		"Belay is down":                func(r *rig) *optest.Server { return r.belay.Server },
+		"the rollup node is down":      func(r *rig) *optest.Server { return r.rollup.Server },
+		"the node is down":             func(r *rig) *optest.Server { return r.execution.Server },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, func(r *rig) { r.standsStill.Store(true) })
+			r.heldUpBy("to pass settlement's block")
+			failing(r).Intercept(optest.Down)
+			r.restart()
+			r.loseAllPatience()
+			if r.passes(); r.obeyer.pass(t.Context()) == nil {
+				t.Error("the agent reports no failure")
+			}
+			r.wantBatcherStopped()
+			failing(r).Intercept(nil)
+			r.standsStill.Store(false)
+			r.settle()
+			r.wantRunningOn(r.replacement())
+		})
+	}
+}
+
+func TestANodeThatRestartsOnTheParentGetsTheReplacement(t *testing.T) {
+	r := newRig(t)
+	r.heldUpBy("to pass settlement's block")
+	r.execution.FallBack(1)
+	r.settle()
+	r.wantRunningOn(r.replacement())
+}
+
+func TestADeadMinorityOfConductorsStopsNoRebuild(t *testing.T) {
+	dead := optest.Serve(t, nil)
+	dead.Intercept(optest.Down)
+	r := newRig(t, func(r *rig) { r.config.Obey.Conductors = append([]string{dead.URL}, r.config.Obey.Conductors...) })
+	r.settle()
+	r.wantRunningOn(r.replacement())
+}
+
+func TestTheAgentStartsNoSequencerOnceTheConductorsHaveBeenResumed(t *testing.T) {
+	r := newRig(t)
+	r.heldUpBy("waiting for the rollup node to reset")
+	for _, conductor := range r.conductors {
+		must(t, optest.Dial(t, conductor.URL).Call(nil, "conductor_resume"))
+	}
+	r.restart()
+	if r.passes(); r.rollup.Active() {
+		t.Error("the agent has started its sequencer, though another may run by now")
+	}
+}
+
+func TestAStaleHeadOfSettlementEndsNoWaitForBatches(t *testing.T) {
+	r := newRig(t, func(r *rig) { r.standsStill.Store(true) })
+	r.rollup.FreezeHeadL1()
+	r.settlement.Add(10)
+	r.heldUpBy("to pass settlement's block")
+	r.settlement.Add(1)
+	r.settle()
+	r.wantRunningOn(r.replacement())
+}
+
+// asksForAnOperator makes passes until only the batcher is left, which the agent cannot tell who stopped.
+func (r *rig) asksForAnOperator() {
+	r.t.Helper()
+	eventually.Holds(r.t, "the agent asks for an operator", func() bool {
+		r.seal()
+		return strings.Contains(fmt.Sprint(r.obeyer.pass(r.t.Context())), "call admin_startBatcher")
+	})
+}
