@@ -21,16 +21,44 @@ func TestDeclarationOfADraftWithAReappearedLogFellsNothing(t *testing.T) {
 	for _, source := range []*block{rebuilt, old} {
 		draft.Add(api.ChainBlock{ChainID: n.A.ID, Block: source.Block}, api.Answer{Notice: v.status().Notice})
 	}
+	v.sealsAndDeclares(sequencer, draft, func() *block {
+		return n.B.Add(chaintest.Consume(rebuilt.Message(1)), chaintest.Consume(old.Message(0)))
+	})
+}
+
+// Belay never reads the block that had the log first. So it cannot know that a declaration of that block is false.
+func TestDeclarationOfAnUnreadBlockWhoseLogReappearedFellsNothing(t *testing.T) {
+	n, v := alone(t)
+	sequencer := v.sequencerOf(n.B)
+	v.endpoints[n.A].Hold(chaintest.Receipts)
+	old := n.A.Add(hello, chaintest.Emit("lost"))
+	v.meetsFault(n.A, 1)
+	rebuilt := n.A.Move(old.Parent.Child(hello, chaintest.Emit("second")))
+	n.A.Forget(old)
+	n.A.Add()
+	v.shows("rolled-back", old)
+	v.stop()
+	v.endpoints[n.A].Heal()
+	v.start()
+	v.shows("cross-unsafe", rebuilt)
+	v.says(old.Message(0), "valid cross-unsafe")
+	draft := client.Draft{ChainID: n.B.ID}
+	draft.Add(api.ChainBlock{ChainID: n.A.ID, Block: old.Block}, api.Answer{Notice: v.status().Notice})
+	v.sealsAndDeclares(sequencer, draft, func() *block { return n.B.Add(chaintest.Consume(old.Message(0))) })
+}
+
+// sealsAndDeclares has B declare a block before its receipts can be read. The block must stand.
+func (v *node) sealsAndDeclares(sequencer *client.Client, draft client.Draft, seal func() *block) {
 	var decision client.Decision
-	waitFor(t, "leave to seal", func() bool {
-		decision = sequencer.BeforeSeal(t.Context(), draft)
+	waitFor(v.t, "leave to seal", func() bool {
+		decision = sequencer.BeforeSeal(v.t.Context(), draft)
 		return decision.Action == client.Seal
 	})
-	v.endpoints[n.B].Hold(chaintest.Receipts)
-	sealed := n.B.Add(chaintest.Consume(rebuilt.Message(1)), chaintest.Consume(old.Message(0)))
-	v.meetsFault(n.B, 1)
-	must(t, sequencer.DeclareLinks(t.Context(), n.B.ID, decision.Declaration(sealed.Block)))
-	v.endpoints[n.B].Heal()
-	n.A.Add()
+	v.endpoints[v.B].Hold(chaintest.Receipts)
+	sealed := seal()
+	v.meetsFault(v.B, 1)
+	must(v.t, sequencer.DeclareLinks(v.t.Context(), v.B.ID, decision.Declaration(sealed.Block)))
+	v.endpoints[v.B].Heal()
+	v.A.Add()
 	v.shows("cross-unsafe", sealed)
 }
