@@ -16,7 +16,8 @@ func NothingFinal(err error) bool {
 	}
 	if refused, is := errors.AsType[*refusal](err); is && refused.Code < 0 && refused.Code != codeNoSuchMethod {
 		text := strings.ToLower(refused.Message)
-		return refused.Code == codeUnknownBlock || strings.Contains(text, "block not found") || strings.Contains(text, "unknown block")
+		return refused.Code == codeUnknownBlock || strings.Contains(text, "block not found") ||
+			strings.Contains(text, "header not found") || strings.Contains(text, "unknown block")
 	}
 	return errors.Is(err, ErrNotFound)
 }

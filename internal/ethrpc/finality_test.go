@@ -9,6 +9,7 @@ import (
 func TestOnlyANodeThatSaysSoHasNothingFinal(t *testing.T) {
 	for err, want := range map[error]bool{
 		ErrNotFound: true,
+		&refusal{Code: -32000, Message: "header not found"}:          true,
 		&refusal{Code: -32000, Message: "finalized block not found"}: true,
 		&refusal{Code: -39001, Message: "Unknown block"}:             true,
 		&refusal{Code: -32005, Message: "rate limit exceeded"}:       false,
