@@ -14,7 +14,7 @@ type HeadsUpdate struct {
 	// Notice is the latest notice. If a head has fallen, that notice or an earlier one says why.
 	Notice hexutil.Uint64 `json:"notice"`
 	// Stale is set if the validator cannot confirm its state with a quorum. Every head is then nil,
-	// and the halts and the notice are the last that it pushed.
+	// and the halts and the notice are the last that it knew.
 	Stale bool `json:"stale,omitempty"`
 }
 
@@ -32,4 +32,13 @@ func (u HeadsUpdate) Head(chain message.ChainID, level Level) *Block {
 		}
 	}
 	return nil
+}
+
+// AsStale returns what follows an update if nobody can vouch for any of it.
+func (u HeadsUpdate) AsStale() HeadsUpdate {
+	chains := make([]ChainHeads, len(u.Chains))
+	for i := range chains {
+		chains[i].ChainID = u.Chains[i].ChainID
+	}
+	return HeadsUpdate{Chains: chains, Halts: append([]Halt{}, u.Halts...), Notice: u.Notice, Stale: true}
 }

@@ -9,28 +9,37 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
 
 // Heads reports every chain's heads, as far as this validator can vouch for them, and the halts.
-// The channel is closed once the agreed state has changed.
+// The channel is closed once the agreed state has changed. With an error, the update is what the validator last knew.
 func (e *Explainer) Heads(ctx context.Context) (api.HeadsUpdate, <-chan struct{}, error) {
 	_, changed := e.Replica.Watch()
 	var update api.HeadsUpdate
 	// One report serves all subscribers, so its polls come out of the public's ration.
 	if !e.inquireAs(ctx, true, func(q *inquiry) { update = q.heads() }) {
-		return api.HeadsUpdate{}, changed, e.Quorum.ErrUnconfirmed()
+		return withoutHeads(e.Replica.Load().State), changed, e.Quorum.ErrUnconfirmed()
 	}
 	return update, changed, nil
 }
 
 func (q *inquiry) heads() api.HeadsUpdate {
+	update := withoutHeads(q.State)
+	for i := range update.Chains {
+		update.Chains[i].Heads = q.Heads(i)
+	}
+	return update
+}
+
+func withoutHeads(state *safety.State) api.HeadsUpdate {
 	update := api.HeadsUpdate{
-		Chains: make([]api.ChainHeads, len(q.State.Network().Chains)),
-		Halts:  append([]api.Halt{}, q.State.HaltsInForce()...), Notice: hexutil.Uint64(q.State.LatestNotice()),
+		Chains: make([]api.ChainHeads, len(state.Network().Chains)),
+		Halts:  append([]api.Halt{}, state.HaltsInForce()...), Notice: hexutil.Uint64(state.LatestNotice()),
 	}
 	for i := range update.Chains {
-		update.Chains[i] = api.ChainHeads{ChainID: q.State.Chain(i).ID(), Heads: q.Heads(i)}
+		update.Chains[i].ChainID = state.Chain(i).ID()
 	}
 	return update
 }

@@ -75,7 +75,10 @@ func (s *Server) keepReadingHeads(ctx context.Context, r *headsReader) {
 		var err error
 		survived := s.survive("belay_subscribe", func() { reading.update, changed, err = s.backend.Heads(ctx) })
 		if !survived || err != nil {
-			reading.update = withoutHeads(r.latest.Load().update)
+			if last := r.latest.Load(); !last.began.IsZero() {
+				reading.update = last.update
+			}
+			reading.update = reading.update.AsStale()
 		}
 		reading.text, _ = json.Marshal(reading.update) // None of its types can fail.
 		r.latest.Store(reading)
@@ -87,15 +90,6 @@ func (s *Server) keepReadingHeads(ctx context.Context, r *headsReader) {
 		case <-ctx.Done():
 		}
 	}
-}
-
-// withoutHeads returns what follows an update if the validator can vouch for nothing.
-func withoutHeads(last api.HeadsUpdate) api.HeadsUpdate {
-	chains := make([]api.ChainHeads, len(last.Chains))
-	for i := range chains {
-		chains[i].ChainID = last.Chains[i].ChainID
-	}
-	return api.HeadsUpdate{Chains: chains, Halts: append([]api.Halt{}, last.Halts...), Notice: last.Notice, Stale: true}
 }
 
 func (r headsReading) textFor(only *message.ChainID) []byte {

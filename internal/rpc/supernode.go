@@ -65,7 +65,9 @@ func (s *Server) rollupHeads(ctx context.Context, c api.ChainStatus, l1 blockRef
 		"unsafe_l2": c.Heads.LocalUnsafe, "cross_unsafe_l2": c.Heads.CrossUnsafe,
 		"local_safe_l2": c.Posted, "safe_l2": c.Heads.CrossSafe, "finalized_l2": c.Heads.Finalized,
 	} {
-		if refs[name], err = s.ref(ctx, c.ChainID, head, false); err != nil {
+		// Only a node knows the finalized head's parent, and a dead chain must not fail the whole status.
+		unfinalized := head != nil && c.Heads.Finalized != nil && head.Number > c.Heads.Finalized.Number
+		if refs[name], err = s.ref(ctx, c.ChainID, head, unfinalized); err != nil {
 			return nil, err
 		}
 	}

@@ -23,11 +23,14 @@ func TestOPStack_AMonitorReadsHeadsAndHashesAsFromASupernode(t *testing.T) {
 		t.Errorf("the heartbeat is %v", beat)
 	}
 	var status struct {
-		Chains map[string]map[string]struct{ Hash common.Hash }
+		Chains map[string]map[string]struct{ Hash, ParentHash common.Hash }
 	}
 	call(&status, "supernode_syncStatus")
 	if heads := status.Chains["1"]; heads["safe_l2"].Hash != a[0].Hash || heads["unsafe_l2"].Hash != a[1].Hash {
 		t.Errorf("A's heads are %v", heads)
+	}
+	if heads := status.Chains["1"]; heads["safe_l2"].ParentHash != a[0].Parent.Hash || heads["unsafe_l2"].ParentHash != a[0].Hash {
+		t.Errorf("A's heads have the wrong parents: %v", heads)
 	}
 	var hash common.Hash
 	if call(&hash, "interop_getBlockHashByNumber", "1", "0x1"); hash != a[0].Hash {
