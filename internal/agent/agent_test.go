@@ -3,6 +3,8 @@ package agent
 import (
 	"context"
 	"encoding/hex"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -58,7 +60,8 @@ func (r *rig) run(nodeURL string) {
 	r.nodeURL, r.host = nodeURL, loopback.Host(t)
 	dir, key, logger := t.TempDir(), config.AgentKey{1}, slog.New(slog.DiscardHandler)
 	r.must(os.WriteFile(filepath.Join(dir, config.DefaultAgentKeyFile), hex.AppendEncode(nil, key[:]), 0o600))
-	const text = `{chain: 901, node: "%s", receipts: true, validators: {listen: "%s:9655"}, sequencer: {listen: "%[2]s:9657"}}`
+	const text = `{chain: 901, node: "%s", receipts: true, validators: {listen: "%s:9655"}, sequencer: {listen: "%[2]s:9657"},
+  batcher: {listen: "%[2]s:9656"}}`
 	cfg, err := config.ParseAgent(fmt.Appendf(nil, text, nodeURL, r.host), dir)
 	r.must(err)
 	ended := make(chan error)
@@ -206,5 +209,16 @@ func TestAWebPageCannotCallTheAgent(t *testing.T) {
 	r.must(err)
 	if reply.Body.Close(); reply.StatusCode != http.StatusForbidden {
 		t.Errorf("got %s", reply.Status)
+	}
+}
+
+func TestDeeplyNestedRequestsAreRefused(t *testing.T) {
+	batcher, err := rpc.Dial("http://" + start(t).host + ":9656")
+	if err == nil {
+		defer batcher.Close()
+		err = batcher.Call(nil, "eth_chainId", json.RawMessage(strings.Repeat("[", 100)+strings.Repeat("]", 100)))
+	}
+	if refusal, refused := errors.AsType[rpc.Error](err); !refused || refusal.ErrorCode() != -32700 {
+		t.Errorf("the request was decoded, and got %v", err)
 	}
 }

@@ -47,7 +47,7 @@ func (a *agent) servePool(ctx context.Context, belay *client.Client) (evict func
 	}
 	a.reporters = append(a.reporters, f.Report)
 	a.group.Go(func() error { f.Run(ctx); return nil })
-	return f.Evict, a.serveLocally(ctx, "filter", a.config.Filter.Listen, f)
+	return f.Evict, a.serveRPC(ctx, "filter", a.config.Filter.Listen, f)
 }
 
 func (a *agent) serveEngine(ctx context.Context, belay *client.Client, node *engine.Node, evict func(string)) error {
@@ -60,7 +60,7 @@ func (a *agent) serveEngine(ctx context.Context, belay *client.Client, node *eng
 	}
 	a.reporters = append(a.reporters, guard.Report)
 	a.group.Go(func() error { guard.Run(ctx); return nil })
-	return a.serveLocally(ctx, "engine", a.config.Engine.Listen, guard)
+	return a.serveRPC(ctx, "engine", a.config.Engine.Listen, guard)
 }
 
 func (a *agent) obey(ctx context.Context, belay *client.Client, node *engine.Node) error {

@@ -16,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/go-json-experiment/json"
 
+	"github.com/meridian-network/belay/internal/base/jsondepth"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/message"
@@ -84,7 +85,7 @@ func (c *Client) Status(ctx context.Context) (status Status, err error) {
 		return Status{}, err
 	}
 	defer reply.Close()
-	if err := json.UnmarshalRead(io.LimitReader(reply, maxStatusBytes), &status); err != nil {
+	if err := json.UnmarshalRead(io.LimitReader(jsondepth.Limit(reply), maxStatusBytes), &status); err != nil {
 		return Status{}, err
 	}
 	return status, nil

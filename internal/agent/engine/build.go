@@ -56,9 +56,9 @@ type Recipe struct {
 
 // Payload is a block that a node has built, and has not yet imported.
 type Payload struct {
-	Block        api.Block
-	Timestamp    uint64
-	Transactions []hexutil.Bytes
+	Block, Parent api.Block
+	Timestamp     uint64
+	Transactions  []hexutil.Bytes
 	// Envelope is the whole result of engine_getPayload.
 	Envelope json.RawMessage
 
@@ -75,7 +75,7 @@ func ParsePayload(envelope json.RawMessage) (*Payload, error) {
 	}
 	var inner struct {
 		BlockNumber, Timestamp hexutil.Uint64
-		BlockHash              common.Hash
+		BlockHash, ParentHash  common.Hash
 		Transactions           []hexutil.Bytes
 	}
 	err := json.Unmarshal(envelope, &outer)
@@ -87,6 +87,7 @@ func ParsePayload(envelope json.RawMessage) (*Payload, error) {
 	}
 	return &Payload{
 		Block: api.Block{Number: uint64(inner.BlockNumber), Hash: inner.BlockHash}, Timestamp: uint64(inner.Timestamp),
+		Parent:       api.Block{Number: uint64(inner.BlockNumber) - 1, Hash: inner.ParentHash},
 		Transactions: inner.Transactions, Envelope: envelope, execution: outer.ExecutionPayload,
 		requests: append([]hexutil.Bytes{}, outer.ExecutionRequests...), // The node refuses null.
 	}, nil

@@ -27,6 +27,7 @@ func (g *Guard) noteForkchoice(c call, issued int64, result json.RawMessage) {
 		return
 	}
 	g.chosen = datedHead{recipe.Choice.Head, issued}
+	g.parents.Remove(g.chosen.hash)
 	if g.chosen.hash != g.head.hash {
 		g.sawABlock.Store(true)
 	}
@@ -80,17 +81,23 @@ func (g *Guard) checkFetched(ctx context.Context, c call, envelope json.RawMessa
 	return err
 }
 
-// withoutMessages answers a call of engine_getPayload with the same block, less the pool's messages.
-func (g *Guard) withoutMessages(ctx context.Context, c call, envelope json.RawMessage) reply {
+// judgeFetched returns the reply to a call of engine_getPayload, if that must be another than the node's.
+func (g *Guard) judgeFetched(ctx context.Context, c call, envelope json.RawMessage) (_ reply, replaced bool) {
+	refusal := func(text string) reply {
+		return reply{Version: "2.0", ID: c.ID, Error: &api.Error{Code: codeUnknownPayload, Message: text}}
+	}
+	if err := g.noteFetched(ctx, envelope); err != nil {
+		return refusal(err.Error()), true
+	}
+	if g.maySeal(ctx, c, envelope) {
+		return reply{}, false
+	}
 	payload, err := g.buildAgain(ctx, c, envelope)
 	if err != nil {
-		refusal := &api.Error{
-			Code:    codeUnknownPayload,
-			Message: "the block's messages may not be sealed, and " + err.Error(),
-		}
-		return reply{Version: "2.0", ID: c.ID, Error: refusal}
+		return refusal("the block's messages may not be sealed, and " + err.Error()), true
 	}
-	return reply{Version: "2.0", ID: c.ID, Result: payload.Envelope}
+	g.parents.Add(payload.Block.Hash, payload.Parent)
+	return reply{Version: "2.0", ID: c.ID, Result: payload.Envelope}, true
 }
 
 func (g *Guard) buildAgain(ctx context.Context, c call, envelope json.RawMessage) (_ *engine.Payload, err error) {

@@ -20,6 +20,9 @@ import (
 
 var errOvertaken = errors.New("the node's head is newer than this call's token; call again with a new token")
 
+// errUnfit is wrapped by the error for a block in whose place the sequencer is to build another.
+var errUnfit = errors.New("the block must not become the head")
+
 // datedHead is a node's head, and the Unix time of the oldest token that may undo it.
 type datedHead struct {
 	hash  common.Hash
@@ -36,12 +39,15 @@ func issuedAt(r *http.Request) int64 {
 	return claims.IssuedAt.Unix()
 }
 
-// passForkchoice has next serve a call of engine_forkchoiceUpdated, unless that is overtaken, or its pass has lapsed.
+// passForkchoice has next serve a call of engine_forkchoiceUpdated, unless that is overtaken, or its block unfit.
 func (g *Guard) passForkchoice(w http.ResponseWriter, r *http.Request, c call, next http.Handler) {
 	var choice engine.Forkchoice
 	c.param(0, &choice)
 	err := g.node.Alone(r.Context(), func(ctx context.Context) error {
 		err := engine.Freshly(func() error {
+			if err := g.refuseIfOrphaned(ctx, choice.Head); err != nil {
+				return err
+			}
 			if err := g.refuseIfOvertaken(ctx, choice.Head, issuedAt(r)); err != nil {
 				return err
 			}
@@ -56,7 +62,7 @@ func (g *Guard) passForkchoice(w http.ResponseWriter, r *http.Request, c call, n
 		return
 	}
 	g.logger.Warn("a forkchoice was not passed on", "head", choice.Head, "reason", err)
-	if !errors.Is(err, errLapsed) {
+	if !errors.Is(err, errUnfit) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

@@ -2,7 +2,6 @@ package seal
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -14,9 +13,6 @@ import (
 
 // A block's pass lapses after a block time, as a sequencer's own decision to seal does. So a block that is to become
 // the head later than that is checked again. So is the first after the agent's start, whose pass is forgotten.
-
-// errLapsed says that a block must never become the head. The sequencer is to build another.
-var errLapsed = errors.New("the block's messages may no longer be sealed")
 
 // renewPass fails unless a block may take the place of the node's head now.
 func (g *Guard) renewPass(ctx context.Context, chosen common.Hash) error {
@@ -42,7 +38,7 @@ func (g *Guard) renewPass(ctx context.Context, chosen common.Hash) error {
 		return nil
 	}
 	g.evict("a block could not be published: " + refusal.Error())
-	return fmt.Errorf("%w: %w", errLapsed, refusal)
+	return fmt.Errorf("%w: its pass has lapsed, and %w", errUnfit, refusal)
 }
 
 // awaitingPublication returns a block that has passed, or may have in an earlier process, and has never been the head.

@@ -63,6 +63,8 @@ type Guard struct {
 	building  *lru.Cache[string, engine.Recipe]
 	sealed    *lru.Cache[common.Hash, checkedBlock]
 	published chan checkedBlock
+	// parents has the parent of each block that was fetched, and is not yet the head.
+	parents *lru.Cache[common.Hash, api.Block]
 	// head is the last that the node has shown, and chosen the last that it has accepted from the sequencer, whose
 	// own clock dates it. Both are used only within [engine.Node.Alone].
 	head, chosen datedHead
@@ -107,6 +109,7 @@ func New(
 			remembered,
 		),
 		sealed:    lru.NewCache[common.Hash, checkedBlock](remembered),
+		parents:   lru.NewCache[common.Hash, api.Block](remembered),
 		published: make(chan checkedBlock, remembered),
 	}, nil
 }
@@ -198,9 +201,11 @@ func (g *Guard) intercept(r *http.Request, c call, response *http.Response) erro
 	case got.Error != nil:
 	case strings.HasPrefix(c.Method, forkchoicePrefix):
 		g.noteForkchoice(c, issuedAt(r), got.Result)
-	case !g.maySeal(r.Context(), c, got.Result):
-		if body, err = json.Marshal(g.withoutMessages(r.Context(), c, got.Result)); err != nil {
-			return err
+	default:
+		if other, replaced := g.judgeFetched(r.Context(), c, got.Result); replaced {
+			if body, err = json.Marshal(other); err != nil {
+				return err
+			}
 		}
 	}
 	response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))

@@ -1,6 +1,7 @@
 package seal
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -84,5 +85,28 @@ func TestASequencerWithAnOldTokenBuildsAndReorganizes(t *testing.T) {
 	for _, head := range []api.Block{genesis, one, rival} {
 		must(t, r.chooseAsOf(made, head))
 		r.wantHead(head)
+	}
+}
+
+func TestABlockThatWasBegunOnAReplacedOneIsNotPublished(t *testing.T) {
+	for method, code := range map[string]int{
+		"engine_getPayloadV5": codeUnknownPayload, "engine_newPayloadV4": codeInvalidForkchoice,
+	} {
+		r := newRig(t, time.Hour)
+		genesis := r.execution.Head().Block()
+		r.wantSealed()
+		var replacement api.Block
+		r.execution.Intercept(func(c optest.Call, next optest.Handler) (any, error) {
+			if c.Method == method {
+				r.execution.Intercept(nil)
+				replacement = r.sealDirectly(genesis)
+			}
+			return next(c)
+		})
+		_, err := r.sequencer.Seal(102)
+		if refusal, refused := errors.AsType[rpc.Error](err); !refused || refusal.ErrorCode() != code {
+			t.Errorf("after a replacement during %s, the sequencer got %v", method, err)
+		}
+		r.wantHead(replacement)
 	}
 }
