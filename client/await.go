@@ -24,6 +24,9 @@ const (
 func (c *Client) AwaitTransaction(
 	ctx context.Context, chain message.ChainID, hash common.Hash, level api.Level,
 ) (api.TransactionReport, error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	defer context.AfterFunc(c.closing, func() { stop(ErrClosed) })()
 	report, err := c.Transaction(ctx, chain, hash, 0)
 	options := api.TransactionOptions{MinLevel: level, WaitMS: api.Milliseconds(transactionHold.Milliseconds())}
 	body, badLevel := encodeRequest("belay_transaction", chain, hash, options)
@@ -44,13 +47,16 @@ func (c *Client) AwaitTransaction(
 				report = next
 			}
 		case <-ctx.Done():
-			return report, errors.Join(ctx.Err(), err)
+			return report, errors.Join(context.Cause(ctx), err)
+		}
+		if err != nil && len(order) == 1 { // as in [race.onIncomplete]
+			order[0].waits.renew(c.options.Timeout)
 		}
 		if !next.Settles(level) {
 			select {
 			case <-pause:
 			case <-ctx.Done():
-				return report, errors.Join(ctx.Err(), err)
+				return report, errors.Join(context.Cause(ctx), err)
 			}
 		}
 	}

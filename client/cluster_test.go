@@ -22,7 +22,9 @@ type validator struct {
 	paused sync.RWMutex
 	// unsureOfOdd makes it unsure of every log with an odd index, and cutOff of everything.
 	unsureOfOdd, cutOff atomic.Bool
-	delay               atomic.Int64
+	// lacksSettlement takes the cross-safe head from its reports, and headless makes them fail.
+	lacksSettlement, headless atomic.Bool
+	delay                     atomic.Int64
 	// events has those that checks have been given to wait for.
 	events sync.Map
 	// unknownGates is how many more times the gate is to know no chain.

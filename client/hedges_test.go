@@ -37,3 +37,48 @@ func TestADeadValidatorDoesNotTakeAllTheProbes(t *testing.T) {
 	}
 	t.Error("the validator that stumbled got no second chance")
 }
+
+// scripted is an errand whose attempts a test plays. An attempt reports whether it completes the errand.
+type scripted struct {
+	attempt          func(*validator) bool
+	spent, completed bool
+	attempts         int
+}
+
+func (s *scripted) prepare(v *validator) func() (bool, showing) {
+	s.attempts++
+	return func() (bool, showing) { return s.attempt(v), fit }
+}
+func (s *scripted) affordable() bool           { return !s.spent }
+func (s *scripted) absorb(completes bool) bool { s.completed = completes; return completes }
+
+func (s *scripted) run(t *testing.T, before func(*Client, *validator)) {
+	c, err := New([]string{"http://127.0.0.1:1", "http://127.0.0.1:2"}, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for _, v := range c.validators {
+		before(c, v)
+	}
+	if err := run(t.Context(), c, &c.checks, s); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestNoHedgeOverdrawsTheBudgetWhileAllAreSlow(t *testing.T) {
+	s := scripted{spent: true, attempt: func(*validator) bool { time.Sleep(2 * unpaidPatience); return true }}
+	if s.run(t, func(_ *Client, v *validator) { v.probeAt = time.Now().Add(time.Hour) }); s.attempts != 1 {
+		t.Errorf("%d attempts were made", s.attempts)
+	}
+}
+
+func TestAQuickReplyDoesNotCutTheWaitForASlowerKind(t *testing.T) {
+	s := scripted{attempt: func(v *validator) bool {
+		time.Sleep(time.Duration(v.index) * 200 * time.Millisecond)
+		return v.index > 0
+	}}
+	if s.run(t, func(_ *Client, v *validator) { v.noteReply(time.Minute); v.noteReply(time.Microsecond) }); !s.completed {
+		t.Error("the answer of the validator that was sure was dropped")
+	}
+}

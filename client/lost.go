@@ -121,28 +121,18 @@ func (c *Client) chainStatus(ctx context.Context, chain message.ChainID) (api.Ch
 	}
 	first, followed := statusOf(chain, status)
 	if !followed && !status.AwaitsConfirmation { // Otherwise it may have been added since the backup.
-		return first, &api.Error{Code: api.CodeUnknownChain, Message: fmt.Sprintf("chain %v is not followed", chain)}
+		return first, errNotFollowed(chain)
 	}
 	if vouchesForPosted(first) {
 		return first, nil
 	}
-	body, _ := encodeRequest("belay_status") // It has nothing that could fail.
-	others := make(chan api.ChainStatus, len(c.validators))
+	others := make(chan api.Status, len(c.validators))
 	for _, v := range c.validators {
-		go func() {
-			var status api.Status
-			_ = v.call(c.options.Timeout, body).into(&status) // One that fails vouches for nothing.
-			other, _ := statusOf(chain, status)
-			others <- other
-		}()
+		go func() { others <- c.statusAt(ctx, v) }()
 	}
 	for range c.validators {
-		select {
-		case other := <-others:
-			if vouchesForPosted(other) {
-				return other, nil
-			}
-		case <-ctx.Done():
+		if other, _ := statusOf(chain, <-others); vouchesForPosted(other) {
+			return other, nil
 		}
 	}
 	return first, nil

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/time/rate"
 )
 
 // maxIdle is below the time after which a validator closes an idle connection.
@@ -23,6 +25,9 @@ type pool struct {
 	// slots has an element for each connection that is open, or being dialled.
 	slots chan struct{}
 	idle  chan *connection
+	// A connection of an earlier generation is not used again. renewing spaces the starts of new ones.
+	generation atomic.Int64
+	renewing   rate.Sometimes
 
 	closing context.Context
 	stop    context.CancelFunc
@@ -33,11 +38,13 @@ type connection struct {
 	in  *bufio.Reader
 	out *bufio.Writer
 	// usedAt is zero until it has carried a request.
-	usedAt time.Time
+	usedAt     time.Time
+	generation int64
 }
 
 func newPool(dial func(ctx context.Context) (net.Conn, error)) *pool {
 	p := &pool{dial: dial, slots: make(chan struct{}, maxConnections), idle: make(chan *connection, maxConnections)}
+	p.renewing.Interval = minRedial
 	p.closing, p.stop = context.WithCancel(context.Background())
 	return p
 }
@@ -50,7 +57,7 @@ func (p *pool) do(request *fasthttp.Request, response *fasthttp.Response, deadli
 			return err
 		}
 		reused := !c.usedAt.IsZero()
-		if reused && time.Since(c.usedAt) > maxIdle {
+		if (reused && time.Since(c.usedAt) > maxIdle) || c.generation < p.generation.Load() {
 			p.discard(c)
 			continue
 		}
@@ -93,7 +100,7 @@ func (p *pool) take(deadline time.Time) (*connection, error) {
 			return c, nil
 		case slots <- struct{}{}:
 			slots = nil
-			go func() { dialled <- p.grow(deadline) }()
+			go func() { dialled <- p.grow(deadline, 0) }()
 		case err := <-dialled:
 			if err != nil {
 				return nil, err
@@ -105,7 +112,26 @@ func (p *pool) take(deadline time.Time) (*connection, error) {
 	}
 }
 
-func (p *pool) grow(deadline time.Time) error {
+// renew dials a connection that, once it is open, takes the place of all the others.
+func (p *pool) renew(timeout time.Duration) {
+	p.renewing.Do(func() {
+		if len(p.slots) == cap(p.slots) {
+			select {
+			case c := <-p.idle:
+				p.discard(c)
+			default:
+			}
+		}
+		select {
+		case p.slots <- struct{}{}:
+			go func() { _ = p.grow(time.Now().Add(timeout), 1) }() // If it fails, the others stay.
+		default:
+		}
+	})
+}
+
+// grow adds a connection, which is so many generations later than the others.
+func (p *pool) grow(deadline time.Time, generations int64) error {
 	ctx, cancel := context.WithDeadline(p.closing, deadline)
 	defer cancel()
 	conn, err := p.dial(ctx)
@@ -114,7 +140,10 @@ func (p *pool) grow(deadline time.Time) error {
 		return err
 	}
 	// A batch then goes out in one write.
-	p.put(&connection{Conn: conn, in: bufio.NewReaderSize(conn, 16<<10), out: bufio.NewWriterSize(conn, 32<<10)})
+	p.put(&connection{
+		Conn: conn, in: bufio.NewReaderSize(conn, 16<<10), out: bufio.NewWriterSize(conn, 32<<10),
+		generation: p.generation.Add(generations),
+	})
 	return nil
 }
 

@@ -108,7 +108,7 @@ func (r *race[R]) ask() {
 		took := time.Since(began)
 		v.outstanding.Add(-1)
 		if showing != unreached {
-			v.lastTook.Store(int64(took))
+			v.noteReply(took)
 		}
 		router.rate(v, showing == fit && took <= patience)
 		replies <- reply[R]{v, result, showing, took}
@@ -118,6 +118,9 @@ func (r *race[R]) ask() {
 func (r *race[R]) onIncomplete(reply reply[R]) {
 	r.pending = slices.DeleteFunc(r.pending, func(v *validator) bool { return v == reply.from })
 	r.best = max(r.best, reply.showing)
+	if len(r.client.validators) == 1 { // It may be a load balancer, and a new connection is then the way to another.
+		reply.from.pool.renew(r.client.options.Timeout)
+	}
 	if reply.showing == fit {
 		if r.doubts++; r.doubts == maxDoubts {
 			r.unasked = nil
@@ -146,6 +149,10 @@ func (r *race[R]) onSilence() bool {
 		return r.best == unreached
 	case len(r.unasked) > 0:
 		r.client.router.rate(r.awaited, false)
+		if !r.errand.affordable() && !r.client.router.trusts(r.unasked[0]) { // All are slow, and the budget is spent.
+			r.timer.Reset(unpaidPatience)
+			break
+		}
 		if r.unpaid = !r.unpaid && !r.client.router.payForHedge(r.lane); r.unpaid {
 			r.timer.Reset(unpaidPatience + 2*r.patience)
 			break
@@ -160,13 +167,13 @@ func (r *race[R]) onSilence() bool {
 
 // awaitStragglers bounds the wait once all have been asked. While none has
 // replied, there is nothing better to do than wait. After one has, the rest get
-// twice as long as they last needed: what the living cannot decide now must come
+// twice as long as they lately needed: what the living cannot decide now must come
 // back to be asked again, not wait out the timeout of one that is paused.
 func (r *race[R]) awaitStragglers() {
 	r.awaited = nil
-	var slowest int64
+	var slowest time.Duration
 	for _, v := range r.pending {
-		slowest = max(slowest, v.lastTook.Load())
+		slowest = max(slowest, v.mayNeed())
 	}
-	r.timer.Reset(r.patience + 2*time.Duration(slowest))
+	r.timer.Reset(r.patience + 2*slowest)
 }

@@ -21,6 +21,25 @@ func (c *Client) Status(ctx context.Context) (api.Status, error) {
 	return read[api.Status](ctx, c, "belay_status")
 }
 
+// statusAt returns one validator's status, or the zero status if it gives none.
+func (c *Client) statusAt(ctx context.Context, v *validator) (status api.Status) {
+	body, _ := encodeRequest("belay_status") // It has nothing that could fail.
+	replied := make(chan returned, 1)
+	go func() { replied <- v.call(c.options.Timeout, body) }()
+	select {
+	case got := <-replied:
+		if got.into(&status) == nil {
+			return status
+		}
+	case <-ctx.Done():
+	}
+	return api.Status{}
+}
+
+func errNotFollowed(chain message.ChainID) error {
+	return &api.Error{Code: api.CodeUnknownChain, Message: fmt.Sprintf("chain %v is not followed", chain)}
+}
+
 // LastKnown returns what the validator that answers last knew, and what is wrong. It needs no quorum, and is only for people.
 func (c *Client) LastKnown(ctx context.Context) (api.LastKnown, error) {
 	return read[api.LastKnown](ctx, c, "belay_lastKnown")

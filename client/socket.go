@@ -25,6 +25,8 @@ type socket struct {
 	speak func(ctx context.Context, conn *websocket.Conn) error
 	// hear takes each notification, and each reply to a batch.
 	hear func(ctx context.Context, text []byte) error
+	// heard, unless nil, is told of each sign that the validator is fit.
+	heard *fallback
 }
 
 // run returns once the connection has failed, and speak has returned.
@@ -67,6 +69,7 @@ func (s socket) run(ctx context.Context, v *validator) error {
 		}
 		if healthy {
 			watchdog.Reset(s.maxSilence)
+			s.heard.postpone()
 		}
 	}
 }

@@ -19,7 +19,7 @@ export type Options = {
   timeoutMs?: number
 }
 
-type Validator = { url: string; distrustedUntilMs: number; lastTookMs: number }
+type Validator = { url: string; distrustedUntilMs: number; lastTookMs: number; slowest?: { tookMs: number; atMs: number } }
 
 /** What one validator made of a request: a result or an error. */
 export type Reply = { from: Validator; result?: any; error?: Error }
@@ -35,6 +35,10 @@ const maxDoubts = 3
 const hedgePrice = 10
 const maxHedgeDebt = 32 * hedgePrice
 const unpaidMs = 250
+/** For this long a slow reply shows what the next may take. Quick ones between may be of another kind. */
+const slowReplyCountsMs = 2000
+/** An only URL may be a load balancer. While it is unsure, a connection is closed this often, so that it can choose another validator. */
+const redialMs = 1000
 
 /** How `record` sends a call. */
 export type Delivery = {
@@ -78,6 +82,8 @@ export class Cluster {
   readonly timeoutMs: number
   readonly retries = new RetryBudget()
   #usualMs = 0
+  /** `wanted` is set once the only URL has been unsure. */
+  #redial = { wanted: false, notBeforeMs: 0 }
   /** Checks cannot use up the hedges of other calls, such as a sequencer's gate. */
   #hedgeDebts = { checks: 0, others: 0 }
   /** How far the validators after the preferred one are rotated. */
@@ -114,12 +120,14 @@ export class Cluster {
     let best: Reply | undefined
     let doubted = 0
     let attempts = 0
+    let waits = false
     const kind = method === 'belay_check' ? 'checks' : 'others'
     const budget = kind === 'checks' ? this.retries : undefined
     const debts = this.#hedgeDebts
     debts[kind] = Math.max(0, debts[kind] - 1)
     while (unasked.length > 0 || pending.size > 0) {
-      const next = unasked.shift()
+      const next = waits ? undefined : unasked.shift()
+      waits = false
       if (next) pending.set(next, this.#timed(next, body))
       if (next && ++attempts > 1) budget?.charge()
       const reply = await within(this.#silenceMs(debts[kind], unasked, [...pending.keys()], best), Promise.race(pending.values()))
@@ -127,6 +135,7 @@ export class Cluster {
       if (!reply) {
         for (const silent of pending.keys()) distrust(silent)
         if (unasked.length === 0 && worth(best) > 0) break
+        waits = !!budget && !budget.allows() && !unasked.some(trusted) // All are slow, and the budget is spent.
         debts[kind] = Math.min(debts[kind] + hedgePrice, maxHedgeDebt + hedgePrice)
         continue
       }
@@ -195,7 +204,7 @@ export class Cluster {
   #silenceMs(hedgeDebt: number, unasked: Validator[], pending: Validator[], best?: Reply): number {
     const hedgeMs = this.#hedgeMs()
     if (unasked.length > 0) return hedgeMs + (hedgeDebt < maxHedgeDebt ? 0 : unpaidMs)
-    if (worth(best) > 0) return hedgeMs + 2 * Math.max(...pending.map((v) => v.lastTookMs))
+    if (worth(best) > 0) return hedgeMs + 2 * Math.max(...pending.map(mayNeedMs))
     return this.timeoutMs
   }
 
@@ -209,6 +218,7 @@ export class Cluster {
     const reply = await this.ask(validator, body, this.timeoutMs)
     if (worth(reply) > 0) {
       validator.lastTookMs = performance.now() - began
+      if (4 * validator.lastTookMs >= 3 * mayNeedMs(validator)) validator.slowest = { tookMs: validator.lastTookMs, atMs: performance.now() }
       this.#usualMs += (Math.min(validator.lastTookMs, 2 * this.#hedgeMs()) - this.#usualMs) / 8
     }
     return reply
@@ -222,11 +232,16 @@ export class Cluster {
     )
     // A doubt concerns one chain or block, and says little about the validator.
     if (!signal?.aborted && unsure(reply) && !doubts.includes(reply.result?.reason)) distrust(from)
+    if (this.validators.length === 1 && unsure(reply)) this.#redial.wanted = true
     return reply
   }
 
   async #post(url: string, body: string, timeoutMs: number, signal?: AbortSignal): Promise<unknown> {
-    const headers = { 'Content-Type': 'application/json', ...this.headers }
+    const headers: Record<string, string> = { 'Content-Type': 'application/json', ...this.headers }
+    if (this.#redial.wanted && performance.now() >= this.#redial.notBeforeMs) {
+      this.#redial = { wanted: false, notBeforeMs: performance.now() + redialMs }
+      headers.Connection = 'close'
+    }
     const late = AbortSignal.timeout(Math.ceil(timeoutMs))
     if (signal) late.addEventListener('abort', () => {}) // With no listener of its own, Node 20 may collect it before it fires.
     const response = await fetch(url, { method: 'POST', headers, body, signal: signal ? AbortSignal.any([signal, late]) : late })
@@ -237,6 +252,11 @@ export class Cluster {
     if (!response.ok || result === undefined) throw new Error(`belay: ${new URL(url).host} gave HTTP ${response.status} and no result`)
     return result
   }
+}
+
+/** Says how long a validator's next reply may well take. */
+function mayNeedMs({ lastTookMs, slowest }: Validator): number {
+  return slowest && performance.now() - slowest.atMs < slowReplyCountsMs ? Math.max(lastTookMs, slowest.tookMs) : lastTookMs
 }
 
 function trusted(validator: Validator): boolean {

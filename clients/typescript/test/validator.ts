@@ -4,7 +4,7 @@ import type { AddressInfo } from 'node:net'
 import type { TestContext } from 'node:test'
 import { type WebSocket, WebSocketServer } from 'ws'
 
-export type Request = { method: string; params: any[]; authorization?: string }
+export type Request = { method: string; params: any[]; authorization?: string; port?: number }
 /** A reply's body, with its HTTP status if that is not 200. Undefined is silence. */
 export type Script = (request: Request, socket?: WebSocket) => { result?: unknown; error?: unknown; status?: number } | undefined
 
@@ -15,16 +15,16 @@ export const refuses = (code: number, status?: number): Script => () => ({ error
 /** Starts a validator that follows a script, over HTTP and WebSocket, and records what it is asked. */
 export async function validator(t: TestContext, script: Script) {
   const asked: Request[] = []
-  function answer(text: string, authorization?: string, socket?: WebSocket) {
+  function answer(text: string, authorization?: string, socket?: WebSocket, port?: number) {
     const { id, method, params } = JSON.parse(text)
     if (method !== 'belay_node') asked.push({ method, params, authorization })
-    const reply = script({ method, params, authorization }, socket)
+    const reply = script({ method, params, authorization, port }, socket)
     return reply && { status: reply.status ?? 200, body: JSON.stringify({ jsonrpc: '2.0', id, result: reply.result, error: reply.error }) }
   }
   const server = createServer(async (request, response) => {
     let text = ''
     for await (const chunk of request) text += chunk
-    const reply = answer(text, request.headers.authorization)
+    const reply = answer(text, request.headers.authorization, undefined, request.socket.remotePort)
     if (reply) response.writeHead(reply.status).end(reply.body)
   })
   const sockets = new WebSocketServer({ server }).on('connection', (socket, request) =>

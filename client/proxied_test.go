@@ -2,11 +2,11 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,7 +15,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/rpc/rpctest"
-	"github.com/meridian-network/belay/test/known"
+	"github.com/meridian-network/belay/test/eventually"
 )
 
 // through returns a client with one URL. pick gives each request its validator, and may change it.
@@ -24,24 +24,21 @@ func (c *cluster) through(t *testing.T, pick func(*http.Request) int) *client.Cl
 	return (&cluster{urls: serveEach(t, proxy.ServeHTTP)}).connect(t, client.Options{})
 }
 
-func TestAFollowerWithNoWebSocketGetsItsNoticesOrAnError(t *testing.T) {
-	if known.Bug(t, "follower-without-a-socket", `neither a notice nor an error`) {
-		return
-	}
+func TestAFollowerWithNoWebSocketGetsItsNoticesAndHeads(t *testing.T) {
 	cluster := startCluster(t, 1)
 	cluster.Publish()
 	belay := cluster.through(t, func(r *http.Request) int { r.Header.Del("Upgrade"); return 0 })
-	ctx, stop := context.WithTimeout(t.Context(), 5*time.Second)
-	defer stop()
-	if errors.Is(belay.FollowNotices(ctx, 0, func(api.Notice) { stop() }), context.DeadlineExceeded) {
-		t.Error("neither a notice nor an error")
-	}
+	var notices, heads atomic.Uint64
+	go belay.FollowChain(t.Context(), rpctest.Chain, 0, func(n api.Notice) {
+		notices.Store(10*notices.Load() + uint64(n.Number) + uint64(len(n.Chains)))
+	})
+	go belay.FollowHeads(t.Context(), func(update api.HeadsUpdate) { heads.Store(uint64(update.Notice)) })
+	eventually.Holds(t, "the first notice comes", func() bool { return notices.Load() == 1 })
+	cluster.Publish(api.Fall{ChainID: rpctest.Settlement})
+	eventually.Holds(t, "the second comes, once and with no other chain", func() bool { return notices.Load() == 12 && heads.Load() == 2 })
 }
 
 func TestAClientWithOneURLLeavesAValidatorWithNoQuorum(t *testing.T) {
-	if known.Bug(t, "stays-with-the-unsure", `the client keeps its connection`) {
-		return
-	}
 	cluster := startCluster(t, 2)
 	cluster.validators[0].cutOff.Store(true)
 	var first sync.Map
@@ -51,19 +48,10 @@ func TestAClientWithOneURLLeavesAValidatorWithNoQuorum(t *testing.T) {
 		}
 		return 1
 	})
-	for range 6 {
-		if _, err := belay.Gate(t.Context(), rpctest.Chain); err == nil {
-			return
-		}
-		time.Sleep(time.Second / 2)
-	}
-	t.Error("the client keeps its connection")
+	eventually.Succeeds(t, func() error { _, err := belay.Gate(t.Context(), rpctest.Chain); return err })
 }
 
 func TestAwaitTransactionEndsWithItsClient(t *testing.T) {
-	if known.Bug(t, "await-outlasts-close", `the wait outlasts the client`) {
-		return
-	}
 	belay := (&cluster{urls: serveEach(t, failsWith(http.StatusOK, api.CodeRetry))}).connect(t, client.Options{})
 	belay.Close()
 	ctx, stop := context.WithTimeout(t.Context(), 2*time.Second)
