@@ -21,8 +21,9 @@ const (
 	// reasonsLast bounds the time from the first question to Belay or the rollup node until the forkchoice.
 	reasonsLast = 3 * time.Second
 	// lookLasts bounds the time from the last question to the node.
-	lookLasts = 500 * time.Millisecond
-	looks     = 3
+	// A node that is steadily slow gets that much more than it took the time before, up to slowLookLasts.
+	lookLasts, slowLookLasts = 500 * time.Millisecond, 1500 * time.Millisecond
+	looks                    = 3
 	// tokenLastsSeconds counts from the whole second of the node's last reply, by the node's own clock.
 	tokenLastsSeconds = 2
 )
@@ -52,11 +53,15 @@ func (n *Node) Alone(ctx context.Context, move func(context.Context) error) erro
 
 // Freshly repeats a look at a node until one is so quick that it still holds as it ends.
 func Freshly(look func() error) error {
+	allowed := lookLasts
 	for range looks {
 		began := time.Now()
-		if err := look(); err != nil || time.Since(began) < lookLasts {
+		err := look()
+		took := time.Since(began)
+		if err != nil || took < allowed {
 			return err
 		}
+		allowed = min(took+lookLasts, slowLookLasts)
 	}
 	return errStale
 }
