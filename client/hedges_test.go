@@ -2,7 +2,10 @@ package client
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/meridian-network/belay/test/known"
 )
 
 func TestSlowValidatorsAreSentFewRepeats(t *testing.T) {
@@ -43,6 +46,7 @@ type scripted struct {
 	attempt          func(*validator) bool
 	spent, completed bool
 	attempts         int
+	isRead           bool
 }
 
 func (s *scripted) prepare(v *validator) func() (bool, showing) {
@@ -61,7 +65,11 @@ func (s *scripted) run(t *testing.T, before func(*Client, *validator)) {
 	for _, v := range c.validators {
 		before(c, v)
 	}
-	if err := run(t.Context(), c, &c.checks, s); err != nil {
+	lane := &c.checks
+	if s.isRead {
+		lane = &c.reads
+	}
+	if err := run(t.Context(), c, lane, s); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -74,11 +82,33 @@ func TestNoHedgeOverdrawsTheBudgetWhileAllAreSlow(t *testing.T) {
 }
 
 func TestAQuickReplyDoesNotCutTheWaitForASlowerKind(t *testing.T) {
-	s := scripted{attempt: func(v *validator) bool {
-		time.Sleep(time.Duration(v.index) * 200 * time.Millisecond)
-		return v.index > 0
-	}}
-	if s.run(t, func(_ *Client, v *validator) { v.noteReply(time.Minute); v.noteReply(time.Microsecond) }); !s.completed {
-		t.Error("the answer of the validator that was sure was dropped")
+	for isRead, before := range map[bool]func(*Client, *validator){
+		false: func(_ *Client, v *validator) { v.noteReply(time.Minute); v.noteReply(time.Microsecond) },
+		true: func(_ *Client, v *validator) {
+			v.noteReply(time.Microsecond)
+			v.heardAt.Store(new(time.Now().Add(time.Hour)))
+		},
+	} {
+		s := scripted{attempt: secondIsSlowButSure, isRead: isRead}
+		if s.run(t, before); !s.completed {
+			t.Errorf("the answer of the validator that was sure was dropped; a read: %t", isRead)
+		}
 	}
+}
+
+func secondIsSlowButSure(v *validator) bool {
+	time.Sleep(time.Duration(v.index) * time.Second)
+	return v.index > 0
+}
+
+func TestTheFirstSlowAnswerIsWaitedFor(t *testing.T) {
+	if known.Bug(t, "first-slow-answer", `was dropped`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s := scripted{attempt: secondIsSlowButSure}
+		if s.run(t, func(_ *Client, v *validator) { v.noteReply(time.Microsecond) }); !s.completed {
+			t.Error("the answer of the validator that was sure was dropped")
+		}
+	})
 }

@@ -146,6 +146,11 @@ func (r *race[R]) onIncomplete(reply reply[R]) {
 func (r *race[R]) onSilence() bool {
 	switch {
 	case r.awaited == nil:
+		// Reads differ most in cost. One is worth the wait at a validator that is answering others.
+		if r.lane == &r.client.reads && slices.ContainsFunc(r.pending, (*validator).answering) {
+			r.timer.Reset(answeringFor)
+			return true
+		}
 		return r.best == unreached
 	case len(r.unasked) > 0:
 		r.client.router.rate(r.awaited, false)

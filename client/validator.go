@@ -46,8 +46,9 @@ type validator struct {
 	outstanding atomic.Int32
 	// lastTook is how long its latest reply took, in nanoseconds.
 	lastTook atomic.Int64
-	// slowest, unless nil, is the slowest of its recent replies.
+	// slowest, unless nil, is the slowest of its recent replies, and heardAt the time of its last.
 	slowest atomic.Pointer[timedReply]
+	heardAt atomic.Pointer[time.Time]
 	// probeAt is zero while it is trusted. Otherwise it is when to try it again.
 	// The router's lock guards it.
 	probeAt time.Time
@@ -75,29 +76,6 @@ func newValidator(index int, address string, options Options) (*validator, error
 	v.streamer.life, v.streamer.end = context.WithCancelCause(context.Background())
 	v.lastTook.Store(int64(firstReplyGuess))
 	return v, nil
-}
-
-// slowReplyCounts is how long a slow reply shows what the next may take. Quick ones between may be of another kind.
-const slowReplyCounts = 2 * time.Second
-
-type timedReply struct {
-	took time.Duration
-	at   time.Time
-}
-
-func (v *validator) noteReply(took time.Duration) {
-	if v.lastTook.Store(int64(took)); 4*took >= 3*v.mayNeed() {
-		v.slowest.Store(&timedReply{took, time.Now()})
-	}
-}
-
-// mayNeed returns how long the validator's next reply may well take.
-func (v *validator) mayNeed() time.Duration {
-	took := time.Duration(v.lastTook.Load())
-	if slow := v.slowest.Load(); slow != nil && time.Since(slow.at) < slowReplyCounts {
-		return max(took, slow.took)
-	}
-	return took
 }
 
 // post sends a request's body, and lends the reply's to read.

@@ -6,7 +6,7 @@
 
 **The cause.** A follower only reconnected. A validator with no quorum built its update on a reading that it did not have. Pools kept their connections. A straggler got twice its *last* reply's time, which was a quick check's. A late hedge ignored the budget.
 
-**The cure.** Both clients poll while no subscription stands, look for a validator that vouches for more, and build a stale update on their last. With one URL they replace a connection once a second. A straggler gets twice its slowest time of the last 2 s. A hedge to a distrusted validator needs the budget. To move on whenever a head is null was weighed and dropped: one silent chain would keep a client going round, through the worst validator too.
+**The cure.** Both clients poll while no subscription stands, look for a validator that vouches for more, and build a stale update on their last. With one URL they replace a connection once a second. A straggler gets twice its slowest time of the last 2 s. That alone left 1 of 80 calls failing, so the Go client also waits for a read at a validator that is answering others. A hedge to a distrusted validator needs the budget. To move on whenever a head is null was weighed and dropped: one silent chain would keep a client going round, through the worst validator too.
 
 **Tests.** Those of `client/proxied_test.go`, `client/heads_test.go` and `failover.test.ts`, `TestAQuickReplyDoesNotCutTheWaitForASlowerKind` and `TestNoHedgeOverdrawsTheBudgetWhileAllAreSlow`.
 
