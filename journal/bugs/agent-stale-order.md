@@ -8,6 +8,6 @@
 
 **The cure.** `engine.Node.choose` sends each forkchoice on a fresh look at the rollup node, Belay and the node, with a token that expires. A token that is backdated by the agent's clock was weighed, and dropped: a skew of 2 s would stop every rebuild. The expiry goes by the node's `Date`. Once the node is on the block to rebuild on, the look asks `belay_block`, as the gate may then say retry until the chain builds.
 
-**Tests.** `TestAnAgentThatIsHeldUpUndoesNoSoundBlock` on go-ethereum, `TestAnAgentThatIsHeldUpLeavesAChainThatHasGoneOn`, `TestAnOrderThatEndsInMidRebuildMovesNoHead`, `TestASavedOrderIsFinishedOnlyIfItStillHolds` and `TestAnAgentThatIsHeldUpAsItEmptiesABlockMovesNoHead`.
+**Tests.** `TestAnAgentThatIsHeldUpUndoesNoSoundBlock` and `TestAnAgentThatIsStoppedBeforeAnyCallUndoesNoSoundBlock` on go-ethereum, `TestAnAgentThatIsHeldUpLeavesAChainThatHasGoneOn`, `TestAnOrderThatEndsInMidRebuildMovesNoHead`, `TestASavedOrderIsFinishedOnlyIfItStillHolds` and `TestAnAgentThatIsHeldUpAsItEmptiesABlockMovesNoHead`.
 
 **Cost.** Up to seven more reads for each forkchoice. A rebuild that was cut short waits for Belay. No head moves while the node takes over half a second for a header, or the whole look over 3 s. [Some windows are left](../../docs/agent.md#calls-that-come-late).
