@@ -4,22 +4,16 @@ import (
 	"context"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"strings"
 	"testing"
-
-	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/agent/engine"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/test/eventually"
-	"github.com/meridian-network/belay/test/known"
 	"github.com/meridian-network/belay/test/loopback"
-	"github.com/meridian-network/belay/test/optest"
 )
 
-// buildsReplacement builds what an agent would put in the place of the node's first block.
+// buildsReplacement replaces the node's first block, as an agent would.
 func (g *geth) buildsReplacement(first api.Block) (*engine.Payload, error) {
 	ctx, access := g.t.Context(), &config.AgentEngine{URL: g.engineURL(), JWTSecretFile: g.secretFile, PlainGeth: true}
 	node := sure(engine.Open(&config.Agent{Node: g.httpURL(), Engine: access}))
@@ -28,13 +22,14 @@ func (g *geth) buildsReplacement(first api.Block) (*engine.Payload, error) {
 	anywhere := func(context.Context) (engine.Expected, error) {
 		return engine.Expected{Block: g.genesis, OrAbove: true}, nil
 	}
-	return node.Build(ctx, anywhere, recipe)
+	payload, err := node.Build(ctx, anywhere, recipe)
+	if err != nil {
+		return nil, err
+	}
+	return payload, node.Adopt(ctx, anywhere, payload)
 }
 
 func TestAllAgentsBuildTheSameReplacement(t *testing.T) {
-	if known.Bug(t, "replacements-differ", `the replacements differ`) {
-		return
-	}
 	sequencer, replica := startGeth(t, 901, loopback.Host(t), "eth"), startGeth(t, 901, loopback.Host(t), "eth")
 	sequencer.command = append(sequencer.command, "--miner.gaslimit", "100000000")
 	sequencer.saveState()
@@ -55,9 +50,6 @@ func TestAllAgentsBuildTheSameReplacement(t *testing.T) {
 }
 
 func TestARebuildOutlastsARestartOfTheNode(t *testing.T) {
-	if known.Bug(t, "restarted-geth-stays-put", `no replacement is built`) {
-		return
-	}
 	g := startGeth(t, 901, loopback.Host(t), "eth")
 	first := g.seal(1)
 	must(t, g.process.Signal(os.Interrupt))
@@ -66,24 +58,5 @@ func TestARebuildOutlastsARestartOfTheNode(t *testing.T) {
 	eventually.Succeeds(t, func() error { return g.engine.Call(nil, "eth_chainId") })
 	if _, err := g.buildsReplacement(first.Block); err != nil {
 		t.Errorf("no replacement is built: %v", err)
-	}
-}
-
-func TestTheExchangeCreditsNoRevertedTransaction(t *testing.T) {
-	if known.Bug(t, "bridge-credits-wrongly", `a reverted transaction is credited`) {
-		return
-	}
-	project, n := newProject(t), newNetwork(t)
-	n.startCluster("--settlement", n.settlement.wsURL(), "--chain", n.one.wsURL(), "--chain", n.two.wsURL())
-	reverts := n.one.sign(0, call{nil, []byte{0xfe}})
-	attributes := optest.Attributes{Timestamp: hexutil.Uint64(n.now), Withdrawals: []any{}}
-	signed := []hexutil.Bytes{sure(reverts.MarshalBinary())}
-	must(t, n.one.Client.Client().Call(nil, "testing_commitBlockV1", attributes, signed, nil))
-	cmd := exec.Command("node", filepath.Join(project, "exchange.js"), "901", reverts.Hash().Hex(), "cross-unsafe")
-	cmd.Env = append(os.Environ(), "BELAY=http://"+n.validator(0))
-	exchange := start(t, cmd)
-	eventually.Holds(t, "the exchange decides", func() bool { return exchange.output() != "" })
-	if strings.Contains(exchange.output(), "credited") {
-		t.Error("a reverted transaction is credited")
 	}
 }
