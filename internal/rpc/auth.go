@@ -10,7 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -83,8 +83,8 @@ type proof struct {
 	address string
 	// signedAt is the time in its token, by the caller's clock.
 	signedAt time.Time
-	// lastFailsafe is the number of the last halt that it began as the failsafe.
-	lastFailsafe atomic.Uint64
+	// failsafes has, by its number, when each halt that it began as the failsafe was acknowledged.
+	failsafes sync.Map
 }
 
 // endWithCredential ends an admin's session once its credential is changed or removed. No limit binds such a session.

@@ -34,7 +34,7 @@ func (s *Server) setFailsafe(ctx context.Context, enabled bool) (any, error) {
 	// No halt that is in force will do, as its resume may be on its way.
 	number, err := s.halt(ctx, api.HaltRequest{Reason: failsafeReason, Key: rand.Text()})
 	if err == nil {
-		from.lastFailsafe.Store(uint64(number))
+		from.failsafes.Store(number, time.Now())
 	}
 	return nil, err
 }
@@ -45,13 +45,15 @@ func (s *Server) clearFailsafe(ctx context.Context, from *proof) error {
 	if refusal := s.authorize(from, "admin_resume"); refusal != nil {
 		return refusal
 	}
-	setByCaller := from.lastFailsafe.Load()
+	arrived := time.Now()
 	halts, err := s.networkHalts(ctx)
 	if err != nil {
 		return err
 	}
 	for _, halt := range halts {
-		if uint64(halt.Number) > setByCaller && from.signedAt.Before(earliestClearing(halt)) {
+		told, own := from.failsafes.Load(halt.Number)
+		setBefore := own && !told.(time.Time).After(arrived)
+		if !setBefore && from.signedAt.Before(earliestClearing(halt)) {
 			return Refused("halt %d may have begun after this call was sent, so none was lifted; "+
 				"lift it with `belay resume %[1]d`", halt.Number)
 		}

@@ -91,19 +91,26 @@ func TestHalt_ALateFailsafeCallLiftsNoLaterFailsafe(t *testing.T) {
 	})
 }
 
-func TestHalt_AWebSocketClearsTheFailsafeThatItHasSet(t *testing.T) {
+func TestHalt_AWebSocketClearsOnlyTheFailsafeThatItHasSet(t *testing.T) {
 	_, v := alone(t)
 	secret, err := client.ReadSecret(v.config.JWTSecretFile)
 	must(t, err)
 	socket := v.adminSocketAt(secret, time.Now().Add(-10*time.Second))
-	for _, enabled := range []bool{true, false} {
+	set := func(enabled bool, haltsAfter int) {
+		t.Helper()
 		v.status() // It waits for a quorum.
 		call := fmt.Appendf(nil, `{"jsonrpc":"2.0","id":1,"method":"admin_setFailsafeEnabled","params":[%v]}`, enabled)
 		must(t, socket.Write(t.Context(), websocket.MessageText, call))
 		_, reply, err := socket.Read(t.Context())
 		must(t, err)
-		if halted := len(v.status().Halts) > 0; halted != enabled {
-			t.Fatalf("%s got %s", call, reply)
+		if halts := len(v.status().Halts); halts != haltsAfter {
+			t.Fatalf("%s got %s, and left %d halts", call, reply, halts)
 		}
 	}
+	set(true, 1)
+	set(true, 2)
+	set(false, 0)
+	v.halt("an exploit")
+	set(true, 2) // These two may have been sent before that halt.
+	set(false, 2)
 }
