@@ -14,7 +14,7 @@
 //	"it is posted"          credit.go, for a derived chain
 //	a batch differs         astray.go, resume.go
 //	a notice's moment       moment.go, retraction.go
-//	what is no proof        doubt.go, sequencer.go, warning.go, hearing.go
+//	what is no proof        doubt.go, catching_up.go, sequencer.go, warning.go, hearing.go
 //	a message and its log   compare.go, table.go, proof.go; hope.go and failure.go for a derived chain
 //	after a restore         restored.go, takeover.go
 //	for an operator         node_state.go

@@ -11,8 +11,7 @@ import (
 // A's only node stays on an invalid block while A rebuilds it with the same log. C then consumes that log.
 func TestNode_AFrozenOneFellsNoConsumerOfARebuiltLog(t *testing.T) {
 	open := known.Table{
-		"no_block_time":               {Bug: "trailing-node", Failure: `sound C1 is invalid`},
-		"it_thaws_onto_one_old_block": {Bug: "trailing-node", Failure: `sound C1 is invalid`},
+		"no_block_time": {Bug: "trailing-node", Failure: `sound C1 is invalid`},
 	}
 	eachCase(t, []string{"control", "no block time", "it thaws onto one old block"}, func(t *testing.T, how string) {
 		if open.Bug(t) {
@@ -47,9 +46,6 @@ func TestNode_AFrozenOneFellsNoConsumerOfARebuiltLog(t *testing.T) {
 
 // Settlement's node restarts, and catches up block by block. It has yet to reach the one with A1's batch.
 func TestNode_OneOfSettlementThatCatchesUpUnpostsNothing(t *testing.T) {
-	if known.Bug(t, "trailing-node", `sound B1 is invalid`) {
-		return
-	}
 	const pace = 12 * time.Second
 	n, v := alone(t, settlesEvery(pace))
 	v.hears(n.S)
@@ -75,9 +71,6 @@ func TestNode_OneOfSettlementThatCatchesUpUnpostsNothing(t *testing.T) {
 
 // The old voter's node of settlement is cut off. After the new cluster's halt it gets one block from before the takeover.
 func TestTakeover_AnOldVoterSaysNothingValidAsItsNodeCatchesUp(t *testing.T) {
-	if known.Bug(t, "trailing-node", `WRONG: log 0 .* is valid`) {
-		return
-	}
 	n := newNetwork(t)
 	old, fresh := n.configure("validator-0"), n.elsewhere()
 	settlesEvery(3 * time.Second)(old)
@@ -88,11 +81,42 @@ func TestTakeover_AnOldVoterSaysNothingValidAsItsNodeCatchesUp(t *testing.T) {
 	fresh.start()
 	old.outlives(final)
 	stop()
-	old.endpoints[n.S].Lag(n.S.Head())
+	old.endpoints[n.S].Lag(addNow(n.S))
+	old.hears(n.S)
 	unseen := addNow(n.S)
 	n.S.Finalize(addNow(n.S, takeover))
 	n.ticks(n.S)
 	fresh.halt("held by the new cluster")
 	old.endpoints[n.S].Lag(unseen)
 	old.neverSays(5*time.Second, "valid", final.Message(0), api.Finalized)
+}
+
+// A has only tags. After a restore its node comes back on an older disk, and catches up at several times A's pace.
+func TestDerived_ARestoreShowsNoLowerFinalizedHeadWhileTheNodeCatchesUp(t *testing.T) {
+	n, v := alone(t, func(v *node) { v.follows(v.A).Derived, v.follows(v.A).BlockTime = true, 2*time.Second })
+	restore, e := v.backUp(), v.endpoints[n.A]
+	var old []*block
+	for ago := uint64(80); ago > 0; ago -= 2 {
+		old = append(old, n.A.Move(n.A.Head().ChildAt(uint64(time.Now().Unix())-ago)))
+	}
+	final := n.A.Head()
+	n.derive(final)
+	n.A.Finalize(final)
+	n.ticks(n.A)
+	n.keepFinalizing()
+	v.shows("finalized", final)
+
+	e.Lag(old[0])
+	restore()
+	v.confirm()
+	for _, b := range old {
+		e.Lag(b)
+		time.Sleep(300 * time.Millisecond)
+		if head := v.status().Chains[0].Heads.Finalized; head != nil && head.Number < final.Number {
+			t.Fatalf("WRONG: %v was finalized, and now the finalized head is %v", final, n.A.NameOf(*head))
+		}
+	}
+	e.Lag(nil)
+	n.every(time.Second, func() { n.A.MakeSafe(n.A.Head()); n.A.Finalize(n.A.Head().Parent) })
+	v.shows("finalized", final)
 }
