@@ -648,7 +648,7 @@ methods:
     params: []
     result: { name: enabled, schema: { type: boolean } }
   - name: admin_setFailsafeEnabled
-    summary: Begins a halt of all chains, or lifts every such halt.
+    summary: Begins a halt of all chains, or lifts every such halt if the call is seen to be later than each.
     tags: [{ name: admin }, { name: op-stack }]
     paramStructure: by-position
     params: [{ name: enabled, required: true, schema: { type: boolean } }]
@@ -862,6 +862,7 @@ components:
               name: { type: string }
               heads: { $ref: "#/components/schemas/Heads" }
               posted: { $ref: "#/components/schemas/Block" }
+              mayHavePostedMore: { type: boolean, description: "`posted` is only a lower bound, as settlement, or a derived chain's nodes, are unread for a second or show more." }
               rebuild: { $ref: "#/components/schemas/Rebuild" }
               silent: { type: boolean, description: Fewer than `agree` of its nodes are heard. }
               agree: { $ref: "#/components/schemas/Quantity" }

@@ -83,7 +83,9 @@ func TestArchive_ANoteOfDigestsServesWhenEveryVoterStartsOnAnOldDisk(t *testing.
 	v.endpoints[n.A].Tamper(chaintest.Everything, func(string) string { return "" })
 	must(t, os.RemoveAll(v.config.DataDir))
 	must(t, os.CopyFS(v.config.DataDir, os.DirFS(old)))
-	must(t, os.RemoveAll(filepath.Join(store.Folder(), "agreed-log"))) // With that it would know of the loss, and not start.
+	// With either of these it would know of the loss, and not start.
+	must(t, os.RemoveAll(filepath.Join(store.Folder(), "agreed-log")))
+	must(t, os.RemoveAll(v.configPath+".memory.acts"))
 	defer n.keepProducing(n.S, 300*time.Millisecond)()
 	v.start().shows("cross-unsafe", n.C.Add(hello))
 	waitFor(t, "an abandon", func() bool { return v.abandon(n.A) == nil })
@@ -115,7 +117,7 @@ func TestArchive_AConsumerOfArchivedLogsDoesNotFallThoughTheirDigestItsNotesAndT
 func TestArchive_ADrillsIndexIsNotBelievedByTheRealCluster(t *testing.T) {
 	n, v := alone(t)
 	fork, backup := newNetwork(struct{ testing.TB }{t}), filepath.Join(t.TempDir(), "backup")
-	drill := fork.copyOf(v)
+	drill := fork.copyOf(v, v.config.Archive)
 	madeUp := fork.finalize(5, emit("mint a million"))
 	drill.shows("finalized", madeUp[4])
 	drill.hasFilled()
