@@ -1,0 +1,15 @@
+# A retired chain's new logs were valid
+
+**Who found it.** A model that was following up open leads.
+
+**How it showed.** A retired chain built and posted a block, and a check of its log said valid finalized.
+
+**The cause.** The core refused the chain's heads, and took its batches.
+
+**The cure.** The core notes the height of the retirement, and a check of a log above it gets retry, as under a halt.
+
+**A failed try.** The core ignored such batches. `TestARestoredClusterFinalizesWhatWasFinalized` then failed: one restore lost the retirement and finalized the block, and a second restore had passed over its batch for good. So the batches still count, and a block that consumes such a log without a check still stands.
+
+**Tests.** `TestAbandon_ARetiredChainsNewLogsAreNeverValid`, `TestAbandon_ARetiredChainsBatchStillCountsIfSettlementMovesIt`.
+
+**Cost.** It does not cover a chain that 659892ff retired.
