@@ -43,8 +43,20 @@ func (k *Keeper) stillCopying(lacks func(*logindex.Filler, message.ChainID) bool
 // peersHeardWithin is how long a validator that has just opened its index may take to hear a peer that is running.
 const peersHeardWithin = time.Second
 
-// NotReady says why a new disk is not yet ready, or is empty.
-func (k *Keeper) NotReady() string { return k.stillCopying(k.lacksAtStart()) }
+// NotReady says why a new disk is not yet ready, or is empty. A chain that is added once it has been ready does
+// not count: every validator would lack that at the same time.
+func (k *Keeper) NotReady() string {
+	state, lacks := k.Replica.Load(), k.lacksAtStart()
+	why := k.stillCopying(func(f *logindex.Filler, chain message.ChainID) bool {
+		then := k.readyWith.Load()
+		isIt := func(spec safety.ChainSpec) bool { return spec.ID == chain }
+		return (then == nil || slices.ContainsFunc(then.Chains, isIt)) && lacks(f, chain)
+	})
+	if why == "" {
+		k.readyWith.CompareAndSwap(nil, state.Network())
+	}
+	return why
+}
 
 // lacksAtStart returns the test of whether a new disk is not yet ready. Only one that has nobody to copy from need not wait.
 func (k *Keeper) lacksAtStart() func(*logindex.Filler, message.ChainID) bool {

@@ -31,6 +31,8 @@ type Keeper struct {
 	Transport *peer.Transport
 
 	sources atomic.Pointer[Sources]
+	// readyWith has the chains that there were when the validator was first ready.
+	readyWith atomic.Pointer[safety.Network]
 }
 
 // Sources is what a [Keeper] needs of the chains.

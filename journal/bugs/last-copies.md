@@ -10,6 +10,9 @@
 | A voter was removed with the only copy of what the node had pruned. | A removal waited only for dead chains' logs. | A running voter leaves only once each that stays holds its share. | `TestArchive_AVoterIsNotRemovedUntilTheOthersHoldTheirShares` |
 | Logs of the last two days expired. | A segment was dated by its highest block, which had been rolled back long before. | It is dated by its latest, and none expires while it reaches an unexpired finalized head. | `TestAnOldRollbackExpiresNoNewLog` |
 
+**A bug in the cure,** found by a model that was testing the operator's tools. `belay chains add` made every validator unready at once, as each lacked its share of the new chain.
+Readiness now waits only for the chains that there were when the validator was first ready (`TestArchive_AnAddedChainMakesNoValidatorUnready`).
+
 **Cost.** `/readyz` waits for a new disk's whole share, which may take hours, and after a restart for a walk of the seals. In a shortage, new blocks may use half of the reserve, or go unwritten for five minutes.
 
 **Not covered.** The budget, and a shortage that lasts, still drop the oldest segments. Voters' lists of segments are up to 20 s old, so in a very fast filling a holder drops its oldest before its spare copies.

@@ -6,6 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
@@ -65,4 +68,26 @@ func (v *node) hasNoRoomFor(chain *chaintest.Chain) (makeRoom func()) {
 	must(v.t, os.RemoveAll(folder))
 	must(v.t, os.WriteFile(folder, nil, 0o600))
 	return func() { must(v.t, os.Remove(folder)) }
+}
+
+// The new chain's older receipts are not to be had, and a voter is down.
+func TestArchive_AnAddedChainMakesNoValidatorUnready(t *testing.T) {
+	_, voters := threeVoters(t)
+	voters[2].kill()
+	d := chaintest.New("D", 4, genesisTime-100)
+	d.Add(hello)
+	anchor, through := d.Add(hello), d.Serve(t)
+	through.Tamper(chaintest.Receipts, notFound)
+	request := api.ChainRequest{
+		ChainID: d.ID, Endpoints: []string{through.URL}, Anchor: anchor.Block, AnchorTimestamp: hexutil.Uint64(anchor.Time),
+	}
+	voters[0].status()
+	must(t, voters[0].admin.Call(t.Context(), nil, "admin_addChain", request))
+	waitFor(t, "the new chain to be followed", func() bool {
+		node, err := voters[0].client.Node(t.Context())
+		if strings.Contains(node.Problem, "copying") {
+			t.Fatalf("it is not ready: %s", node.Problem)
+		}
+		return err == nil && node.Ready && len(node.History) == 4
+	})
 }
