@@ -2,7 +2,10 @@ package client
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/meridian-network/belay/test/known"
 )
 
 func TestSlowValidatorsAreSentFewRepeats(t *testing.T) {
@@ -36,4 +39,76 @@ func TestADeadValidatorDoesNotTakeAllTheProbes(t *testing.T) {
 		}
 	}
 	t.Error("the validator that stumbled got no second chance")
+}
+
+// scripted is an errand whose attempts a test plays. An attempt reports whether it completes the errand.
+type scripted struct {
+	attempt          func(*validator) bool
+	spent, completed bool
+	attempts         int
+	isRead           bool
+}
+
+func (s *scripted) prepare(v *validator) func() (bool, showing) {
+	s.attempts++
+	return func() (bool, showing) { return s.attempt(v), fit }
+}
+func (s *scripted) affordable() bool           { return !s.spent }
+func (s *scripted) absorb(completes bool) bool { s.completed = completes; return completes }
+
+func (s *scripted) run(t *testing.T, before func(*Client, *validator)) {
+	c, err := New([]string{"http://127.0.0.1:1", "http://127.0.0.1:2"}, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for _, v := range c.validators {
+		before(c, v)
+	}
+	lane := &c.checks
+	if s.isRead {
+		lane = &c.reads
+	}
+	if err := run(t.Context(), c, lane, s); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestNoHedgeOverdrawsTheBudgetWhileAllAreSlow(t *testing.T) {
+	s := scripted{spent: true, attempt: func(*validator) bool { time.Sleep(2 * unpaidPatience); return true }}
+	if s.run(t, func(_ *Client, v *validator) { v.probeAt = time.Now().Add(time.Hour) }); s.attempts != 1 {
+		t.Errorf("%d attempts were made", s.attempts)
+	}
+}
+
+func TestAQuickReplyDoesNotCutTheWaitForASlowerKind(t *testing.T) {
+	for isRead, before := range map[bool]func(*Client, *validator){
+		false: func(_ *Client, v *validator) { v.noteReply(time.Minute); v.noteReply(time.Microsecond) },
+		true: func(_ *Client, v *validator) {
+			v.noteReply(time.Microsecond)
+			v.heardAt.Store(new(time.Now().Add(time.Hour)))
+		},
+	} {
+		s := scripted{attempt: secondIsSlowButSure, isRead: isRead}
+		if s.run(t, before); !s.completed {
+			t.Errorf("the answer of the validator that was sure was dropped; a read: %t", isRead)
+		}
+	}
+}
+
+func secondIsSlowButSure(v *validator) bool {
+	time.Sleep(time.Duration(v.index) * time.Second)
+	return v.index > 0
+}
+
+func TestTheFirstSlowAnswerIsWaitedFor(t *testing.T) {
+	if known.Bug(t, "first-slow-answer", `was dropped`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s := scripted{attempt: secondIsSlowButSure}
+		if s.run(t, func(_ *Client, v *validator) { v.noteReply(time.Microsecond) }); !s.completed {
+			t.Error("the answer of the validator that was sure was dropped")
+		}
+	})
 }

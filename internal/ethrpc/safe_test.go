@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"strings"
 	"testing"
@@ -27,13 +28,14 @@ func wantSafeHead(t *testing.T, n *Node, want SafeHead) {
 func TestAnExecutionNodeGivesItsSafeTag(t *testing.T) {
 	c := chaintest.New("A", 1, 1000)
 	n := safeNodeOf(t, config.Chain{ID: c.ID, Nodes: []string{c.Serve(t).URL}})
-	safe := c.Add()
+	final, safe := c.Add(), c.Add()
+	c.Finalize(final)
 	c.MakeSafe(safe)
 	c.Add()
-	wantSafeHead(t, n, SafeHead{Posted: safe.Block, Verified: safe.Block})
+	wantSafeHead(t, n, SafeHead{Posted: safe.Block, Verified: safe.Block, Finalized: final.Block})
 
 	c.MakeSafe(nil)
-	wantSafeHead(t, n, SafeHead{})
+	wantSafeHead(t, n, SafeHead{Finalized: final.Block})
 }
 
 func TestARollupNodeGivesItsSyncStatus(t *testing.T) {
@@ -41,15 +43,16 @@ func TestARollupNodeGivesItsSyncStatus(t *testing.T) {
 	rollup := c.ServeRollupNode(t, settlement)
 	configured := config.Chain{ID: c.ID, Nodes: []string{c.Serve(t).URL}, RollupNodes: []string{rollup.URL}}
 	n := safeNodeOf(t, configured)
-	a1, a2, s1, s2 := c.Add(), c.Add(), settlement.Add(), settlement.Add()
+	a1, a2, s1 := c.Add(), c.Add(), settlement.Add()
+	settlement.Add()
 
 	rollup.Distort(func(s *chaintest.SyncStatus) { s.CurrentL1, s.Safe, s.LocalSafe = s1, a1, a2 })
-	wantSafeHead(t, n, SafeHead{Posted: a2.Block, Verified: a1.Block, Origin: s1.Block, SettlementHead: s2.Block})
+	wantSafeHead(t, n, SafeHead{Posted: a2.Block, Verified: a1.Block, Origin: s1.Block})
 
 	rollup.Tamper("syncStatus", func(reply string) string {
 		return strings.Replace(reply, "local_safe_l2", "other", 1)
 	})
-	wantSafeHead(t, n, SafeHead{Posted: a1.Block, Verified: a1.Block, Origin: s1.Block, SettlementHead: s2.Block})
+	wantSafeHead(t, n, SafeHead{Posted: a1.Block, Verified: a1.Block, Origin: s1.Block})
 
 	rollup.Tamper("syncStatus", func(reply string) string { return strings.ReplaceAll(reply, "safe_l2", "other") })
 	if _, err := n.SafeHead(t.Context()); !errors.Is(err, ErrBadReply) {
@@ -58,5 +61,24 @@ func TestARollupNodeGivesItsSyncStatus(t *testing.T) {
 	configured.ID = settlement.ID
 	if _, err := safeNodeOf(t, configured).SafeHead(t.Context()); !errors.Is(err, ErrWrongChain) {
 		t.Errorf("another chain's rollup node gave %v", err)
+	}
+}
+
+func TestASafeHeadThatIsFinalizedAheadOfSettlementIsOnlyAssumed(t *testing.T) {
+	c, settlement := chaintest.New("A", 1, 1000), chaintest.New("S", 900, 1000)
+	rollup := c.ServeRollupNode(t, settlement)
+	n := safeNodeOf(t, config.Chain{ID: c.ID, Nodes: []string{c.Serve(t).URL}, RollupNodes: []string{rollup.URL}})
+	const status = `"result":{"safe_l2":{"number":%d},"finalized_l2":{"number":5,"timestamp":100},` +
+		`"finalized_l1":{"timestamp":%d}},"was":`
+	for _, one := range []struct {
+		safe, settlementTime int
+		assumed              bool
+	}{{5, 99, true}, {5, 100, false}, {6, 99, false}, {5, 0, false}} {
+		rollup.Tamper("syncStatus", func(reply string) string {
+			return strings.Replace(reply, `"result":`, fmt.Sprintf(status, one.safe, one.settlementTime), 1)
+		})
+		if head, err := n.SafeHead(t.Context()); err != nil || head.Assumed != one.assumed {
+			t.Errorf("%+v gave %+v and %v", one, head, err)
+		}
 	}
 }

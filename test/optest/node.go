@@ -1,6 +1,7 @@
 package optest
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -40,7 +41,10 @@ type Node struct {
 
 	mu                    sync.Mutex
 	genesis, safe, unsafe api.Block
+	finalized             api.Block
 	active, verifiesLate  bool
+	deposed               bool
+	frozenHeadL1          *reference
 	resetting             int
 	gossip                map[common.Hash]Sealed
 }
@@ -49,7 +53,7 @@ type Node struct {
 func NewNode(t testing.TB, chain uint64, genesis api.Block, engine *rpc.Client, settlement func() api.Block) *Node {
 	n := &Node{
 		chain: chain, engine: engine, settlement: settlement, genesis: genesis, safe: genesis, unsafe: genesis,
-		gossip: map[common.Hash]Sealed{},
+		finalized: genesis, gossip: map[common.Hash]Sealed{},
 	}
 	n.Server = Serve(t, n.handle)
 	return n
@@ -74,6 +78,21 @@ func (n *Node) VerifyLate() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.verifiesLate = true
+}
+
+// SetLeader says whether the node's conductor leads. Conductors elect even while they are paused, and a node whose own
+// does not lead refuses to start.
+func (n *Node) SetLeader(leads bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.deposed = !leads
+}
+
+// FreezeHeadL1 makes head_l1 stand still, while derivation goes on.
+func (n *Node) FreezeHeadL1() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.frozenHeadL1 = new(reference(n.settlement()))
 }
 
 func (n *Node) verified() api.Block {
@@ -123,7 +142,7 @@ func (n *Node) Seal(timestamp uint64) (block Sealed, err error) {
 
 func (n *Node) choose(head api.Block, attributes *Attributes) (payloadID string, err error) {
 	var reply struct{ PayloadID string }
-	choice := forkchoice{head.Hash, n.verified().Hash, n.genesis.Hash}
+	choice := forkchoice{head.Hash, n.verified().Hash, n.finalized.Hash}
 	if err = n.engine.Call(&reply, "engine_forkchoiceUpdatedV3", choice, attributes); err == nil {
 		n.unsafe = head
 	}
@@ -175,6 +194,15 @@ func (n *Node) Derive(posted api.Block) error {
 	return err
 }
 
+// Finalize has the node call its safe head finalized, as it does once settlement has finalized that batch.
+func (n *Node) Finalize() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.finalized = n.verified()
+	_, err := n.choose(n.unsafe, nil)
+	return err
+}
+
 func (n *Node) handle(c Call) (any, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -195,6 +223,9 @@ func (n *Node) handle(c Call) (any, error) {
 		n.active = false
 		return n.unsafe.Hash, nil
 	case "admin_startSequencer":
+		if n.deposed {
+			return nil, errors.New("sequencer is not the leader")
+		}
 		if n.active || Param[common.Hash](c, 0) != n.unsafe.Hash {
 			return nil, errors.New("the sequencer runs already, or that is not its head")
 		}
@@ -213,7 +244,7 @@ type reference struct {
 func (n *Node) syncStatus() (status map[string]reference, err error) {
 	head := reference(n.settlement())
 	status = map[string]reference{
-		"current_l1": head, "head_l1": head,
+		"current_l1": head, "head_l1": *cmp.Or(n.frozenHeadL1, &head),
 		"unsafe_l2": reference(n.unsafe), "local_safe_l2": reference(n.safe), "safe_l2": reference(n.verified()),
 	}
 	switch n.resetting {
