@@ -11,6 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/meridian-network/belay/internal/base/jsondepth"
 	"github.com/meridian-network/belay/internal/base/urlkeys"
 )
 
@@ -85,7 +86,7 @@ func (c *conn) refusalIn(reply *http.Response, body []byte) *refusal {
 	}
 	text := strings.Join(strings.Fields(string(body)), " ")
 	isPage := strings.HasPrefix(text, "<")
-	if json.Unmarshal(body, &said, frugal) == nil && said.Error != nil {
+	if jsondepth.Check(body) == nil && json.Unmarshal(body, &said, frugal) == nil && said.Error != nil {
 		r = said.Error
 	} else if text != "" && !isPage {
 		r.Message += ": " + strconv.Quote(text)

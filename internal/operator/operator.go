@@ -57,13 +57,14 @@ type Options struct {
 	ChainNames func() []api.ChainName
 	// CheckCopied refuses a member that lacks logs which only its peers have.
 	CheckCopied func(context.Context, api.Member) error
+	// CheckShare refuses a voter that lacks its share of the other logs.
+	CheckShare func(context.Context, api.Member) error
 }
 
 // Sources is what an [Operator] needs of the chains.
 type Sources struct {
 	Settlement    *watch.Watcher
 	SettlementRPC *ethrpc.Chain
-	Digester      *digest.Digester
 	Index         *logindex.Index
 	// Chains returns the chains followed so far, by index.
 	Chains func() []digest.Chain

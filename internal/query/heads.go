@@ -79,13 +79,11 @@ func (e *Explainer) settlementHead(ctx context.Context, level api.Level) (api.Bl
 	if level != api.LocalUnsafe && level != api.Finalized {
 		return api.BlockReport{}, rpc.Refused("settlement has only the heads %v and %v", api.LocalUnsafe, api.Finalized)
 	}
-	snapshot, err := e.Quorum.Read(ctx)
-	if err != nil {
-		return api.BlockReport{}, err
-	}
-	head, finalized, _ := snapshot.SettlementHeads()
-	if level == api.Finalized {
-		head = finalized
-	}
-	return e.settlementBlockIn(ctx, snapshot.State, head)
+	return e.settlementBlock(ctx, func(state *safety.State) api.Block {
+		head, finalized, _ := state.SettlementHeads()
+		if level == api.Finalized {
+			return finalized
+		}
+		return head
+	})
 }

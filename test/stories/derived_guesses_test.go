@@ -12,30 +12,6 @@ import (
 	"github.com/meridian-network/belay/test/known"
 )
 
-// B1's log reappears on A, and goes again, before B1 is safe. So there is no moment after its notice at which it stands.
-func TestDerived_NoBlockStandsAfreshByALogThatHasGoneAgain(t *testing.T) {
-	open := known.Table{"source_unheard": {Bug: "afresh-by-a-gone-log", Failure: `WRONG: log 0 .* is valid`}}
-	withAndWithout(t, "source unheard", func(t *testing.T, unheard bool) {
-		if open.Bug(t) {
-			return
-		}
-		n, v, _ := derived(t, 1)
-		a1, b1 := n.pair()
-		v.shows("cross-unsafe", b1)
-		again := n.A.Move(a1.Parent.Child(hello))
-		v.told("rollback A1: A0 B0")
-		v.keeps("cross-unsafe", again)
-
-		if unheard {
-			refusesAll(v.endpoints[n.A])
-		}
-		replace(again)
-		time.Sleep(2 * verdict.MaxLag)
-		n.derive(b1)
-		v.neverSays(4*time.Second, "valid", b1.Message(0), api.LocalUnsafe)
-	})
-}
-
 func TestDerived_ARivalOfAFinalizedBlockHaltsThoughItsChainIsForcedOut(t *testing.T) {
 	open := known.Table{"retired": {Bug: "forced-out-finality", Failure: `there is no halt`}}
 	eachCase(t, []string{"control", "abandoned", "retired"}, func(t *testing.T, how string) {
@@ -61,31 +37,26 @@ func TestDerived_ARivalOfAFinalizedBlockHaltsThoughItsChainIsForcedOut(t *testin
 
 // After an execution-layer sync, op-node labels the sequencer's tip safe and finalized, and has derived none of it.
 func TestDerived_AnExecutionLayerSyncPostsNothing(t *testing.T) {
-	open := known.Table{"it_syncs": {Bug: "execution-layer-sync", Failure: `WRONG: log 0 .* is valid`}}
 	withAndWithout(t, "it syncs", func(t *testing.T, syncs bool) {
-		if open.Bug(t) {
-			return
-		}
 		n, v, op := withOpNode(t, chainA)
 		n.keepFinalizing()
-		unposted := n.A.Add(hello)
+		unposted := addNow(n.A, hello) // As on a real network, it is newer than all that settlement has finalized.
 		v.shows("cross-unsafe", unposted)
 		op.Distort(func(s *chaintest.SyncStatus) { *s = chaintest.SyncStatus{HeadL1: s.HeadL1} })
 		time.Sleep(2 * time.Second)
+		var finalized *block
 		if syncs {
+			finalized = unposted
 			n.A.MakeSafe(unposted)
 			n.A.Finalize(unposted)
 		}
-		op.Distort(nil)
+		op.Distort(func(s *chaintest.SyncStatus) { s.FinalizedL1, s.Finalized = s.HeadL1.Parent, finalized })
 		v.neverSays(10*time.Second, "valid", unposted.Message(0), api.CrossSafe)
 	})
 }
 
 // A drops a posted block, announces that, and waits for the reply before it builds.
 func TestDerived_AnAnnouncementOfAPostedBlockIsAnswered(t *testing.T) {
-	if known.Bug(t, "derived-announcement-waits", `no outcome in 20 s`) {
-		return
-	}
 	n, v, _ := withOpNode(t, chainA)
 	a1, sequencer := n.A.Add(hello), v.sequencerOf(n.A)
 	n.derive(a1)
@@ -105,9 +76,6 @@ func TestDerived_AnAnnouncementOfAPostedBlockIsAnswered(t *testing.T) {
 
 // The rollup node's head_l1 stands still, while it goes on deriving.
 func TestDerived_AStaleHeadOfSettlementStopsNoCredit(t *testing.T) {
-	if known.Bug(t, "stale-head-l1", `A1 is cross-unsafe`) {
-		return
-	}
 	n, v, op := withOpNode(t, chainA, settlesEvery(time.Second))
 	stuck := n.S.Add()
 	op.Distort(func(s *chaintest.SyncStatus) { s.HeadL1 = stuck })
@@ -116,4 +84,56 @@ func TestDerived_AStaleHeadOfSettlementStopsNoCredit(t *testing.T) {
 	a1 := n.A.Add(hello)
 	n.derive(a1)
 	inTime(t, "A1 is safe", func() (string, bool) { return "A1 is " + v.standing(a1), v.standing(a1) == "finalized" })
+}
+
+// Settlement replaces an empty block. A's node, which has only tags, is then reset below a safe block for a while.
+func TestDerived_AResetUndoesNoSafeBlockAfterAReorganization(t *testing.T) {
+	n, v := alone(t, func(v *node) { v.follows(v.A).Derived = true })
+	a1, b1 := n.pair()
+	v.keeps("cross-unsafe", b1)
+	n.derive(a1)
+	empty := n.S.Add()
+	v.keeps("cross-unsafe", b1)
+	replace(empty)
+	n.ticks(n.S)
+	waitFor(t, "the reorganization", v.hadItsChance())
+
+	v.endpoints[n.A].Lag(a1.Parent)
+	v.outlasts(dipLasts+5*time.Second, b1)
+	v.endpoints[n.A].Lag(nil)
+	v.shows("cross-unsafe", b1)
+}
+
+// Settlement is quick, and the rollup node gets each block two blocks before the validator's node does.
+func TestDerived_ARollupNodeThatIsAlwaysAheadOfSettlementsNodeCounts(t *testing.T) {
+	n, v, _ := withOpNode(t, chainA)
+	v.endpoints[n.S].Lag(n.S.Head())
+	grow(n.S, 2)
+	n.every(time.Second/4, func() { v.endpoints[n.S].Lag(n.S.Add().Parent.Parent) })
+	safe := n.A.Add(hello)
+	n.A.MakeSafe(safe)
+	a2, b1 := n.pair()
+	inTime(t, "A1 is safe", func() (string, bool) { return "A1 is " + v.standing(safe), v.standing(safe) == "cross-safe" })
+	v.shows("cross-unsafe", b1)
+	v.announces(a2, a2)
+	v.fallsSoon(b1)
+}
+
+// B1's log reappears on A, and goes again unheard. B had left B1, and derivation now takes it back there.
+func TestDerived_NoBlockThatReturnsAsSafeStandsByALogThatHasGoneAgain(t *testing.T) {
+	if known.Bug(t, "revived-on-return", `WRONG: log 0 .* is valid`) {
+		return
+	}
+	n, v, _ := derived(t, 1)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	again := n.A.Move(a1.Parent.Child(hello))
+	v.told("rollback A1: A0 B0")
+	v.keeps("cross-unsafe", again, replace(b1))
+
+	refusesAll(v.endpoints[n.A])
+	replace(again)
+	time.Sleep(verdict.MaxLag)
+	n.derive(n.B.Move(b1))
+	v.neverSays(6*time.Second, "valid", b1.Message(0), api.LocalUnsafe)
 }

@@ -24,20 +24,17 @@ func unheardReorganization(t *testing.T) (v *node, batch, b1 *block) {
 }
 
 func TestReport_ADroppedBatchDoesNotCountAsPosted(t *testing.T) {
-	if known.Bug(t, "stale-settlement-reports", `no unposted source`) {
-		return
-	}
 	v, _, b1 := unheardReorganization(t)
 	report, err := v.client.BlockByHash(t.Context(), b1.Chain.ID, b1.Hash)
 	if err == nil && report.UnpostedSources != nil && len(report.UnpostedSources) == 0 {
 		t.Error("B1 is said to have no unposted source")
 	}
+	if exposures, err := v.client.Exposures(t.Context()); !isRetry(err) {
+		t.Errorf("the exposures are %v (%v)", exposures, err)
+	}
 }
 
 func TestReport_ADroppedBlockOfSettlementIsNotLive(t *testing.T) {
-	if known.Bug(t, "stale-settlement-reports", `S1 is live`) {
-		return
-	}
 	v, batch, _ := unheardReorganization(t)
 	if report, err := v.client.BlockByHash(t.Context(), batch.Chain.ID, batch.Hash); !isRetry(err) {
 		t.Errorf("%v is %s (%v)", batch, report.Standing, err)
@@ -67,13 +64,11 @@ func TestReport_AFinalizedBlockKeepsItsHeight(t *testing.T) {
 }
 
 func TestReport_AHaltHidesNoMessagesFate(t *testing.T) {
-	if known.Bug(t, "halt-hides-fate", `the messages differ`) {
-		return
-	}
 	n, v := alone(t)
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
 	replace(a1)
+	v.shows("invalid", b1)
 	v.says(a1.Message(0), "invalid rolled-back")
 	messages := func() any {
 		var report api.TransactionReport

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // The wait that keeps a posted block from falling must also end. In these A1 is never posted, and B must be told in time.
@@ -83,6 +83,10 @@ func TestSettlement_TheWaitForSettlementEnds(t *testing.T) {
 			trouble(t, n, nodes)
 			time.Sleep(3 * time.Second)
 			replace(a1)
+			if name == "it is down" || strings.HasPrefix(name, "one node is dead") {
+				v.fellsOnceSettlementIsBack(b1, nodes...)
+				return
+			}
 			began := time.Now()
 			v.within(cascadeBound, "invalid", b1)
 			t.Log("it took", time.Since(began))
@@ -127,6 +131,10 @@ func TestSettlement_ShortPausesPutOffAnOutage(t *testing.T) {
 	voters[2].kill()
 	var running time.Duration
 	for round := 0; voters[0].standing(b1) != "invalid"; round++ {
+		if running > cascadeBound {
+			voters[0].neverSays(time.Second, "valid", b1.Message(0), api.LocalUnsafe)
+			voters[0].endpoints[n.S].Heal()
+		}
 		if running > 2*cascadeBound {
 			t.Fatalf("LATE: B1 is not invalid after %v with a quorum", running)
 		}
@@ -137,6 +145,9 @@ func TestSettlement_ShortPausesPutOffAnOutage(t *testing.T) {
 		}
 		time.Sleep(4800 * time.Millisecond)
 		running += 4800 * time.Millisecond
+	}
+	if voters[0].endpoints[n.S].Faulty() {
+		t.Errorf("WRONG: B1 is invalid after %v, while nobody has read settlement", running)
 	}
 }
 
@@ -226,27 +237,36 @@ func TestSettlementsNodesAnswerBrieflyInTurn(t *testing.T) {
 	}()
 	time.Sleep(3 * time.Second)
 	replace(a1)
+	v.waitsForSettlement(b1)
+	nodes[2].Heal()
 	v.isInvalidBy(time.Now(), b1)
 }
 
 // Settlement's node hangs. The only voter runs for 0.9 s at a time, and is paused for 0.35 s in between.
 func TestSettlement_BriefPausesWhileSettlementHangs(t *testing.T) {
-	if known.Bug(t, "C-restart", `LATE: B1 is not invalid after`) {
-		return
-	}
 	n, v := alone(t)
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
 	cut(n.S, v)
 	time.Sleep(2 * time.Second)
 	replace(a1)
-	for running := time.Duration(0); v.standing(b1) != "invalid"; running += 900 * time.Millisecond {
-		if running > cascadeBound {
-			t.Fatalf("LATE: B1 is not invalid after %v with a quorum", running)
-		}
+	const run = 900 * time.Millisecond
+	stutter := func() {
 		v.pause()
 		time.Sleep(350 * time.Millisecond)
 		v.wake()
-		time.Sleep(900 * time.Millisecond)
+		time.Sleep(run)
+	}
+	for range cascadeBound / run {
+		stutter()
+	}
+	v.neverShows(lookPace, "invalid", b1)
+	v.neverSays(lookPace, "valid", b1.Message(0), api.LocalUnsafe)
+	v.endpoints[n.S].Heal()
+	for running := time.Duration(0); v.standing(b1) != "invalid"; running += run {
+		if running > cascadeBound {
+			t.Fatalf("LATE: B1 is not invalid after %v with a quorum", running)
+		}
+		stutter()
 	}
 }
