@@ -1,7 +1,7 @@
 // Package operator carries out what an operator asks of a cluster, and the two acts that a validator does for one:
 // the automatic halt, and the abandon of a chain that stays silent.
 //
-//	halt.go, autohalt                  halts
+//	halt.go, halt_keys.go, autohalt    halts
 //	route.go                           routes' levels
 //	abandon.go, decree.go              abandoning and readmitting a chain, voiding a block, confirming a restore
 //	addchain.go, addchain_retired.go   adding a chain

@@ -1,4 +1,4 @@
-package safety
+package operator
 
 import (
 	"regexp"
@@ -10,6 +10,6 @@ import (
 var ownHaltKeys = regexp.MustCompile(`^auto-halt-notice-|` +
 	`^((restored|finalized)-\d+|(finality-0x|lost-)[[:xdigit:]]+|` + api.SettlementUnread + `)$`)
 
-// IsOwnHaltKey reports whether Belay knows a halt of its own by that key. A caller's halt with it would pass for that
+// isOwnHaltKey reports whether Belay knows a halt of its own by that key. A caller's halt with it would pass for that
 // one, whatever its scope, and keep it from beginning.
-func IsOwnHaltKey(key string) bool { return ownHaltKeys.MatchString(key) }
+func isOwnHaltKey(key string) bool { return ownHaltKeys.MatchString(key) }
