@@ -20,7 +20,7 @@ func TestCommandsTakeAChainsNameWhereverTheyTakeItsID(t *testing.T) {
 	background(t, "serve", "--config", path)
 	source, m := n.a.emit()
 	hash := source.Hash.Hex() // A test chain's transaction has its block's hash.
-	n.b.consume(m)
+	consumer := n.b.consume(m)
 	for _, step := range []struct {
 		args string
 		outcome
@@ -35,7 +35,7 @@ func TestCommandsTakeAChainsNameWhereverTheyTakeItsID(t *testing.T) {
 		{"halts --json", outcome{0, "[]"}},
 		{"halt --reason x --chain beta", outcome{0, "of chain 902"}},
 		{"routes set cross-safe --from alpha --to beta", outcome{0, "from chain 901 (alpha) to chain 902 (beta)"}},
-		{"void beta 1 --reason x --yes", outcome{0, "is void"}},
+		{"void beta " + consumer.Block.String() + " --reason x --yes", outcome{0, "is void"}},
 		{"notices", outcome{0, "voided at chain 902 (beta)"}},
 		{"check --at soon {}", outcome{exitUsage, `--at takes a whole number, not "soon"`}},
 		{"check [1]", outcome{exitUsage, "give an object"}},

@@ -11,3 +11,5 @@
 **Tests.** `TestAVoidThatIsRepeatedUnaskedSparesTheRebuiltBlock`.
 
 **Elsewhere.** `keys issue` no longer says that it is safe to repeat. A second `keys revoke NAME` still ends a key that was issued under that name in between.
+
+`TestAnOperatorVoidsAPostedBlock` and `TestCommandsTakeAChainsNameWhereverTheyTakeItsID` voided by number with `--yes`. The first now answers the question, and the second gives the short hash.
