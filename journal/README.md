@@ -5,7 +5,7 @@ of its own day. [Performance](../docs/performance.md) has the present ones. Lang
 
 To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls that wait for nothing](quick-falls.md) and [the target on one machine](target.md).
 
-[Some cures](unmerged-cures.md) are written, and not yet merged.
+[Open leads](open-leads.md) has what is suspected, and what has not been tried.
 
 ## The core
 
