@@ -112,3 +112,29 @@ func TestANodeThatContradictsFinalityDoesNotReachSettlement(t *testing.T) {
 		t.Error("it does, so no peer is asked to relay")
 	}
 }
+
+func TestAConsumerThatComesDuringAnOutageFallsOnceSettlementIsBack(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	suspicion, head := Suspicion{Since: s.now}, s.settlementHead
+	s.settlementHead = nil
+	if s.givesNothing(time.Minute, "during the outage"); s.stillRefutes(&suspicion) {
+		t.Error("it falls, though a batch may bring its log")
+	}
+	if s.settlementHead = head; !s.stillRefutes(&suspicion) {
+		t.Error("it does not fall once settlement is read")
+	}
+}
+
+func TestAConsumerThatComesDuringAnOutageFallsWithItsSource(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.addConsumingChain()
+	head := s.settlementHead
+	s.head, s.settlementHead = s.rival(3), nil
+	s.givesNothing(MaxLag, "at first")
+	consumer := s.consume()
+	s.givesNothing(time.Minute, "during the outage")
+	s.settlementHead = head
+	if s.apply(s.gives(2 * tick)); s.state.Chain(1).IsLive(consumer) {
+		t.Error("it does not")
+	}
+}
