@@ -10,7 +10,7 @@ cd "$(dirname "$0")/.."
 only=${1:-}
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
-survivors=0 seeds=${SEEDS:-2000} cores=${CORES:-$(nproc)}
+survivors=0 first=0 seeds=${SEEDS:-2000} cores=${CORES:-$(nproc)}
 
 # violations BUILD FIRST COUNT prints the seed of each, a tab, and its promise and rule.
 violations() {
@@ -23,11 +23,11 @@ violations() {
 
 # search sets found to the first two seeds in which the defective build breaks a rule that the clean one keeps.
 search() {
-	local from step=$((20 * cores)) anyway="$scratch/broken anyway by $faults"
-	[[ -f $anyway ]] || violations clean 0 $(((seeds + step - 1) / step * step)) >"$anyway"
+	local from step=$((20 * cores)) anyway="$scratch/broken anyway by $faults from $first"
+	[[ -f $anyway ]] || violations clean "$first" $(((seeds + step - 1) / step * step)) >"$anyway"
 	found='' && : >"$scratch/broken"
 	for ((from = 0; from < seeds && ${#found} == 0; from += step)); do
-		violations defective "$from" "$step" >>"$scratch/broken"
+		violations defective $((first + from)) "$step" >>"$scratch/broken"
 		found=$(awk -F '\t' 'FILENAME == ARGV[1] { anyway[$2]; next }
 			!($2 in anyway) { if ($2 in first) { print "Seeds " first[$2] " and " $1 " break " $2; exit } first[$2] = $1 }' "$anyway" "$scratch/broken")
 	done
@@ -97,6 +97,18 @@ defect 'An abandon is one event' safety/abandon.go 't.chains[i].Abandoned != nil
 defect 'An announcement does not ask settlement' verdict/announced.go 'l.unposted(&a.wait) && ' '' 'under a batch'
 defect 'A match with a forgotten block counts as final' ingest/digest/matching.go 'final != s.link.Hash ||' 'final != s.link.Hash && false ||' 'alone reads'
 defect "A peer's page is spoiled" logindex/peerpages.go 'return p, rest[len(data):]' 'p.entries[0]++; return p, rest[len(data):]' 'empty disk|^crash$'
+
+# Each of these goes just beyond something that the judge excuses.
+defect 'Settlement that is unread for 3 s has no batch' verdict/unposted.go 'return s.Read(settlement, now) && peersAsked' \
+	'return (s.Read(settlement, now) || now.Sub(s.Since) > 3*time.Second) && peersAsked' 'under a batch|node dies|nodes freeze'
+defect 'A notice waits for three blocks after a reorganization' verdict/unposted.go 'head.tip.Number <= turned' 'head.tip.Number <= turned+2' 'reorganizes|^rollback$'
+first=1000000000000 derived='derived chain|rollup nodes|under a batch|and a return'
+defect 'Cross-safe rests on a reading that is 1 s old' check/derived.go 'true, e.window(0))' 'true, e.window(verdict.BlockAllowance))' "$derived"
+defect 'A stalled rollup node earns a credit' verdict/credit.go 'r.hasRead(l.settlement.Agreed, through) ||' 'through != unreadHeight ||' "$derived"
+defect 'A safe block falls with no rival' verdict/derived.go 'if s.About.Number <= p.agreed.Posted {' 'if true {' "$derived"
+defect 'A block stands afresh by its sources as they were agreed' verdict/derived.go '!hope.borneOut(' 'false && !hope.borneOut(' "$derived"
+defect 'A block that is due afresh is proof' verdict/hearing.go 'if !c.Has(lost) ||' 'if true ||' "$derived"
+defect 'A rival un-posts nothing for 5 s' verdict/derived.go 'return unsent || noLongerSafe ||' 'return l.now.Sub(d.Since) > 5*time.Second && (unsent || noLongerSafe) || l.now.Sub(d.Since) > 5*time.Second &&' "$derived"
 
 # What the simulation does not find. journal/simulation.md says why.
 tested 'A restarted voter counts before it has recovered' cluster/barrier.go 'serving.RosterAt, index)' '0*serving.RosterAt, index)' internal/cluster TestNothingOlderIsShownAfterwards
