@@ -64,9 +64,6 @@ func TestReport_AFinalizedBlockKeepsItsHeight(t *testing.T) {
 }
 
 func TestReport_AHaltHidesNoMessagesFate(t *testing.T) {
-	if known.Bug(t, "halt-hides-fate", `the messages differ`) {
-		return
-	}
 	n, v := alone(t)
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
