@@ -24,7 +24,7 @@ const (
 	waitBound              = 8 * time.Second
 	rejoinBound            = 15 * time.Second
 	recoveryBound          = 20 * time.Second
-	readingBound           = 4 * time.Second // settlement's block time, and 2 s
+	readingBound           = 2 * time.Second
 	floodBound             = 2 * time.Second
 )
 
@@ -199,8 +199,12 @@ func (e *evidence) deadline(start record.Time, concerned []record.ChainID) recor
 // the known issue settlement-overdue. The notice comes within 2 s of settlement's first block after the outage.
 func (e *evidence) afterReading(end record.Time) record.Time {
 	for _, s := range e.stops {
-		if s.chain == record.Settlement && s.begin < end {
-			end = max(end, s.end+readingBound)
+		if s.chain != record.Settlement || s.begin >= end {
+			continue
+		}
+		grown := func(v *truth.View) bool { return v.Published[record.Settlement].Published > s.end }
+		if i := slices.IndexFunc(e.Views, grown); i >= 0 {
+			end = max(end, e.Views[i].At+readingBound)
 		}
 	}
 	return end

@@ -198,7 +198,7 @@ func (m *machine) whyUnvouched(q question) *breach {
 		!q.block.at(head.Number+1).everPosted
 	switch {
 	case !c.marked:
-	case still > dipLasts+tick && m.stalls.after(own.lastHeardAt, dipLasts+tick) < q.known.sent:
+	case still > dipLasts+tick && own.lastHeardAt+dipLasts+tick < q.known.sent:
 		return &breach{"nodes", "valid though the sequencer's node has been unheard, and the chain still, for 8 s"}
 	case still > cascadeWithin && isLow && len(q.block.carriers(q.log)) == 1:
 		return &breach{"nodes", "valid though the sequencer's node has been below the block for 10 s"}

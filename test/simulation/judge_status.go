@@ -58,7 +58,6 @@ func (w *world) misledBy(posted *block) bool {
 }
 
 func (m *machine) judgeHead(b *block, level api.Level, asOf uint64, known knowledge, before []said) {
-	stalls := m.stalls
 	hadLevel := func(child *block) bool {
 		if child.index >= len(before) {
 			return false
@@ -75,7 +74,7 @@ func (m *machine) judgeHead(b *block, level api.Level, asOf uint64, known knowle
 	if slices.ContainsFunc(b.children, hadLevel) {
 		m.violate("order", "a head falls with no notice", "%s", what())
 	}
-	m.holdAgainst(func() *breach { return m.wrongLevel(b, level, before[b.index], known.sent, stalls) }, asOf > m.judge.latest(), what)
+	m.holdAgainst(func() *breach { return m.wrongLevel(b, level, before[b.index], known.sent) }, asOf > m.judge.latest(), what)
 	m.noteLevel(b, level, asOf, known.sent)
 }
 

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/meridian-network/belay/api"
@@ -21,7 +22,7 @@ func (c *chain) slow() bool { return c.BlockTime > 7*history.Second }
 // lateBy returns the open bug that explains why a fall was not yet reported at that moment, or "".
 func (t *trial) lateBy(f *fall, at moment) string {
 	c := f.root()
-	if t.awaitsReading(c, at) {
+	if t.awaitsReading(f, at) {
 		return bugOverdue
 	}
 	if c.rivalBlock == nil || c.cause != api.CauseSettlementConflict || !t.settler.slow() {
@@ -42,25 +43,38 @@ const bugOverdue = "settlement-overdue"
 
 // awaitsReading reports whether settlement may have hidden a batch of a rewind's blocks until just before that moment.
 // It may until its first block after an outage or a reorganization. Blocks that are announced as unsent have no batch.
-func (t *trial) awaitsReading(c *cascade, at moment) bool {
+func (t *trial) awaitsReading(f *fall, at moment) bool {
+	c := f.root()
 	unsent := func(a *announcement) bool { return a.Unsent && a.names(c.falls[0].block) && a.Reply.Outcome != "" }
 	if !c.isRewind() || slices.ContainsFunc(c.chain.announced, unsent) {
 		return false
 	}
-	var unread moment
-	for i, step := range t.maybe[:t.maybe.upTo(at)] {
-		if step.value.reaches(t.settler) {
-			continue
+	var due moment
+	for _, w := range t.settlementUnread(at) {
+		if w.from <= due || t.ticked(f, w.from) <= cascadeBound { // It explains no notice that was late already.
+			due = max(due, min(at, t.settler.nextBlockSeen(w.to))+catchUp)
 		}
-		if unread = at; i+1 < len(t.maybe) {
-			unread = min(at, t.maybe[i+1].at)
+	}
+	return at <= due
+}
+
+// settlementUnread returns settlement's outages and reorganizations until some moment, in order.
+func (t *trial) settlementUnread(at moment) (all windows) {
+	for i, step := range t.maybe[:t.maybe.upTo(at)] {
+		w := window{step.at, at}
+		if i+1 < len(t.maybe) {
+			w.to = min(at, t.maybe[i+1].at)
+		}
+		if !step.value.reaches(t.settler) && w.to > t.run.Start {
+			all = append(all, w)
 		}
 	}
 	moves := t.settler.moves[:t.settler.moves.upTo(at)]
 	for i := 1; i < len(moves); i++ {
 		if !moves[i-1].value.under(moves[i].value) {
-			unread = max(unread, moves[i].at)
+			all = append(all, window{moves[i].at, moves[i].at})
 		}
 	}
-	return unread > t.run.Start && at-catchUp <= t.settler.nextBlockSeen(unread)
+	slices.SortFunc(all, func(a, b window) int { return cmp.Compare(a.from, b.from) })
+	return all
 }

@@ -21,6 +21,15 @@ var bugCases = []struct {
 	{"the outage must be settlement's", bugOverdue, func(s *story, near bool) {
 		s.lateRewind(either(near, settlementNode, "chain-2"), 14)
 	}},
+	{"the outage must begin before the notice is late", bugOverdue, func(s *story, near bool) {
+		a := s.grow(chainA)
+		b := s.grow(chainB, a.log(0))
+		s.show(api.CrossUnsafe, b)
+		s.rollBack(a)
+		s.at(either(near, 9.0, 11)).cutOff(3, settlementNode)
+		s.at(15).post()
+		s.at(16).cascade(api.CauseRollback, a, b)
+	}},
 	{"settlement must be slow", bugSlowSettlement, func(s *story, near bool) {
 		s.lateConflict(either[moment](near, 12, 7), 13)
 	}},
