@@ -8,6 +8,8 @@
 
 **The cure.** They go by whichever clock has run further. A head of settlement from before a suspension shows nothing unposted. If both clocks stop, the bug stays: the gate's model shows that with seeds 125, 138 and 173.
 
-**Tests.** `TestNoReadingFromBeforeASuspensionMakesALogValid`.
+The first cure left out the 8 s for which a new block may wait for its source. The simulation's seed 8000003 showed that, once its judge no longer excused a stopped clock.
+
+**Tests.** `TestNoReadingFromBeforeASuspensionMakesALogValid` and `TestABlockThatIsFirstSeenAfterASuspensionIsNotYoung`.
 
 **Cost.** A wall clock that jumps forward costs a retry, and a notice the wait for settlement's next block.
