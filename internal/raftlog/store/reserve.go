@@ -2,6 +2,7 @@ package store
 
 import (
 	"crypto/rand"
+	"io"
 	"os"
 	"path/filepath"
 )
@@ -18,9 +19,18 @@ func (f *Folder) withReserve(write func() error) error {
 		err = write()
 	}
 	if held, missing := os.Stat(path); missing != nil || held.Size() < reserveBytes {
-		filling := make([]byte, reserveBytes)
-		rand.Read(filling)                     // A file system may compress zeros.
-		_ = os.WriteFile(path, filling, 0o600) // It holds as much as there is.
+		_ = f.writeReserve() // With no room for it now, the next write tries again.
 	}
 	return err
+}
+
+func (f *Folder) writeReserve() error {
+	d, err := f.newDraft()
+	if err != nil {
+		return err
+	}
+	defer d.discard()
+	// It holds as much as there is room for. A file system may compress zeros.
+	_, _ = io.CopyN(d, rand.Reader, reserveBytes)
+	return f.install(d, reserveFile)
 }
