@@ -85,3 +85,21 @@ func TestAnUndoneBlockIsWantedAgainOnceItsFileProvesDamaged(t *testing.T) {
 		t.Error("nobody is asked for it")
 	}
 }
+
+func TestAFileWithAPageThatEndsBeyondItIsNotWritten(t *testing.T) {
+	for _, overflow := range []uint32{0, 1 << 20} {
+		s := newSeries(t.TempDir(), "test", 1<<30)
+		s.put(map[string][]byte{"long": make([]byte, 3*os.Getpagesize())})
+		must(t, s.flush())
+		path, end := s.list()[0].path, 0
+		_ = s.list()[0].db.View(func(tx *bolt.Tx) error { end = int(tx.Size()); return nil })
+		data, err := os.ReadFile(path)
+		binary.NativeEndian.PutUint32(data[end-os.Getpagesize()+12:], overflow) // The last page lists the free ones.
+		must(t, errors.Join(err, s.close(), os.WriteFile(path, data, 0o600), s.open([]string{path})))
+		s.put(map[string][]byte{"new": {1}})
+		if err := s.flush(); errors.Is(err, errDamaged) != (overflow > 0) {
+			t.Errorf("with %d more pages, a write gives %v", overflow, err)
+		}
+		must(t, errors.Join(s.flush(), s.close()))
+	}
+}

@@ -61,6 +61,8 @@ type file struct {
 	// broken is closed by noteBroken, once the file has proved damaged.
 	broken     chan struct{}
 	noteBroken func()
+	// lengthsChecked belongs to the goroutine that writes.
+	lengthsChecked bool
 }
 
 func prepareFolder(dir string) error {
@@ -170,6 +172,12 @@ func (f *file) scan(prefix []byte, visit visitor) error {
 }
 
 func (f *file) write(entries map[string][]byte) error {
+	if !f.lengthsChecked {
+		if err := f.use(func() error { return f.db.View(checkLengths) }); err != nil {
+			return err
+		}
+		f.lengthsChecked = true
+	}
 	write := func(tx *bolt.Tx) error {
 		bucket, err := tx.CreateBucketIfNotExists(entriesBucket)
 		for _, key := range slices.Sorted(maps.Keys(entries)) {

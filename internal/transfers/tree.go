@@ -115,3 +115,22 @@ func (w *treeWalk) children(branches []uint64) (below []uint64) {
 	}
 	return below
 }
+
+// checkLengths returns errDamaged if a page ends beyond the file. To replace that one, bbolt would list each of up to
+// 2^32 pages in memory. This reads the whole file, so it is only for one that is to be written.
+func checkLengths(tx *bolt.Tx) error {
+	id, end := 0, int(tx.Size())/tx.DB().Info().PageSize
+	for ; id < end; id++ {
+		page, err := tx.Page(id)
+		if err != nil {
+			return err
+		}
+		if page.Type != "free" {
+			id += page.OverflowCount
+		}
+	}
+	if id != end {
+		return errDamaged
+	}
+	return nil
+}

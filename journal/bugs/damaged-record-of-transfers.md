@@ -5,9 +5,10 @@
 | How it showed | Cause | Cure | Test |
 |---|---|---|---|
 | One flipped bit ended the validator at each start, with a stack overflow. | A branch page named itself, and bbolt recursed for ever. | `internal/transfers/tree.go` reads the branch pages as a file is opened. One that is named twice, or is free, condemns the file. | `TestAFileWhoseBranchesMayLoopIsDeletedAsItIsOpened` |
+| One flipped bit took memory without bound at each start. A model that was trying to break the cure above found it. | A page's length was 2³⁰ pages, and bbolt listed each to free it. | Every page's length is checked before a file's first write. | `TestAFileWithAPageThatEndsBeyondItIsNotWritten` |
 | A file that was emptied in use hung the record, and the shutdown. | bbolt panicked while it held a lock. | Each use of bbolt has its own goroutine, for which nobody waits once the file has proved damaged. | `TestAFileThatIsEmptiedInUseHangsNobody` |
 | A damaged file of undone blocks was deleted, and not filled again. | Only a start went through the old notices. | So does the loss of such a file. | `TestAnUndoneBlockIsWantedAgainOnceItsFileProvesDamaged` |
 
-**Cost.** A goroutine for each lookup, and a reading of the branch pages at a start. Neither was measured. A file whose lock is stuck keeps its disk space until the next restart.
+**Cost.** A goroutine for each lookup, and at a start a reading of the branch pages, and of the newest file of each part. None was measured. A file whose lock is stuck keeps its disk space until the next restart.
 
-**Not covered.** A branch page that comes to loop while the validator runs ends it once. The next start deletes the file.
+**Not covered.** A loop or a false length that arises while the validator runs may end it once. The next start deletes the file.

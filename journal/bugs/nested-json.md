@@ -13,4 +13,4 @@ The check stream is binary, has no nesting, and charges each frame before it dec
 
 **Cost.** One more pass over each node's reply, and over each request that is not a plain check. It was not measured.
 
-**Not covered.** The agent's local listeners.
+**Not covered.** The WebSocket of the agent's proxy for the batcher.

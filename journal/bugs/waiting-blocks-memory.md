@@ -19,5 +19,6 @@ Edges are dropped only under rules 3. Until an upgrade has activated those, a ri
 
 **Tests.** `TestBlocksWithOneWaitingMessageKeepABoundedNumberOfTheOthers`, `TestAMessageWithNoRoomForItsEdgeGivesItsLinkAndWaits`, `TestABlockThatLetsGoIsNotReadAgainAtOnce`,
 `TestASoundRingRisesThoughItHasMoreEdgesThanThereIsRoomFor`, `TestEdgesThatMayYetCloseACycleMakeNoRoom`. The vast ring was tried only in the core.
+Three real voters, each capped at 2.6 GB, took ten times the first cases: 4,000 blocks with one waiting message, and 2,200 of one timestamp. In one run of each, none passed 1,020 MB.
 
 **Cost.** Beyond the bound, a ring is read one block at a time, and a cycle in it is found only when its blocks have their turn. A chain that is catching up reads fewer large blocks at once.
