@@ -243,6 +243,17 @@ func TestAnAuditCallsForAWholeLogOnlyIfARestoreWouldFallShort(t *testing.T) {
 	}
 }
 
+func TestTheCountIsWrittenAgainToAStoreThatHasLostEverything(t *testing.T) {
+	server, count := s3test.Start(t), raftlog.Count{Latest: 3}
+	v := newVoter(t, server, 0, 1)
+	v.Hurry(count)
+	v.begins().check(os.RemoveAll(server.Folder()))
+	v.check(v.audit(t.Context()))
+	if counts, err := v.writesTail().store.Counts(t.Context()); !slices.Equal(counts, []raftlog.Count{count}) {
+		t.Errorf("the store gives %v and %v", counts, err)
+	}
+}
+
 func TestTheCopyGoesOnAfterAnOutage(t *testing.T) {
 	for _, missed := range []int{3, maxTailEntries + 1} {
 		server := s3test.Start(t)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/raftlog"
 )
 
 // An entry is copied only once a restore could read it: in a whole log, or in unbroken tails after one.
@@ -99,6 +100,7 @@ func (w *Writer) audit(ctx context.Context) error {
 	}
 	w.logger.Warn("the archive has lost part of the agreed log's copy, so the whole log is written again")
 	w.whole.Store(extent{})
+	w.counted.Store(raftlog.Count{}) // The count of the notices may have gone with it.
 	return nil
 }
 

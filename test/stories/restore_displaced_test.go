@@ -80,7 +80,10 @@ func TestRestore_ARecoveryThatWasOvertakenLosesNoLaterHalt(t *testing.T) {
 			recovered.mustRecover("")
 			survivor.wake()
 			far.wake()
-			survivor.status()
+			// A status needs no leader. Until they have elected one, the recovery would rightly take their place.
+			agreed := survivor.A.Add(hello)
+			survivor.shows("cross-unsafe", agreed)
+			far.shows("cross-unsafe", agreed)
 			recovered.launch()
 			recovered.refusesToServe("leads a cluster that lacks this voter's restore")
 			survivor.halt("an incident")
