@@ -254,6 +254,19 @@ func TestTheCountIsWrittenAgainToAStoreThatHasLostEverything(t *testing.T) {
 	}
 }
 
+func TestWholeLogsThatFailedInAnOutageDoNotProlongIt(t *testing.T) {
+	w, refused := NewWriter(nil, nil, nil, slog.New(slog.DiscardHandler)), errors.New("refused")
+	w.renewed.note(time.Now().Add(-2*downAfter), refused)
+	w.renewed.note(time.Now(), refused)
+	if !w.storeIsDown() {
+		t.Error("a store that refuses every whole log is not down")
+	}
+	w.report(progress{began: time.Now(), err: refused})
+	if w.report(progress{began: time.Now()}); w.storeIsDown() {
+		t.Error("the store is down, though the tails have come back since")
+	}
+}
+
 func TestTheCopyGoesOnAfterAnOutage(t *testing.T) {
 	for _, missed := range []int{3, maxTailEntries + 1} {
 		server := s3test.Start(t)

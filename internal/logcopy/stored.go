@@ -28,30 +28,26 @@ type run struct{ first, last extent }
 // outcome is the error of the last attempt at some work, or nil.
 type outcome struct{ last latest.Value[failure] }
 
-// failure says too when the first attempt began of those that have failed in a row.
+// failure says too when the last attempt began and ended, and when the first began of those that have failed in a row.
 type failure struct {
-	err   error
-	since time.Time
+	err                 error
+	since, began, ended time.Time
 }
 
 func (o *outcome) note(began time.Time, err error) {
+	next := failure{err, began, began, time.Now()}
 	if before := o.last.Load(); before.err != nil {
-		began = before.since
+		next.since = before.since
 	}
-	o.last.Store(failure{err, began})
+	o.last.Store(next)
 }
 
 func (o *outcome) err() error { return o.last.Load().err }
 
-func (o *outcome) keepsFailing() bool {
-	last := o.last.Load()
-	return last.err != nil && time.Since(last.since) >= downAfter
-}
-
 // AwaitStored waits until a restore would find the log up to an index, or the store is down. It fails if ctx ends first.
 func (w *Writer) AwaitStored(ctx context.Context, index uint64) error {
 	for w != nil && !w.hasStored(index) && !w.storeIsDown() {
-		if !sleep.For(ctx, storedPace) {
+		if w.awaitedAt.Store(time.Now()); !sleep.For(ctx, storedPace) {
 			return ctx.Err()
 		}
 	}
@@ -67,12 +63,38 @@ func (w *Writer) hasStored(index uint64) bool {
 	return !w.inDoubt() && (whole.covers(need) || (whole.covers(tails.first) && tails.last.covers(need)))
 }
 
+// storeIsDown goes by the whole logs only for the time since the tails came back.
 func (w *Writer) storeIsDown() bool {
-	return w.tailed.keepsFailing() || w.renewed.keepsFailing() || (w.inDoubt() && w.audited.keepsFailing())
+	tails, wholes := w.tailed.last.Load(), w.renewed.last.Load()
+	tailsFail := tails.err != nil && tails.ended.Sub(tails.since) >= downAfter
+	wholesFailFor := min(wholes.began.Sub(wholes.since), wholes.began.Sub(w.doubtedAt.Load()))
+	return tailsFail || (wholes.err != nil && wholesFailFor >= downAfter)
 }
 
-// inDoubt reports whether a write has failed since the last audit began. The store may have come back empty.
-func (w *Writer) inDoubt() bool { return w.doubtedAt.Load().After(w.auditedAt.Load()) }
+// inDoubt reports whether a write has failed since the last audit or whole log began. The store may have come back empty.
+func (w *Writer) inDoubt() bool {
+	doubted := w.doubtedAt.Load()
+	return doubted.After(w.auditedAt.Load()) && doubted.After(w.renewedAt.Load())
+}
+
+// doubtHoldsAReply calls for a whole log, so that no reply waits for a listing.
+func (w *Writer) doubtHoldsAReply() bool {
+	return w.inDoubt() && !w.tailFails() && w.awaitedAt.Load().After(w.doubtedAt.Load())
+}
+
+// unlessHung gives up some work once a write has timed out. Its listing may have been lost in the same outage.
+func (w *Writer) unlessHung(work func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		began := time.Now()
+		go func() {
+			defer cancel()
+			_, _ = w.hungAt.Await(ctx, began.Before)
+		}()
+		return work(ctx)
+	}
+}
 
 // keepAuditing has its own goroutine, as a listing may take far longer than a write.
 func (w *Writer) keepAuditing(ctx context.Context) {
@@ -80,7 +102,7 @@ func (w *Writer) keepAuditing(ctx context.Context) {
 	for sleep.For(ctx, tailPace) {
 		isDue := w.inDoubt() || time.Since(w.auditedAt.Load()) >= auditPace
 		if began := time.Now(); isDue && !w.tailFails() {
-			err := w.audit(ctx)
+			err := w.unlessHung(w.audit)(ctx)
 			if w.audited.note(began, err); err == nil {
 				w.auditedAt.Store(began)
 			}

@@ -34,7 +34,7 @@ type renewal struct {
 func (w *Writer) keepWhole(ctx context.Context) {
 	for ctx.Err() == nil {
 		wanted, called := w.wanted.Watch()
-		if w.whole.Load().covers(wanted) {
+		if w.whole.Load().covers(wanted) && !w.doubtHoldsAReply() {
 			sleep.Unless(ctx, tailPace, called) // An audit may find that the whole log is gone.
 		} else {
 			w.persist(ctx, "could not renew the whole copy of the agreed log in the archive", &w.renewed, w.copyWhole)
@@ -48,7 +48,7 @@ func (w *Writer) keepTidy(ctx context.Context) {
 		if _, written := w.whole.Watch(); w.untidy.Load() == nil {
 			sleep.Unless(ctx, auditPace, written)
 		} else {
-			w.persist(ctx, "could not tidy the copy of the agreed log in the archive", &w.tidied, w.tidy)
+			w.persist(ctx, "could not tidy the copy of the agreed log in the archive", &w.tidied, w.unlessHung(w.tidy))
 		}
 	}
 }
@@ -58,11 +58,15 @@ func (w *Writer) persist(ctx context.Context, warning string, last *outcome, wor
 	for pause := tailPace; ; pause = min(2*pause, requestTimeout) {
 		began := time.Now()
 		err := work(ctx)
-		if last.note(began, err); err == nil || !sleep.For(ctx, pause) {
+		if last.note(began, err); err == nil || ctx.Err() != nil {
 			return
 		}
 		w.logger.Warn(warning, "error", err)
-		_, _ = w.progress.Await(ctx, func(p progress) bool { return p.err == nil })
+		if w.tailFails() {
+			_, _ = w.progress.Await(ctx, func(p progress) bool { return p.err == nil })
+		} else {
+			sleep.For(ctx, pause)
+		}
 	}
 }
 
@@ -71,7 +75,7 @@ func (e extent) covers(other extent) bool {
 }
 
 func (w *Writer) copyWhole(ctx context.Context) error {
-	owner := w.owner()
+	owner, began := w.owner(), time.Now()
 	if owner == nil {
 		return errRejoining
 	}
@@ -85,6 +89,7 @@ func (w *Writer) copyWhole(ctx context.Context) error {
 	}
 	w.untidy.Store(&renewal{owner, whole})
 	w.whole.Store(extent{whole.History.Name, whole.Index, whole.Bytes()})
+	w.renewedAt.Store(began)
 	return nil
 }
 

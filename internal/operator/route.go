@@ -23,5 +23,9 @@ func (o *Operator) SetRoute(ctx context.Context, request api.RouteRequest) error
 	if snapshot, err = o.Quorum.Change(ctx, record); err != nil {
 		return err
 	}
-	return o.Takeover.MayAcknowledge(ctx, o.sources.Load().SettlementRPC, snapshot.State, "the route's level")
+	const what = "the route's level"
+	if err := o.Takeover.MayAcknowledge(ctx, o.sources.Load().SettlementRPC, snapshot.State, what); err != nil {
+		return err
+	}
+	return o.LogCopy.MayAcknowledge(ctx, snapshot, what)
 }

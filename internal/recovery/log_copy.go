@@ -3,8 +3,10 @@ package recovery
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/logcopy"
 	"github.com/meridian-network/belay/internal/raftlog"
@@ -23,6 +25,8 @@ type LogCopy struct {
 	logger *slog.Logger
 	agreed *raftlog.Log
 	store  *logcopy.Store // nil without an archive
+	// awaited is for [LogCopy.MayAcknowledge].
+	awaited latest.Value[actsAt]
 }
 
 // copyOwner returns nil unless this validator is to copy the log.
@@ -46,10 +50,32 @@ func (c *LogCopy) hurryCopy(before, after *safety.State) {
 	}
 }
 
-// MayAcknowledge fails unless a restore would find the log up to an index in the archive, or that is down.
-func (c *LogCopy) MayAcknowledge(ctx context.Context, index uint64, what string) error {
+// storedTimeout lets a caller learn what it waits for, within the 2 s that a client gives one call.
+const storedTimeout = 1500 * time.Millisecond
+
+// actsAt is an index at which the log had some acts and halts.
+type actsAt struct {
+	acts  actsSeen
+	index uint64
+}
+
+type actsSeen struct {
+	history, latest uint64
+	halts           int
+}
+
+// MayAcknowledge fails unless a restore would find a snapshot's acts in the archive, or that is down.
+// A repeat waits for no more than the first call did, as a slow store never catches up with the log's end.
+func (c *LogCopy) MayAcknowledge(ctx context.Context, snapshot *cluster.Snapshot, what string) error {
 	defer admit.Pause(ctx).Resume()
-	if c.Writer.AwaitStored(ctx, index) != nil {
+	awaited, acts := c.awaited.Load(), actsSeen{snapshot.Generation, snapshot.LatestAct(), len(snapshot.Halts())}
+	if awaited.acts != acts {
+		awaited = actsAt{acts, snapshot.Index}
+		c.awaited.Store(awaited)
+	}
+	ctx, cancel := context.WithTimeout(ctx, storedTimeout)
+	defer cancel()
+	if c.Writer.AwaitStored(ctx, awaited.index) != nil {
 		return &api.Error{Code: api.CodeRetry, Message: what + " is in force, but the archive lacks it; it is safe to repeat"}
 	}
 	return nil

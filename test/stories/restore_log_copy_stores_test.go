@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/recovery"
 	"github.com/meridian-network/belay/test/s3test"
 )
@@ -163,4 +165,73 @@ func TestRestoreAsksBeforeItGoesOnWithoutTheClustersArchive(t *testing.T) {
 		v.restoreAsksFor(backup, "--copy none")
 		v.mustRestore(backup, recovery.NoCopy)
 	})
+}
+
+// stalls keeps a request until its sender gives it up.
+func stalls(r *http.Request) (answered bool) {
+	_, _ = io.Copy(io.Discard, r.Body) // Only then does the server notice a closed connection.
+	<-r.Context().Done()
+	return true
+}
+
+// haltsWithin demands that one request for a halt is acknowledged in some time.
+func (v *node) haltsWithin(limit time.Duration, key string) {
+	v.t.Helper()
+	ctx, cancel := context.WithTimeout(v.t.Context(), limit)
+	defer cancel()
+	_, err := v.admin.Halt(ctx, api.HaltRequest{Reason: "a story", Key: key})
+	must(v.t, err)
+}
+
+func TestRestore_AHaltIsAcknowledgedAfterAFailedWriteThoughListingsHang(t *testing.T) {
+	var ailing, refused atomic.Bool
+	v, backup := backedUpBehindGateway(t, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut {
+			return ailing.Load() && !refused.Swap(true) && slowDown(w)
+		}
+		return ailing.Load() && stalls(r)
+	})
+	ailing.Store(true)
+	v.haltsWithin(20*time.Second, "acknowledged")
+	v.kill()
+	ailing.Store(false)
+	v.restoresHalt(backup, "acknowledged")
+}
+
+// A write takes longer than the client gives one copy of its call, and the log moves on between the copies.
+func TestRestore_AHaltIsAcknowledgedThoughEachWriteOutlastsItsCall(t *testing.T) {
+	var slow atomic.Bool
+	v, _ := backedUpBehindGateway(t, func(_ http.ResponseWriter, r *http.Request) bool {
+		if slow.Load() && r.Method == http.MethodPut {
+			time.Sleep(3 * time.Second)
+		}
+		return false
+	})
+	defer v.keepProducing(v.A, 50*time.Millisecond)()
+	slow.Store(true)
+	defer slow.Store(false)
+	v.haltsWithin(20*time.Second, "acknowledged")
+}
+
+func TestRestore_NoHaltOrRouteIsAcknowledgedForOneRefusedWrite(t *testing.T) {
+	var ailing, refused atomic.Bool
+	v, _ := backedUpBehindGateway(t, func(w http.ResponseWriter, r *http.Request) bool {
+		if !ailing.Load() || r.Method != http.MethodPut {
+			return false
+		}
+		return (!refused.Swap(true) && slowDown(w)) || stalls(r)
+	})
+	time.Sleep(copyTime)
+	began := time.Now()
+	ailing.Store(true)
+	defer ailing.Store(false)
+	for method, request := range map[string]any{
+		"admin_halt":     api.HaltRequest{Reason: "a story"},
+		"admin_setRoute": api.RouteRequest{From: v.A.ID, To: v.B.ID, MinLevel: api.Finalized, Reason: "a story"},
+	} {
+		// Once a second write has timed out, the store is down.
+		if err := v.admin.Call(t.Context(), nil, method, request); time.Since(began) < 5*time.Second {
+			wantCode(t, err, api.CodeRetry)
+		}
+	}
 }
