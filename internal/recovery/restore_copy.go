@@ -53,6 +53,7 @@ func (r *Restoration) latestCopy(ctx context.Context, own *raftlog.Copy, state *
 		return nil, err
 	}
 	defer store.Close()
+	r.Logger.Info("looking in the archive for a later copy of the log; a store that is silent gets a minute")
 	if r.Copy != "" {
 		named, err := store.Named(ctx, state.Network().Key, r.Copy)
 		if err != nil {

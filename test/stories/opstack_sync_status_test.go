@@ -187,7 +187,7 @@ func TestOPStack_SyncStatusDoesNotGoBackAtValidatorsThatMissedALostRetirement(t 
 	voters[1].stop()
 	voters[2].stop()
 	v.restoreFrom(backup)
-	start(voters...)
+	startGivingUpLaterLogs(voters...)
 	v.confirm()
 	n.S.Add()
 	for _, w.node = range []*node{v, n.configure("reader-0").start()} {
