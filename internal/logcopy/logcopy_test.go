@@ -243,6 +243,30 @@ func TestAnAuditCallsForAWholeLogOnlyIfARestoreWouldFallShort(t *testing.T) {
 	}
 }
 
+func TestTheCountIsWrittenAgainToAStoreThatHasLostEverything(t *testing.T) {
+	server, count := s3test.Start(t), raftlog.Count{Latest: 3}
+	v := newVoter(t, server, 0, 1)
+	v.Hurry(count)
+	v.begins().check(os.RemoveAll(server.Folder()))
+	v.check(v.audit(t.Context()))
+	if counts, err := v.writesTail().store.Counts(t.Context()); !slices.Equal(counts, []raftlog.Count{count}) {
+		t.Errorf("the store gives %v and %v", counts, err)
+	}
+}
+
+func TestWholeLogsThatFailedInAnOutageDoNotProlongIt(t *testing.T) {
+	w, refused := NewWriter(nil, nil, nil, slog.New(slog.DiscardHandler)), errors.New("refused")
+	w.renewed.note(time.Now().Add(-2*downAfter), refused)
+	w.renewed.note(time.Now(), refused)
+	if !w.storeIsDown() {
+		t.Error("a store that refuses every whole log is not down")
+	}
+	w.report(progress{began: time.Now(), err: refused})
+	if w.report(progress{began: time.Now()}); w.storeIsDown() {
+		t.Error("the store is down, though the tails have come back since")
+	}
+}
+
 func TestTheCopyGoesOnAfterAnOutage(t *testing.T) {
 	for _, missed := range []int{3, maxTailEntries + 1} {
 		server := s3test.Start(t)
