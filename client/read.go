@@ -197,7 +197,7 @@ func (v *validator) callThrough(connections *pool, timeout time.Duration, body [
 	var r response
 	err := v.post(connections, timeout, body, func(reply []byte) error {
 		if jsonv1.Unmarshal(reply, &r) != nil || r.Error == nil && r.Result == nil {
-			return fmt.Errorf("%w: %.200s", errBadReply, reply)
+			return fmt.Errorf("%w: %.200s", errBadReply, v.keys.Hide(string(reply)))
 		}
 		if r.Error != nil {
 			return r.Error

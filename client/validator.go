@@ -15,6 +15,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/api/urlkeys"
 )
 
 const (
@@ -30,8 +31,8 @@ type validator struct {
 	index int
 	url   string
 	host  string
-	// bare is set if url has nothing that could be a key.
-	bare bool
+	// keys are those in url, which no error may show.
+	keys urlkeys.Keys
 	pool *pool
 	// waits has the connections of calls that wait for a transaction, so that those leave other calls theirs.
 	waits *pool
@@ -61,7 +62,7 @@ func newValidator(index int, address string, options Options) (*validator, error
 	}
 	secure := parsed.Scheme == "https"
 	v := &validator{index: index, url: address, host: fasthttp.AddMissingPort(parsed.Host, secure)}
-	v.bare = parsed.User == nil && parsed.RequestURI() == "/"
+	v.keys = urlkeys.Of(parsed, nil)
 	dial := new(net.Dialer).DialContext
 	if secure {
 		dial = (&tls.Dialer{Config: options.TLS}).DialContext
@@ -98,27 +99,19 @@ func (v *validator) post(connections *pool, timeout time.Duration, body []byte, 
 		return &UnreachableError{v.host, err}
 	}
 	if status := response.StatusCode(); status != fasthttp.StatusOK {
-		return v.refusal(status, response.Body())
+		return v.keys.HideIn(v.refusal(status, response.Body()))
 	}
-	return read(response.Body())
+	return v.keys.HideIn(read(response.Body()))
 }
 
 func (v *validator) refusal(status int, body []byte) error {
 	if status == fasthttp.StatusUnauthorized {
-		return fmt.Errorf("%w by %s%s", ErrUnauthorized, v.host, v.quote(body))
+		return fmt.Errorf("%w by %s: %.200s", ErrUnauthorized, v.host, v.keys.Hide(string(body)))
 	}
 	var r response
 	hasError := status == fasthttp.StatusServiceUnavailable && json.Unmarshal(body, &r) == nil && r.Error != nil
 	if hasError && r.Error.Code == api.CodeRetry { // With that status any other is a gateway's own.
 		return r.Error
 	}
-	return fmt.Errorf("belay: %s: HTTP %d%s", v.host, status, v.quote(body))
-}
-
-// quote returns the start of an error page, unless that might repeat a key from the URL.
-func (v *validator) quote(page []byte) string {
-	if !v.bare {
-		return ""
-	}
-	return fmt.Sprintf(": %.200s", page)
+	return fmt.Errorf("belay: %s: HTTP %d: %.200s", v.host, status, v.keys.Hide(string(body)))
 }

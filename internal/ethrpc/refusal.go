@@ -11,8 +11,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/meridian-network/belay/api/urlkeys"
 	"github.com/meridian-network/belay/internal/base/jsondepth"
-	"github.com/meridian-network/belay/internal/base/urlkeys"
 )
 
 // refusal is a node's own error: JSON-RPC's, or an HTTP status.

@@ -6,7 +6,7 @@
 
 **The cause.** `finish` ran whenever no order was found, and the order was saved only as the head moved. "Not on the block" stood for "has left it", and one timer served every phase.
 
-**The cure.** The order is saved before anything stops. `mayRelease` demands proof: another block at that height, or a block that is posted, irreplaceable or live again. A stop is the agent's own only if the batcher confirmed it. Time only hands a repaired chain back. To learn first whether the batcher runs was weighed: the only call that shows it, `admin_flushBatcher`, would post the block.
+**The cure.** The order is saved before anything stops. `mayRelease` demands proof: another block at that height, or a block that is posted, irreplaceable or live again. A stop is the agent's own only if the batcher confirmed it. Time only hands a repaired chain back. The first version waited for ever beside a node that had crashed lower, even after the lost blocks were voided, as another model showed. A deeper order now takes the saved one's place. To learn first whether the batcher runs was weighed: the only call that shows it, `admin_flushBatcher`, would post the block.
 
 **Tests.** Those of `internal/agent/obey/release_test.go`.
 

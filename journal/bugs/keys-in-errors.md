@@ -6,7 +6,7 @@
 
 **The cause.** Keys were removed only from a node's replies with a bad HTTP status.
 
-**The cure.** `urlkeys` removes them from every error of a node's connection and of the agent's calls. The Go client had the same hole, by which a key in `belay.urls` could reach the agent's troubles. Unescaped keys, short passwords and the Basic form are now removed too.
+**The cure.** `urlkeys` removes them from every error of a node's connection and of the agent's calls. The Go client had the same hole, by which a key in `belay.urls` could reach the agent's troubles. Its first cure covered only a bad status, as another model showed, which also found keys in an error's `data`. Unescaped keys, short passwords and the Basic form are now removed too.
 
 **Tests.** `TestAProxysPageShowsNoKey`, `TestAProgramsOwnErrorKeepsItsCodeAndShowsNoKey`, `TestANodesOwnErrorShowsNoKey`, `TestAGatewaysPageShowsNoKey` and `TestEveryFormOfAKeyIsHidden`.
 

@@ -63,6 +63,8 @@ type Obeyer struct {
 	// left is the last block that the agent chose not to replace, and leftFor says why. That is nil in a dry run.
 	left    api.Block
 	leftFor error
+	// orderIsLeft is set while the present order is for that block.
+	orderIsLeft bool
 
 	rebuilds atomic.Uint64
 	failure  atomic.Pointer[failure]
@@ -129,11 +131,15 @@ func (o *Obeyer) close() {
 func (o *Obeyer) pass(ctx context.Context) error {
 	o.passBegan.Store(new(time.Now()))
 	defer o.passBegan.Store(nil)
-	order, unknown := o.orders.current(ctx, o.unbuilt())
+	if errors.Is(o.leftFor, errLost) { // The node may have got it again.
+		o.left, o.leftFor = api.Block{}, nil
+	}
+	order, unknown := o.orders.current(ctx, o.underWay)
+	o.orderIsLeft = order != nil && order.FirstReplaced == o.left
 	if order == nil {
 		return errors.Join(o.finish(ctx), unknown) // Once the node has left the block, that needs no validator.
 	}
-	if order.FirstReplaced != o.left {
+	if !o.orderIsLeft {
 		o.restarting, o.rising = patience{}, patience{}
 		if err := o.carryOut(ctx, *order); errors.Is(err, engine.ErrIrreplaceable) {
 			o.left, o.leftFor = order.FirstReplaced, fmt.Errorf("block %v must go, but %w", order.FirstReplaced, err)
@@ -141,10 +147,15 @@ func (o *Obeyer) pass(ctx context.Context) error {
 			return fmt.Errorf("replacing block %v: %w", order.FirstReplaced, err)
 		}
 	}
-	if order.FirstReplaced == o.left {
+	if o.orderIsLeft = order.FirstReplaced == o.left; o.orderIsLeft {
 		return errors.Join(o.leftFor, o.finish(ctx))
 	}
 	return o.finish(ctx)
+}
+
+// underWay reports whether the chain is stopped for a block that is yet to be replaced, or for one above it.
+func (o *Obeyer) underWay(block api.Block) bool {
+	return block == o.unbuilt() || block.Number < o.plan.Owed.FirstReplaced.Number
 }
 
 // unbuilt returns the block that is owed, unless the agent has come to moving the head for it.

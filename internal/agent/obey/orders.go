@@ -56,7 +56,7 @@ func (o *orders) promptWhenOwed(ctx context.Context, prompt latest.Prompt) {
 
 // current returns nil if the node is on no block that it must leave. A node that has merely fallen back to the
 // parent of a block that is under way, as in a restart, still needs that block's replacement.
-func (o *orders) current(ctx context.Context, underWay api.Block) (*order, error) {
+func (o *orders) current(ctx context.Context, underWay func(api.Block) bool) (*order, error) {
 	gate, err := o.askGate(ctx)
 	if err != nil {
 		return nil, err
@@ -64,7 +64,7 @@ func (o *orders) current(ctx context.Context, underWay api.Block) (*order, error
 	o.gate = gate
 	if owed := gate.Rebuild; owed != nil {
 		applies, err := o.node.OnBranch(ctx, owed.FirstReplaced)
-		if err == nil && !applies && owed.FirstReplaced == underWay {
+		if err == nil && !applies && underWay(owed.FirstReplaced) {
 			var head api.Block
 			head, err = o.node.Head(ctx)
 			applies = head == owed.RebuildOn

@@ -80,12 +80,13 @@ func (o *Obeyer) mayRelease(ctx context.Context) error {
 	owed := o.plan.Owed.FirstReplaced
 	unseen := o.lookAtOwed(ctx)
 	holdsNothing := !o.plan.stoppedAny() && o.holdback == nil
-	irreplaceable := owed == o.left && o.leftFor != nil && !errors.Is(o.leftFor, errGoneOn)
+	irreplaceable := (owed == o.left || (o.orderIsLeft && o.left.Number < owed.Number)) &&
+		o.leftFor != nil && !errors.Is(o.leftFor, errGoneOn)
 	switch {
 	case o.plan.Left || holdsNothing || irreplaceable || o.config.DryRun:
 		return nil
 	case owed == (api.Block{}): // The plan is of 659892ff, so only Belay knows what it was for.
-		order, err := o.orders.current(ctx, owed)
+		order, err := o.orders.current(ctx, o.underWay)
 		if order != nil && order.FirstReplaced != o.left {
 			return fmt.Errorf("block %v is yet to be replaced", order.FirstReplaced)
 		}
@@ -97,5 +98,6 @@ func (o *Obeyer) mayRelease(ctx context.Context) error {
 	if unknown == nil && report.Standing == api.Live {
 		return nil
 	}
-	return errors.Join(fmt.Errorf("waiting for the node to have another block in the place of %v", owed), unseen, unknown)
+	return errors.Join(fmt.Errorf("waiting for the node to have another block in the place of %v. If it has lost blocks for good, "+
+		"void the first of them, or call admin_startSequencer", owed), unseen, unknown)
 }

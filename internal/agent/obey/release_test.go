@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/agentlink"
 	"github.com/meridian-network/belay/test/agenttest"
@@ -172,4 +174,32 @@ func (r *rig) asksForAnOperator() {
 		r.seal()
 		return strings.Contains(fmt.Sprint(r.obeyer.pass(r.t.Context())), "call admin_startBatcher")
 	})
+}
+
+// The node crashes during the wait, and an operator voids the first block that it has lost.
+func TestADeeperOrderEndsTheWaitForANodeThatIsBehind(t *testing.T) {
+	for _, forgets := range []bool{false, true} {
+		r := newRig(t, func(r *rig) { r.conductors, r.config.Obey.Conductors = nil, nil })
+		r.order(r.oldHead)
+		r.heldUpBy("to pass settlement's block")
+		r.execution.FallBack(1)
+		must(t, r.rollup.MoveTo(r.sound.Block()))
+		r.execution.Intercept(func(c optest.Call, next optest.Handler) (any, error) {
+			if forgets && optest.Param[common.Hash](c, 0) == r.invalid.Hash {
+				return nil, nil
+			}
+			return next(c)
+		})
+		r.heldUpBy("void the first of them")
+		r.order(r.invalid)
+		r.settle()
+		r.wantRunningOn(r.sound.Block())
+		if stays, _ := r.obeyer.node.OnBranch(t.Context(), r.invalid.Block()); stays {
+			t.Error("the chain runs on the voided block")
+		}
+		r.execution.Intercept(nil)
+		must(t, r.rollup.MoveTo(r.oldHead.Block())) // Gossip brings it back.
+		r.settle()
+		r.wantRunningOn(r.replacement())
+	}
 }

@@ -59,6 +59,8 @@ func (o *Obeyer) noteOldHead(ctx context.Context) error {
 	return o.amend(func(p *plan) { p.OldHead = max(p.OldHead, head.Number) })
 }
 
+var errLost = fmt.Errorf("%w, as the node has lost it", engine.ErrIrreplaceable)
+
 // prepare reads the block to replace, and works out its replacement.
 func (o *Obeyer) prepare(ctx context.Context, order order) (replaced *engine.Header, recipe engine.Recipe, err error) {
 	if replaced, err = o.node.ByHash(ctx, order.FirstReplaced.Hash); err != nil {
@@ -69,6 +71,9 @@ func (o *Obeyer) prepare(ctx context.Context, order order) (replaced *engine.Hea
 		return nil, recipe, err
 	}
 	if replaced == nil || on == nil {
+		if head, _ := o.node.Head(ctx); head == order.RebuildOn { // The sequencer's next block will do.
+			return nil, recipe, errLost
+		}
 		return nil, recipe, fmt.Errorf("the node lacks that block, or has yet to import %v", order.RebuildOn)
 	}
 	if recipe, err = o.node.Replacement(ctx, replaced, on); err != nil {
@@ -123,7 +128,7 @@ func (o *Obeyer) completeReplacement(ctx context.Context) error {
 		return err
 	case head == on:
 		return o.replace(ctx)
-	case head.Number < on.Number: // A sequencer that started there would roll sound blocks back.
+	case head.Number < on.Number && !o.orderIsLeft: // A sequencer that started there would roll sound blocks back.
 		return fmt.Errorf("waiting for the node to catch up with %v", on)
 	}
 	return nil

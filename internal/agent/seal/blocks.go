@@ -63,7 +63,6 @@ func (g *Guard) maySeal(ctx context.Context, c call, envelope json.RawMessage) b
 }
 
 func (g *Guard) checkFetched(ctx context.Context, c call, envelope json.RawMessage) error {
-	g.sawABlock.Store(true)
 	payload, err := engine.ParsePayload(envelope)
 	if err != nil {
 		return err

@@ -35,6 +35,7 @@ func (g *Guard) renewPass(ctx context.Context, chosen common.Hash) error {
 		return fmt.Errorf("the block's pass has lapsed, and Belay cannot be asked: %w", err)
 	}
 	if slices.Contains([]api.Standing{api.Live, api.InvalidBlock, api.RolledBack}, report.Standing) {
+		g.sealed.Add(chosen, checkedBlock{Block: block.Block}) // It needs no pass any more.
 		return nil
 	}
 	g.evict("a block could not be published: " + refusal.Error())
@@ -44,7 +45,7 @@ func (g *Guard) renewPass(ctx context.Context, chosen common.Hash) error {
 // awaitingPublication returns a block that has passed, or may have in an earlier process, and has never been the head.
 // For any other it returns one with no messages.
 func (g *Guard) awaitingPublication(ctx context.Context, hash common.Hash) (checkedBlock, error) {
-	if block, passed := g.sealed.Get(hash); passed || g.sawABlock.Load() {
+	if block, passed := g.sealed.Get(hash); passed || g.parents.Contains(hash) || g.sawABlock.Load() {
 		return block, nil
 	}
 	header, err := g.node.ByHash(ctx, hash)

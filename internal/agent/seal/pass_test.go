@@ -20,7 +20,7 @@ func TestABlocksPassLapsesAfterABlockTime(t *testing.T) {
 			block.pass.RequestedAt = block.pass.RequestedAt.Add(-g.blockTime)
 			g.sealed.Add(b.Hash, block)
 		},
-		"the agent restarts": func(g *Guard, _ api.Block) { g.sealed.Purge(); g.sawABlock.Store(false) },
+		"the agent restarts": func(g *Guard, _ api.Block) { g.sealed.Purge(); g.parents.Purge() },
 	} {
 		for name, c := range map[string]struct {
 			event     func(*rig, api.Block)
@@ -58,4 +58,14 @@ func TestABlocksPassLapsesAfterABlockTime(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestABlockThatIsOutAlreadyIsCheckedAgainOnlyOnce(t *testing.T) {
+	r := newRig(t, time.Minute, consumer)
+	block := r.sealDirectly(r.execution.Head().Block())
+	r.execution.FallBack(0)
+	r.belay.With(func(s *script) { s.Answer, s.Blocks[block.Hash.Hex()] = invalid, api.BlockReport{Standing: api.Live} })
+	r.before("belay_check", func(*script) { time.Sleep(1600 * time.Millisecond) })
+	must(t, r.chooseAsOf(time.Now(), block))
+	r.wantHead(block)
 }

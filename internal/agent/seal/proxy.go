@@ -68,7 +68,7 @@ type Guard struct {
 	// head is the last that the node has shown, and chosen the last that it has accepted from the sequencer, whose
 	// own clock dates it. Both are used only within [engine.Node.Alone].
 	head, chosen datedHead
-	// sawABlock is set once the sequencer has fetched or published a block through this process.
+	// sawABlock is set once the sequencer has published a block through this process.
 	sawABlock atomic.Bool
 
 	passed, emptied, declared atomic.Uint64

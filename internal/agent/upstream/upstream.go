@@ -12,7 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/rpc"
 
-	"github.com/meridian-network/belay/internal/base/urlkeys"
+	"github.com/meridian-network/belay/api/urlkeys"
 	"github.com/meridian-network/belay/internal/config"
 )
 
@@ -56,7 +56,9 @@ func (u *Client) Call(ctx context.Context, result any, method string, params ...
 	if own, itsOwn := errors.AsType[rpc.Error](err); itsOwn {
 		r := &refusal{code: own.ErrorCode(), text: keys.Hide(own.Error())}
 		if withData, has := errors.AsType[rpc.DataError](err); has {
-			r.data = withData.ErrorData()
+			if text := fmt.Sprint(withData.ErrorData()); keys.Hide(text) == text {
+				r.data = withData.ErrorData()
+			}
 		}
 		return r
 	}

@@ -47,6 +47,9 @@ func (keys Keys) Hide(text string) string {
 
 // HideIn returns an error that wraps another, and whose text lacks the keys.
 func (keys Keys) HideIn(err error) error {
+	if err == nil || len(keys) == 0 {
+		return err
+	}
 	if text := keys.Hide(err.Error()); text != err.Error() {
 		return &hidden{text, err}
 	}
