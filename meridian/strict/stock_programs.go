@@ -81,13 +81,14 @@ func attributesOf(parent *built, timestamp uint64) attributes {
 
 type payload struct {
 	BlockHash    common.Hash     `json:"blockHash"`
+	ParentHash   common.Hash     `json:"parentHash"`
 	BlockNumber  hexutil.Uint64  `json:"blockNumber"`
 	Timestamp    hexutil.Uint64  `json:"timestamp"`
 	Transactions []hexutil.Bytes `json:"transactions"`
 }
 
 func payloadOf(b *built) payload {
-	p := payload{b.Hash, hexutil.Uint64(b.Number), hexutil.Uint64(b.time), attributesOf(b.parent, b.time).Deposits}
+	p := payload{b.Hash, b.parent.Hash, hexutil.Uint64(b.Number), hexutil.Uint64(b.time), attributesOf(b.parent, b.time).Deposits}
 	for _, m := range b.consumed {
 		list := types.AccessList{{Address: message.Inbox, StorageKeys: message.AccessList(m.Claim())}}
 		p.Transactions = append(p.Transactions, must(types.NewTx(&types.AccessListTx{AccessList: list}).MarshalBinary()))
