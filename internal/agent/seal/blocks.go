@@ -86,6 +86,7 @@ func (g *Guard) judgeFetched(ctx context.Context, c call, envelope json.RawMessa
 		return reply{Version: "2.0", ID: c.ID, Error: &api.Error{Code: codeUnknownPayload, Message: text}}
 	}
 	if err := g.noteFetched(ctx, envelope); err != nil {
+		g.logger.Warn("a block was not passed on", "reason", err)
 		return refusal(err.Error()), true
 	}
 	if g.maySeal(ctx, c, envelope) {
