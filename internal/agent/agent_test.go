@@ -25,6 +25,7 @@ import (
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/eventually"
+	"github.com/meridian-network/belay/test/known"
 	"github.com/meridian-network/belay/test/loopback"
 )
 
@@ -212,8 +213,17 @@ func TestAWebPageCannotCallTheAgent(t *testing.T) {
 	}
 }
 
-func TestDeeplyNestedRequestsAreRefused(t *testing.T) {
-	batcher, err := rpc.Dial("http://" + start(t).host + ":9656")
+func TestDeeplyNestedRequestsAreRefused(t *testing.T) { wantNestingRefused(t, "http://") }
+
+func TestDeeplyNestedMessagesAreRefused(t *testing.T) {
+	if known.BugAlone(t, "nesting-on-the-batchers-socket", `the request was decoded`) {
+		return
+	}
+	wantNestingRefused(t, "ws://")
+}
+
+func wantNestingRefused(t *testing.T, scheme string) {
+	batcher, err := rpc.Dial(scheme + start(t).host + ":9656")
 	if err == nil {
 		defer batcher.Close()
 		err = batcher.Call(nil, "eth_chainId", json.RawMessage(strings.Repeat("[", 100)+strings.Repeat("]", 100)))
