@@ -63,7 +63,6 @@ func (g *Guard) maySeal(ctx context.Context, c call, envelope json.RawMessage) b
 }
 
 func (g *Guard) checkFetched(ctx context.Context, c call, envelope json.RawMessage) error {
-	g.sawABlock.Store(true)
 	payload, err := engine.ParsePayload(envelope)
 	if err != nil {
 		return err
@@ -87,6 +86,7 @@ func (g *Guard) judgeFetched(ctx context.Context, c call, envelope json.RawMessa
 		return reply{Version: "2.0", ID: c.ID, Error: &api.Error{Code: codeUnknownPayload, Message: text}}
 	}
 	if err := g.noteFetched(ctx, envelope); err != nil {
+		g.logger.Warn("a block was not passed on", "reason", err)
 		return refusal(err.Error()), true
 	}
 	if g.maySeal(ctx, c, envelope) {
