@@ -33,6 +33,8 @@ type validator struct {
 	host  string
 	// keys are those in url, which no error may show.
 	keys urlkeys.Keys
+	// bare is set if url has nothing that could be even a short key.
+	bare bool
 	pool *pool
 	// waits has the connections of calls that wait for a transaction, so that those leave other calls theirs.
 	waits *pool
@@ -62,7 +64,7 @@ func newValidator(index int, address string, options Options) (*validator, error
 	}
 	secure := parsed.Scheme == "https"
 	v := &validator{index: index, url: address, host: fasthttp.AddMissingPort(parsed.Host, secure)}
-	v.keys = urlkeys.Of(parsed, nil)
+	v.keys, v.bare = urlkeys.Of(parsed, nil), parsed.User == nil && parsed.RequestURI() == "/"
 	dial := new(net.Dialer).DialContext
 	if secure {
 		dial = (&tls.Dialer{Config: options.TLS}).DialContext
@@ -106,12 +108,20 @@ func (v *validator) post(connections *pool, timeout time.Duration, body []byte, 
 
 func (v *validator) refusal(status int, body []byte) error {
 	if status == fasthttp.StatusUnauthorized {
-		return fmt.Errorf("%w by %s: %.200s", ErrUnauthorized, v.host, v.keys.Hide(string(body)))
+		return fmt.Errorf("%w by %s%s", ErrUnauthorized, v.host, v.quote(body))
 	}
 	var r response
 	hasError := status == fasthttp.StatusServiceUnavailable && json.Unmarshal(body, &r) == nil && r.Error != nil
 	if hasError && r.Error.Code == api.CodeRetry { // With that status any other is a gateway's own.
 		return r.Error
 	}
-	return fmt.Errorf("belay: %s: HTTP %d: %.200s", v.host, status, v.keys.Hide(string(body)))
+	return fmt.Errorf("belay: %s: HTTP %d%s", v.host, status, v.quote(body))
+}
+
+// quote returns the start of an error page, unless that might repeat a key from the URL.
+func (v *validator) quote(page []byte) string {
+	if !v.bare {
+		return ""
+	}
+	return fmt.Sprintf(": %.200s", page)
 }

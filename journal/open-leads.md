@@ -7,10 +7,13 @@
 - Two storms gave 65 and 151 needless `unconfirmed` retries. [`recorder.patch`](experiments/recorder.patch) has their harness, and a checker that shares no code with Belay's judges.
 - Beside a slow link, a fallen block was once reported live, and its chain was not told for 29 s.
 - A sequencer that rewinds, dies and stays on its low head once had its notice after 28 s.
+- A storm lost its quorum for good when one voter restarted beside a slow link, and another was then lost. That may be the known wait of a voter that crashes while another is dead.
+- Seed 101 of the agent's chaos, from an earlier review, is untraced.
 
 ## By reading
 
 - A credit by tags alone can name a block of settlement that is earlier than a batch which was posted again.
+- A retirement while a batch is pending, or just after a restore, may halt logs that were posted before it.
 - Two chains may each leave a posted block, and wait for each other.
 - A restored voter may keep a review that has passed while it hears a leader, and later stop a serving cluster.
 - `Unsealed.Drop` can renumber acts, so that `HaltOnLoss` halts for no loss.

@@ -59,7 +59,7 @@ func TestAnOperatorVoidsAPostedBlock(t *testing.T) {
 	n.settlement.Add(chaintest.Post(source), chaintest.Post(n.b.consume(m)))
 	outcome{0, "is cross-safe"}.eventuallyOf(t, with("why 902 1")...)
 	outcome{0, "is finalized"}.eventuallyOf(t, with("why 901 1")...)
-	outcome{exitFailed, "final"}.answering(t, "yes", with("void 901 1 --reason slip")...)
+	outcome{exitFailed, "final"}.of(t, with("void 901 %v --reason slip --yes", final.Block)...)
 	outcome{exitFailed, "is not known"}.of(t, with("void 901 9 --reason slip --yes")...)
 	outcome{exitFailed, "follows no chain 7"}.of(t, with("void 7 1 --reason slip --yes")...)
 

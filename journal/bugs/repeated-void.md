@@ -12,4 +12,4 @@
 
 **Elsewhere.** `keys issue` no longer says that it is safe to repeat. A second `keys revoke NAME` still ends a key that was issued under that name in between.
 
-`TestAnOperatorVoidsAPostedBlock` and `TestCommandsTakeAChainsNameWhereverTheyTakeItsID` voided by number with `--yes`. The first now answers the question, and the second gives the short hash.
+`TestAnOperatorVoidsAPostedBlock` and `TestCommandsTakeAChainsNameWhereverTheyTakeItsID` voided by number with `--yes`. They now give the short hash.
