@@ -8,6 +8,7 @@
 - Beside a slow link, a fallen block was once reported live, and its chain was not told for 29 s.
 - A sequencer that rewinds, dies and stays on its low head once had its notice after 28 s.
 - A storm lost its quorum for good when one voter restarted beside a slow link, and another was then lost. That may be the known wait of a voter that crashes while another is dead.
+- About one simulated derived seed in 150 fails by lateness, such as 1000040001086. In most, an announced safe block seems to wait for its credit.
 - Seed 101 of the agent's chaos, from an earlier review, is untraced.
 
 ## By reading
