@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/test/known"
 )
 
@@ -62,4 +63,28 @@ func TestTagsThatAnExecutionLayerSyncHasSetPostNothing(t *testing.T) {
 	s.derives(s.blocks[3], nil)
 	s.safe.Finalized = s.safe.Posted
 	s.settlesAt(api.CrossSafe, 0, "with no batch")
+}
+
+// The invalid block is newer than the restore, so no lost log can have finalized it.
+func TestAfterARestoreARebuildIsOrderedInTimeThoughTheRollupNodeTrailsSettlement(t *testing.T) {
+	if known.Bug(t, "rebuild-after-a-restore", `no rebuild is ordered, and that the node trails is true`) {
+		return
+	}
+	for _, trails := range []bool{false, true} { // The bug's case is last, so that it hides no other.
+		s := newDerivedScene(t)
+		s.apply(&safety.Restored{NoticeBase: 1})
+		s.apply(s.state.Confirmation())
+		s.post()
+		head, _, revision := s.state.SettlementHeads()
+		if s.apply(&safety.Settlement{Revision: revision, Base: head, Whole: true}); !trails {
+			s.derives(s.blocks[0], s.settlementHead)
+		}
+		s.passes(cascadeTime)
+		s.head = s.child(s.head, s.now)
+		s.settlesAt(api.LocalUnsafe, 4, "after the restore")
+		s.apply(&safety.Refutation{Block: s.head.Block(), Reason: api.ReasonMalformed})
+		if s.passes(cascadeTime); s.state.Order(0) == nil {
+			t.Fatalf("no rebuild is ordered, and that the node trails is %v", trails)
+		}
+	}
 }

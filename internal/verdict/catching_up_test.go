@@ -1,0 +1,77 @@
+package verdict
+
+import (
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/test/known"
+)
+
+// outage is how far behind the clock each of these tests begins.
+const outage = 30 * time.Second
+
+// settlementCatchesUp has the chain leave block 3 during an outage of settlement's node.
+// That node then goes through the first blocks that it missed, at four times their pace.
+func (s *stepScene) settlementCatchesUp() {
+	s.Helper()
+	built, pace := s.now, s.settlement.BlockTime
+	s.now = s.now.Add(outage)
+	s.head = s.rival(3)
+	for range outage / 2 / pace {
+		built = built.Add(pace)
+		s.settlementHead = s.child(s.settlementHead, built)
+		s.record(s.settlementHead)
+		s.givesNothing(pace/4, "while a block that the node has yet to reach may have the batch")
+	}
+}
+
+func TestASettlementNodeThatCatchesUpShowsNothingUnposted(t *testing.T) {
+	open := known.Table{
+		"restart":     {Bug: "trailing-node", Failure: `may have the batch, the gate gives`},
+		"fast-blocks": {Bug: "trailing-node", Failure: `may have the batch, the gate gives`},
+	}
+	for name, c := range map[string]struct {
+		pace     time.Duration
+		restarts bool
+	}{
+		"watched":     {pace: modelBlockTime},
+		"restart":     {pace: modelBlockTime, restarts: true},
+		"fast-blocks": {pace: time.Second / 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if open.Bug(t) {
+				return
+			}
+			s := newStepScene(t, 0, c.pace)
+			s.post()
+			if s.look(); c.restarts {
+				s.restart()
+				s.settlement.Readings = unread(1)
+			}
+			s.settlementCatchesUp()
+		})
+	}
+}
+
+// The node is at the true head. Its sequencer has stopped for a while, and builds at twice its pace.
+func TestAForgeryIsRefutedInTimeThoughItsSourcesSequencerCatchesUp(t *testing.T) {
+	if known.Bug(t, "sequencer-off-pace", `with blocks 1s apart, it is not refuted`) {
+		return
+	}
+	for _, apart := range []time.Duration{modelBlockTime, modelBlockTime / 2} { // The bug's case is last, so that it hides no other.
+		s := newStepScene(t, modelBlockTime, 0)
+		built, refuted := s.now, false
+		s.now = s.now.Add(outage)
+		for seen := (Suspicion{Since: s.now}); !refuted; {
+			if s.now.Sub(seen.Since) >= cascadeTime {
+				t.Fatalf("with blocks %v apart, it is not refuted in %v", apart, cascadeTime)
+			}
+			built = built.Add(modelBlockTime)
+			s.head = s.child(s.head, built)
+			s.othersReport(s.head)
+			for range apart / tick {
+				refuted = s.stillRefutes(&seen) || refuted
+			}
+		}
+	}
+}
