@@ -7,6 +7,7 @@
 - Two storms gave 65 and 151 needless `unconfirmed` retries. [`recorder.patch`](experiments/recorder.patch) has their harness, and a checker that shares no code with Belay's judges.
 - Beside a slow link, a fallen block was once reported live, and its chain was not told for 29 s.
 - A sequencer that rewinds, dies and stays on its low head once had its notice after 28 s.
+- With [one patch](bugs/announced-and-valid.md), seed 8000003 has a validator call a fallen log valid just as it wakes with a stalled clock.
 
 ## By reading
 

@@ -43,6 +43,7 @@ func (t *step) rollBack(i int, first uint64, cause api.Cause) {
 	c.fallTo(min(c.live(), first-1))
 	c.branch = c.branch.Slice(0, int(first-c.final()))
 	c.Derivation.keepUpTo(first - 1)
+	c.lowerRetirement(first)
 }
 
 // linksOf returns the blocks of other chains that a live block reaches, less those that are final or that its parent reaches.

@@ -7,14 +7,10 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // A posts A1, and is retired. Settlement drops that batch, and takes one of a rival.
 func TestARetiredChainsNewBlockIsHaltedThoughItReplacesAnOldOne(t *testing.T) {
-	if known.Bug(t, "retired-and-replaced", `the rival's logs are not halted`) {
-		return
-	}
 	at := func(number uint64, name byte) api.Block { return api.Block{Number: number, Hash: common.Hash{name}} }
 	s0, s1, other, a0, a1, rival := at(0, 1), at(1, 2), at(1, 3), at(0, 4), at(1, 5), at(1, 6)
 	posting := func(in, b api.Block) []safety.SettlementBlock {

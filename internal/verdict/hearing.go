@@ -73,7 +73,7 @@ func (h hearing) stands(cut safety.Cut) bool {
 		}
 		nodes := h.nodes(i)
 		heard := nodes != nil && Observe(c, nodes, false, nodes.moving(h.w, h.movedSince)).Through >= height
-		heard = heard && !nodes.HaveLeft(c.At(height).Block, h.w.Now) // Replicas keep what their sequencer has left.
+		heard = heard && !nodes.mayHaveLeft(AgreedChain(c), height, h.w.Now) // Replicas keep what their sequencer has left.
 		all, unposted = h.needs(i, heard) && all && !c.InDoubt(height), unposted || !c.Derived()
 	}
 	borneOut := (!posted || h.settlement.HeadStands(h.w)) && (!unposted || h.settlement.IsRecorded(h.w))

@@ -47,9 +47,6 @@ func (c replicatedSource) Nodes(chain int) *Nodes {
 
 // The source drops its block, and its sequencer's node goes down. The consumer's chain leaves its posted block 3.
 func TestAPostedBlockIsNoProofWhileItsSourcesSequencerWasLastSeenBelowIt(t *testing.T) {
-	if known.Bug(t, "rewound-and-down", `while block 3 may be doomed, the gate gives`) {
-		return
-	}
 	s := newStepScene(t, 0, 0)
 	source := replicatedSource{s.addSourceChain()}
 	source.own, s.settlement.Chains.Readings = Nodes{Agree: 2, Sequencer: true, Readings: unread(3)}, source

@@ -10,6 +10,8 @@
 
 The first version hung when two chains had each left a posted block that named the other's: neither could prove sound. In that tie the batches count, as before, and the first to be judged falls.
 
-**Tests.** `TestAPostedBlockIsProofAgainstItsRivalOnlyIfItIsSound`, `TestBatch_BatchesThatNeedEachOtherOrWhatTheyDisplaceStopNoChain`.
+**It came back.** A model that was testing the gate stopped the source's sequencer's node just after its rewind. Once that node was unheard, its replicas were proof again. Its last reply now counts however old it is, until the replicas build on the block.
 
-**Cost.** A sending back waits for the posted block's receipts, and for the next block of each unposted source.
+**Tests.** `TestAPostedBlockIsNoProofWhileItsSourcesSequencerWasLastSeenBelowIt`, `TestAPostedBlockIsProofAgainstItsRivalOnlyIfItIsSound`, `TestBatch_BatchesThatNeedEachOtherOrWhatTheyDisplaceStopNoChain`.
+
+**Cost.** A sending back waits for the posted block's receipts, and for the next block of each unposted source. So does a refutation, if a source's sequencer's node came down and then died.

@@ -10,6 +10,8 @@
 
 **A failed try.** The core ignored such batches. `TestARestoredClusterFinalizesWhatWasFinalized` then failed: one restore lost the retirement and finalized the block, and a second restore had passed over its batch for good. So the batches still count, and a block that consumes such a log without a check still stands.
 
-**Tests.** `TestAbandon_ARetiredChainsNewLogsAreNeverValid`, `TestAbandon_ARetiredChainsBatchStillCountsIfSettlementMovesIt`.
+**It came back.** A model that was testing the gate had settlement drop the chain's last batch. The chain posted a rival under the noted height, and its log became finalized. A rollback now lowers that height.
 
-**Cost.** It does not cover a chain that 659892ff retired.
+**Tests.** `TestARetiredChainsNewBlockIsHaltedThoughItReplacesAnOldOne`, `TestAbandon_ARetiredChainsNewLogsAreNeverValid`, `TestAbandon_ARetiredChainsBatchStillCountsIfSettlementMovesIt`.
+
+**Cost.** It does not cover a chain that 659892ff retired. A block that falls after the retirement stays halted, even if a later batch brings the same block back.
