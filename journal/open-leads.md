@@ -10,6 +10,7 @@
 - A storm lost its quorum for good when one voter restarted beside a slow link, and another was then lost. That may be the known wait of a voter that crashes while another is dead.
 - About one simulated derived seed in 150 fails by lateness, such as 1000040001086. In most, an announced safe block seems to wait for its credit.
 - Seed 101 of the agent's chaos, from an earlier review, is untraced.
+- With [one patch](bugs/announced-and-valid.md), seed 8000003 has a validator call a fallen log valid just as it wakes with a stalled clock.
 
 ## By reading
 
