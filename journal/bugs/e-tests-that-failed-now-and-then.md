@@ -59,3 +59,5 @@ A validator must read the log to learn that its network differs, so the refused 
 At 183aef7b `make scenes` broke the recovery rule in three scenes. Two showed a head one block behind for a third of a second, at the same moment. `disks-retired-chain` took 44 s to read its burst, and had once taken 25.
 The step ran one scene for each core. With only 20 on 32 cores the machine was three quarters busy, so 32 had oversubscribed it. Alone, the burst costs the same processor time as at 107ba43.
 It now runs one scene for every two cores. No scene, limit or seed has changed. The step takes about two minutes longer.
+
+`TestTakeover_AnOldVoterSaysNothingValidAsItsNodeCatchesUp` failed in its set-up 2 times in 20. It waited for one block to be settlement's agreed head, while it also added a block each second. It now takes that block or a descendant.

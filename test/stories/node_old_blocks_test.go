@@ -71,6 +71,15 @@ func TestNode_OneOfSettlementThatCatchesUpUnpostsNothing(t *testing.T) {
 
 // The old voter's node of settlement is cut off. After the new cluster's halt it gets one block from before the takeover.
 func TestTakeover_AnOldVoterSaysNothingValidAsItsNodeCatchesUp(t *testing.T) {
+	open := known.Table{"meaningless-timestamps": {Bug: "trailing-node", Failure: `WRONG`}}
+	withAndWithout(t, "meaningless-timestamps", func(t *testing.T, meaningless bool) {
+		if !open.Bug(t) {
+			oldVotersNodeCatchesUp(t, meaningless)
+		}
+	})
+}
+
+func oldVotersNodeCatchesUp(t *testing.T, meaninglessTimestamps bool) {
 	n := newNetwork(t)
 	old, fresh := n.configure("validator-0"), n.elsewhere()
 	settlesEvery(3 * time.Second)(old)
@@ -81,8 +90,12 @@ func TestTakeover_AnOldVoterSaysNothingValidAsItsNodeCatchesUp(t *testing.T) {
 	fresh.start()
 	old.outlives(final)
 	stop()
-	old.endpoints[n.S].Lag(addNow(n.S))
-	old.hears(n.S)
+	if meaninglessTimestamps {
+		old.endpoints[n.S].Lag(n.S.Head())
+	} else {
+		old.endpoints[n.S].Lag(addNow(n.S))
+		old.hears(n.S)
+	}
 	unseen := addNow(n.S)
 	n.S.Finalize(addNow(n.S, takeover))
 	n.ticks(n.S)
