@@ -61,3 +61,7 @@ The step ran one scene for each core. With only 20 on 32 cores the machine was t
 It now runs one scene for every two cores. No scene, limit or seed has changed. The step takes about two minutes longer.
 
 `TestTakeover_AnOldVoterSaysNothingValidAsItsNodeCatchesUp` failed in its set-up 2 times in 20. It waited for one block to be settlement's agreed head, while it also added a block each second. It now takes that block or a descendant.
+
+`TestDeclarationOfAnUnreadBlockWhoseLogReappearedFellsNothing` failed once in five. It replaced a block as soon as its receipts were asked for, which can be before the block is agreed. It now waits for that.
+
+`TestAccess_HaltsThatAreSentAtOnceKeepToTheCredentialsLimit` demanded exactly 128 halts, and once got 97 from a run that was longer than a change's time limit. It demands the limit again, as it did when it was marked.

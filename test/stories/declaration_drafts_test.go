@@ -33,6 +33,10 @@ func TestDeclarationOfAnUnreadBlockWhoseLogReappearedFellsNothing(t *testing.T) 
 	v.endpoints[n.A].Hold(chaintest.Receipts)
 	old := n.A.Add(hello, chaintest.Emit("lost"))
 	v.meetsFault(n.A, 1)
+	waitFor(t, "the block to be agreed", func() bool {
+		report, _ := v.client.BlockByNumber(t.Context(), n.A.ID, old.Number)
+		return report.Block == old.Block
+	})
 	rebuilt := n.A.Move(old.Parent.Child(hello, chaintest.Emit("second")))
 	n.A.Forget(old)
 	n.A.Add()
