@@ -65,3 +65,5 @@ It now runs one scene for every two cores. No scene, limit or seed has changed. 
 `TestDeclarationOfAnUnreadBlockWhoseLogReappearedFellsNothing` failed once in five. It replaced a block as soon as its receipts were asked for, which can be before the block is agreed. It now waits for that.
 
 `TestAccess_HaltsThatAreSentAtOnceKeepToTheCredentialsLimit` demanded exactly 128 halts, and once got 97 from a run that was longer than a change's time limit. It demands the limit again, as it did when it was marked.
+
+`TestRestore_ARecoveryThatWasOvertakenLosesNoLaterHalt` failed once: in both its cases a paused validator died with no word, just as the shell that had started the run ended. A signal from outside is the likely cause, and is not proved. It then passed 24 of 24.
