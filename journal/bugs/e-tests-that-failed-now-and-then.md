@@ -67,3 +67,5 @@ It now runs one scene for every two cores. No scene, limit or seed has changed. 
 `TestAccess_HaltsThatAreSentAtOnceKeepToTheCredentialsLimit` demanded exactly 128 halts, and once got 97 from a run that was longer than a change's time limit. It demands the limit again, as it did when it was marked.
 
 `TestRestore_ARecoveryThatWasOvertakenLosesNoLaterHalt` failed once: in both its cases a paused validator died with no word, just as the shell that had started the run ended. A signal from outside is the likely cause, and is not proved. It then passed 24 of 24.
+
+`TestSettlementsNodesAnswerBrieflyInTurn` failed once in three whole runs, with a notice after 8 s. It forbade any notice until the third node was back. But the block was never posted, and two nodes had answered within a second of each other, so the notice was true. It now forbids only a valid check meanwhile, and demands the notice as before. That the gate had its reading is inferred from the log, and this change has had no second reader.

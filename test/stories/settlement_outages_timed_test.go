@@ -237,7 +237,9 @@ func TestSettlementsNodesAnswerBrieflyInTurn(t *testing.T) {
 	}()
 	time.Sleep(3 * time.Second)
 	replace(a1)
-	v.waitsForSettlement(b1)
+	// Two nodes do answer within a second of each other. That can make a reading, so the notice may come before the third is back.
+	time.Sleep(2 * time.Second)
+	v.neverSays(cascadeBound, "valid", b1.Message(0), api.LocalUnsafe)
 	nodes[2].Heal()
 	v.isInvalidBy(time.Now(), b1)
 }
