@@ -83,16 +83,16 @@ func TestAChainIsNotSentBackFromASiblingOfThePostedBlockToRebuildOn(t *testing.T
 }
 
 func TestAReturnToADroppedBranchIsOnlyADoubtUntilItIsBuiltOn(t *testing.T) {
-	for name, length := range map[string]int{"the new branch is shorter": 1, "it is longer": 4} {
+	for name, length := range map[string]int{"the new branch is shorter": 2, "it is longer": 5} {
 		t.Run(name, func(t *testing.T) {
-			s := newScene(t, 3)
+			s := newScene(t, 4)
 			head := s.grow(s.blocks[1], length)[length]
 			s.shows(head, 2*RivalLasts)
-			s.shows(s.blocks[3], 3*lowHeadLasts)
+			s.shows(s.blocks[4], 3*lowHeadLasts)
 			s.want(head, 1)
 			s.doubts(OldBranch, 2)
 
-			child := s.child(s.blocks[3], s.now)
+			child := s.child(s.blocks[4], s.now)
 			s.shows(child, 2*MaxLag)
 			s.want(child, 2)
 		})
@@ -217,7 +217,12 @@ func TestTheSequencersNodeAloneOnAnOldBranchCastsNoDoubtWhileTheChainBuilds(t *t
 func TestASiblingThatWasSeenBeforeItsRebuildWasKnownIsOnlyADoubtToo(t *testing.T) {
 	s := newStepScene(t, 0, 0)
 	s.head = s.rival(2)
-	held := s.gives(2 * MaxLag)
+	s.givesNothing(2*MaxLag, "before the rebuild is known")
+	// A validator of the last release takes the sibling for proof.
+	held := &safety.Fall{First: s.blocks[2].Block(), Newest: s.state.Newest(), MayBeSibling: true}
+	if _, err := s.state.Apply(held); err != nil {
+		t.Fatal(err)
+	}
 	s.apply(&safety.Refutation{Block: s.blocks[3].Block(), Reason: api.ReasonMalformed})
 	if _, err := s.state.Apply(held); err == nil {
 		t.Error("the core takes the fall that was judged before")
@@ -306,4 +311,37 @@ func TestSettlementsReturnToADroppedBranchIsOnlyADoubtUntilItIsBuiltOn(t *testin
 	if child := s.child(dropped, s.now); allSay(2*MaxLag, child) != child.Block() {
 		t.Error("the return is not agreed though it has a new block")
 	}
+}
+
+func TestASiblingOfABlockThatHasHadAChildIsOnlyADoubt(t *testing.T) {
+	for name, end := range map[string]func(*stepScene){
+		"until it is built on":  func(s *stepScene) { s.head = s.child(s.head, s.now) },
+		"until it is posted":    func(s *stepScene) { s.post(s.blocks[1], s.head) },
+		"until it is announced": func(s *stepScene) { s.announce(s.blocks[2].Block(), s.blocks[2].Block()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStepScene(t, 0, 0)
+			s.head = s.rival(2)
+			s.apply(s.gives(cascadeTime))
+			s.want(s.blocks[2], 1) // The child is dropped, whichever way the chain goes on.
+			s.restart()
+			s.givesNothing(3*lowHeadLasts, "while the chain may be on its way to block 2")
+			s.doubts(Sibling, 2)
+			end(s)
+			if s.apply(s.gives(3 * MaxLag)); s.state.Chain(0).IsLive(s.blocks[2].Block()) {
+				t.Error("block 2 has not fallen")
+			}
+		})
+	}
+}
+
+// The chain has truly replaced blocks 2 and 3, and is slow to build its second new block.
+func TestADeepRollbackIsReportedInTimeThoughItsRivalHasNoChild(t *testing.T) {
+	if known.Bug(t, "childless-rival", `is agreed after 1 notices`) {
+		return
+	}
+	s := newScene(t, 3)
+	rival := s.child(s.blocks[1], s.now)
+	s.shows(rival, cascadeTime)
+	s.want(rival, 2)
 }

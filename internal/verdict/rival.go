@@ -21,11 +21,16 @@ func (l *look) replacedFrom(low uint64) api.Block {
 	}
 	suspected := l.replaced.About.Number
 	assert(low <= suspected && suspected <= agreed.Live, "only a live block that can be replaced is suspected of it")
-	left := func(r *Reading, rival api.Block) bool {
-		return l.hasLeft(r, agreed.At(max(suspected, rival.Number)), rival)
+	left := func(r *Reading) (uint64, bool) {
+		rival := r.rival(agreed)
+		first := max(suspected, rival.Number)
+		if r.lingersOnSibling(agreed) && !l.rivalIsPosted(rival) {
+			first = max(first, rival.Number+1)
+		}
+		return first, rival != noBlock && first <= agreed.Top && l.hasLeft(r, agreed.At(first), rival)
 	}
 	asked := l.ask(&l.Ask, &l.replaced, l.rivalMustLast())
-	first := max(suspected, l.nodes.rivalFrom(agreed, asked, left))
+	first := l.nodes.lowest(asked, left)
 	if first > agreed.Live {
 		return noBlock
 	}
@@ -89,7 +94,7 @@ func (l *look) hasLeft(r *Reading, b, rival api.Block) bool {
 	if l.rivalIsPosted(rival) && (onlyDoubt || headHasFallen) {
 		return true
 	}
-	if onlyDoubt {
+	if onlyDoubt && !r.lingersOnSibling(l.agreed) {
 		return false
 	}
 	// held: the node had the block. older: the rival may have come before the block.

@@ -4,20 +4,17 @@ import (
 	"testing"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // The chain drops blocks 2 to 4. Block 2 is posted, block 3 has just come, and no node has shown block 4.
 func TestARiseFromBeforeAnAnnouncementVouchesForNothing(t *testing.T) {
-	if known.Bug(t, "announced-after-a-rise", `block 3 still supports an answer`) {
-		return
-	}
 	s := newSceneOfThree(t, 2)
 	s.apply(s.posting(s.blocks[1:]...))
 	top := s.child(s.blocks[2], s.now)
 	s.allShow(tick, top)
 	s.want(top, 0)
 	s.announce(s.blocks[2].Block(), api.Block{Number: 4})
+	s.nodes.Announced = Learnt{1, s.now}
 	if s.poll(tick, s.blocks[1], top, top); s.nodes.sequencerMayHold(s.agreed(), s.now) >= top.Number {
 		t.Fatal("block 3 still supports an answer")
 	}

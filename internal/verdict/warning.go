@@ -24,7 +24,8 @@ func (l *look) warn(first api.Block) {
 func (l *look) warnEarly() {
 	first := l.nodes.deciding(l.nodes.Agree).lowest(Lately(l.now), func(r *Reading) (uint64, bool) {
 		kept := l.agreed.shares(r.Branch)
-		return kept + 1, kept < l.agreed.Live && r.cameDownTo(kept, l.agreed) && !r.onlyCastsDoubt(l.agreed)
+		cameDown := kept < l.agreed.Live && r.cameDownTo(kept, l.agreed)
+		return kept + 1, cameDown && !r.onOldBranch(l.agreed) && !l.agreed.mayBeObeying(r.Tip, r.rival(l.agreed))
 	})
 	if first <= l.agreed.Posted || first > l.agreed.Live {
 		l.leaving = Suspicion{}

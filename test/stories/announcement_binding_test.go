@@ -103,7 +103,7 @@ func TestAnnouncement_AStreamOfAnnouncementsHidesNoDeeperRollback(t *testing.T) 
 				time.Sleep(30 * time.Millisecond)
 				return reply
 			})
-			heads := map[string]*block{"a rival": a1.Child(), "a branch that it had left": left.Child(), "a rival of a posted block": a1.Parent.Child(), "a lower head": a1}
+			heads := map[string]*block{"a rival": a1.Child().Child(), "a branch that it had left": left.Child(), "a rival of a posted block": a1.Parent.Child(), "a lower head": a1}
 			sequencer, tick := v.sequencerOf(n.A), time.Tick(22*time.Millisecond)
 			var calls sync.WaitGroup
 			defer calls.Wait()

@@ -48,6 +48,7 @@ func TestBatch_TheHashOfAFallenBlockAtAnotherHeightDisplacesNothing(t *testing.T
 	a1, a2 := n.A.Add(hello), n.A.Add(hello)
 	v.shows("cross-unsafe", a2)
 	rival := n.A.Move(a1.Parent.Child(emit("other")))
+	n.A.Add()
 	v.shows("cross-unsafe", rival)
 	v.endpoints[n.A].Tamper(chaintest.Calls(a2.Hash.Hex()), func(string) string { return `{"jsonrpc":"2.0","id":1,"result":null}` })
 	v.stop()

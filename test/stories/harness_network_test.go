@@ -218,6 +218,9 @@ func (n *network) pair() (source, consumer *block) {
 // replace rolls a chain back, by publishing an empty rival of a block. It returns the rival.
 func replace(b *block) *block { return b.Chain.Move(b.Parent.Child()) }
 
+// replaceBranch is [replace] for a block that has had a child. A rival of that is proof only under a child of its own.
+func replaceBranch(b *block) *block { return b.Chain.Move(b.Parent.Child().Child()).Parent }
+
 // grow publishes some blocks of one log each.
 func grow(c *chain, count int) (blocks []*block) {
 	for range count {

@@ -32,7 +32,7 @@ func TestNoticeThatACrashLeftUnsealedIsJudgedAgain(t *testing.T) {
 	a2 := n.A.Move(a1.Child())
 	v.start().shows("cross-unsafe", a2, b1)
 	v.told()
-	replace(a1)
+	replaceBranch(a1)
 	v.told("rollback A1: A0 B0")
 }
 

@@ -146,7 +146,7 @@ func TestNotice_AChainCutOffThroughSeveralNoticesGetsItsDeepestRebuild(t *testin
 	b3 := n.B.Add(hello)
 	replace(a2)
 	v.told("rollback A2: A1 B1")
-	replace(a1)
+	replaceBranch(a1)
 	v.told("rollback A2: A1 B1", "rollback A1: A0 B0")
 
 	v.endpoints[n.B].Heal()

@@ -74,7 +74,7 @@ func TestRollbackDoesNotWaitForReceipts(t *testing.T) {
 	a2 := n.A.Add(hello)
 	v.meetsFault(n.A, 1)
 
-	replace(a1)
+	replaceBranch(a1)
 	v.told("rollback A1: A0 B0")
 
 	// The receipts come after all, and bring nothing back.

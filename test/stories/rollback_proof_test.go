@@ -54,9 +54,10 @@ func TestRollback_ANodeThatStartsSlowlyAfterACrashShowsNoRollback(t *testing.T) 
 
 func TestRollback_ABalancerThatTurnsToAStaleNodeShowsNoRollback(t *testing.T) {
 	n, v := alone(t)
-	a1, stale := n.A.Add(hello), n.A.Add(hello)
+	a1, _, stale := n.A.Add(hello), n.A.Add(hello), n.A.Add(hello)
 	v.shows("cross-unsafe", stale)
 	rival := n.A.Move(a1.Parent.Child(emit("other")))
+	n.A.Add()
 	v.told("rollback A1: A0")
 	b1 := n.B.Add(consume(rival.Message(0)))
 	v.shows("cross-unsafe", b1)

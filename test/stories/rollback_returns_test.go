@@ -48,7 +48,7 @@ func TestRollback_AChainReturnsToABranchLongerThanIsReadAtOnce(t *testing.T) {
 	v.shows("cross-unsafe", tip)
 	b1 := n.B.Add(consume(tip.Message(0)))
 	v.shows("cross-unsafe", b1)
-	v.shows("cross-unsafe", replace(a[0]))
+	v.shows("cross-unsafe", replaceBranch(a[0]))
 	v.shows("invalid", b1)
 	v.shows("cross-unsafe", n.A.Move(tip.Child(hello)))
 	v.shows("cross-unsafe", n.B.Move(b1.Parent.Child(consume(tip.Message(0)))))

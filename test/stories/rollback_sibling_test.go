@@ -5,14 +5,10 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // A goes back from A2 to A1 by way of a sibling of A1. It owes no rebuild.
 func TestRollback_ARewindByWayOfASiblingSparesItsTarget(t *testing.T) {
-	if known.Bug(t, "rewind-by-a-sibling", `sound B1 is invalid`) {
-		return
-	}
 	n := newNetwork(t)
 	v := n.configure("validator-0")
 	a1, b1 := n.startWithPair(v)

@@ -198,7 +198,7 @@ func TestTransfer_OneNodeOfThreeCannotPutATransactionInTheRecord(t *testing.T) {
 	blocks := grow(n.A, 6)
 	v.start().shows("cross-unsafe", blocks...)
 	saved([]*node{v}, blocks...)
-	replace(blocks[0])
+	replaceBranch(blocks[0])
 	n.A.Forget(blocks...)
 	v.told("rollback A1: A0")
 	v.undid(1, "A6 A5 A4 A3 A2 A1")
