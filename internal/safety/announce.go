@@ -38,13 +38,14 @@ func (a *Announce) apply(t *step) error {
 		return ErrNoNews
 	}
 	c.LastAnnouncement, c.Announced = a.Number, announced{First: a.First, Last: a.Last}
-	if err := c.wait(r); err != nil {
-		return err
-	}
+	noRoom := c.wait(r)
 	if !a.Unsent || !t.mayFallAtOnce(c, r) {
-		return nil
+		return noRoom
 	}
 	r.InPart = c.seemsPosted(r)
+	if needsRoom := r.InPart || t.rules < Rules3; needsRoom && noRoom != nil {
+		return noRoom
+	}
 	return r.apply(t)
 }
 

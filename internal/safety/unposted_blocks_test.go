@@ -91,3 +91,16 @@ func TestAChainIsFollowedHoweverManyOfItsBlocksAreUnposted(t *testing.T) {
 	s.apply(s.next(0, maxUnpostedBlocks))
 	s.apply(s.next(0, 1))
 }
+
+// It falls whole and at once, so it needs no place among those that wait.
+func TestAnUnsentAnnouncementIsTakenThoughTheQueueIsFull(t *testing.T) {
+	s := newTwoChains(t)
+	s.apply(s.next(0, 1))
+	for k := range uint64(maxWaitingAnnouncements) {
+		s.apply(&Announce{First: s.block(0, 10+k), Last: s.block(0, 10+k), Number: 1 + k})
+	}
+	s.apply(&Announce{First: s.block(0, 1), Last: s.block(0, 1), Number: 100, Unsent: true})
+	if c := s.state.Chain(0); c.IsLive(s.block(0, 1)) || len(c.Announcements()) > maxWaitingAnnouncements {
+		t.Errorf("the block is live, or %d announcements wait", len(c.Announcements()))
+	}
+}

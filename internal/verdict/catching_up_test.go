@@ -26,10 +26,6 @@ func (s *stepScene) settlementCatchesUp() {
 }
 
 func TestASettlementNodeThatCatchesUpShowsNothingUnposted(t *testing.T) {
-	open := known.Table{
-		"restart":     {Bug: "trailing-node", Failure: `may have the batch, the gate gives`},
-		"fast-blocks": {Bug: "trailing-node", Failure: `may have the batch, the gate gives`},
-	}
 	for name, c := range map[string]struct {
 		pace     time.Duration
 		restarts bool
@@ -39,9 +35,6 @@ func TestASettlementNodeThatCatchesUpShowsNothingUnposted(t *testing.T) {
 		"fast-blocks": {pace: time.Second / 4},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if open.Bug(t) {
-				return
-			}
 			s := newStepScene(t, 0, c.pace)
 			s.post()
 			if s.look(); c.restarts {
@@ -74,4 +67,19 @@ func TestAForgeryIsRefutedInTimeThoughItsSourcesSequencerCatchesUp(t *testing.T)
 			}
 		}
 	}
+}
+
+// The node gets a block when the next is almost due, and gets no more.
+func TestASettlementNodeThatTrailsByUnderABlockShowsNothingUnposted(t *testing.T) {
+	s := newPacedScene(t)
+	s.givesNothing(settlementPace, "at first")
+	next := s.child(s.settlementHead, s.now)
+	s.givesNothing(settlementPace-2*MaxLag, "while the node trails")
+	s.settlementHead = next
+	s.record(next)
+	s.givesNothing(4*MaxLag, "once it has that block")
+	s.head = s.rival(3)
+	s.givesNothing(settlementPace, "while the block after it may have the batch")
+	s.post()
+	s.gives(tick)
 }

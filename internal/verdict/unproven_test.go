@@ -42,19 +42,6 @@ func TestAnAnnouncementIsReportedInTimeThoughTheRollupNodeTrailsSettlement(t *te
 	s.settlesAt(api.LocalUnsafe, 2, "after 10 s")
 }
 
-// The chain replaces its safe block 3, and goes back to it, while the validator is paused.
-func TestARivalThatNobodySawUnpostsItsBlock(t *testing.T) {
-	if known.Bug(t, "unseen-rival", `the cross-safe head is 3`) {
-		return
-	}
-	s := newDerivedScene(t)
-	s.derives(s.blocks[3], s.settlementHead)
-	s.passes(3 * MaxLag)
-	s.now = s.now.Add(cascadeTime)
-	s.derives(s.blocks[2], s.settlementHead)
-	s.settlesAt(api.CrossSafe, 2, "with no node calling block 3 safe")
-}
-
 func TestTagsThatAnExecutionLayerSyncHasSetPostNothing(t *testing.T) {
 	if known.Bug(t, "synced-tags", `the cross-safe head is 3`) {
 		return

@@ -13,7 +13,7 @@ func TestAnnouncement_OutlastsTheWaitForARestoresConfirmation(t *testing.T) {
 	sequencer, dropped := v.sequencerOf(n.A), n.A.Add(hello)
 	v.shows("cross-unsafe", dropped)
 	v.backUp()()
-	v.status()
+	v.hears(n.A)
 	n.A.Move(dropped.Parent)
 	ctx, stop := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer stop()

@@ -9,15 +9,10 @@ import (
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
 func TestDerived_ARivalOfAFinalizedBlockHaltsThoughItsChainIsForcedOut(t *testing.T) {
-	open := known.Table{"retired": {Bug: "forced-out-finality", Failure: `there is no halt`}}
 	eachCase(t, []string{"control", "abandoned", "retired"}, func(t *testing.T, how string) {
-		if open.Bug(t) {
-			return
-		}
 		n, v, _ := derived(t, 1)
 		a1 := n.A.Add(hello)
 		n.derive(a1)
@@ -121,9 +116,6 @@ func TestDerived_ARollupNodeThatIsAlwaysAheadOfSettlementsNodeCounts(t *testing.
 
 // B1's log reappears on A, and goes again unheard. B had left B1, and derivation now takes it back there.
 func TestDerived_NoBlockThatReturnsAsSafeStandsByALogThatHasGoneAgain(t *testing.T) {
-	if known.Bug(t, "revived-on-return", `WRONG: log 0 .* is valid`) {
-		return
-	}
 	n, v, _ := derived(t, 1)
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
@@ -136,4 +128,31 @@ func TestDerived_NoBlockThatReturnsAsSafeStandsByALogThatHasGoneAgain(t *testing
 	time.Sleep(verdict.MaxLag)
 	n.derive(n.B.Move(b1))
 	v.neverSays(6*time.Second, "valid", b1.Message(0), api.LocalUnsafe)
+}
+
+// While A is unheard, it replaces its safe block, and then builds that block again. Its nodes would show just the same
+// after a reset.
+func TestDerived_ABlockThatHasCeasedToBeSafeUnseenIsNotCrossSafe(t *testing.T) {
+	withAndWithout(t, "the rollup node stays down", func(t *testing.T, staysDown bool) {
+		n, v, op := withOpNode(t, chainA)
+		a1, b1 := n.pair()
+		n.S.Add(post(b1))
+		n.derive(a1)
+		v.shows("cross-safe", a1, b1)
+
+		refusesAll(v.endpoints[n.A])
+		refusesAll(op.Endpoint)
+		n.A.MakeSafe(a1.Parent)
+		time.Sleep(3 * verdict.MaxLag)
+		if v.endpoints[n.A].Heal(); !staysDown {
+			op.Heal()
+		}
+		v.hears(n.A)
+		v.neverSays(2*time.Second, "valid", b1.Message(0), api.CrossSafe)
+
+		op.Heal()
+		n.derive(a1)
+		v.shows("cross-safe", a1, b1)
+		v.told()
+	})
 }

@@ -100,12 +100,12 @@ func TestDerived_AResetOrARestartUndoesNothing(t *testing.T) {
 	rollups[0].Distort(func(s *chaintest.SyncStatus) { *s = chaintest.SyncStatus{} })
 	n.B.MakeSafe(nil)
 	v.has(n.A, api.ProblemNoSafeHead)
-	v.keeps("cross-safe", a1, b1)
+	v.keeps("not vouched for", a1, b1)
 
 	rollups[0].Distort(func(s *chaintest.SyncStatus) { s.LocalSafe, s.Safe = a1.Parent, a1.Parent })
 	n.B.MakeSafe(b1.Parent)
 	n.S.Finalize(s1)
-	v.keeps("cross-safe", a1, b1)
+	v.keeps("not vouched for", a1, b1)
 
 	rollups[0].Distort(nil)
 	n.B.MakeSafe(b1)

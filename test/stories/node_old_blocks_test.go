@@ -72,14 +72,14 @@ func TestNode_OneOfSettlementThatCatchesUpUnpostsNothing(t *testing.T) {
 // The old voter's node of settlement is cut off. After the new cluster's halt it gets one block from before the takeover.
 func TestTakeover_AnOldVoterSaysNothingValidAsItsNodeCatchesUp(t *testing.T) {
 	open := known.Table{"meaningless-timestamps": {Bug: "trailing-node", Failure: `WRONG`}}
-	withAndWithout(t, "meaningless-timestamps", func(t *testing.T, meaningless bool) {
+	eachCase(t, []string{"control", "its first true timestamp", "meaningless-timestamps"}, func(t *testing.T, how string) {
 		if !open.Bug(t) {
-			oldVotersNodeCatchesUp(t, meaningless)
+			oldVotersNodeCatchesUp(t, how)
 		}
 	})
 }
 
-func oldVotersNodeCatchesUp(t *testing.T, meaninglessTimestamps bool) {
+func oldVotersNodeCatchesUp(t *testing.T, how string) {
 	n := newNetwork(t)
 	old, fresh := n.configure("validator-0"), n.elsewhere()
 	settlesEvery(3 * time.Second)(old)
@@ -90,13 +90,17 @@ func oldVotersNodeCatchesUp(t *testing.T, meaninglessTimestamps bool) {
 	fresh.start()
 	old.outlives(final)
 	stop()
-	if meaninglessTimestamps {
+	if how != "control" {
 		old.endpoints[n.S].Lag(n.S.Head())
 	} else {
 		old.endpoints[n.S].Lag(addNow(n.S))
 		old.hears(n.S)
 	}
-	unseen := addNow(n.S)
+	add := addNow
+	if how == "meaningless-timestamps" {
+		add = (*chain).Add
+	}
+	unseen := add(n.S)
 	n.S.Finalize(addNow(n.S, takeover))
 	n.ticks(n.S)
 	fresh.halt("held by the new cluster")
