@@ -22,7 +22,6 @@ const (
 	bugWaitsInARow    listedBug = "C13-waits-in-a-row"
 	bugFurtherBatch   listedBug = "C13-further-batch"
 	bugOverdue        listedBug = "settlement-overdue"
-	bugUnseenRival    listedBug = "unseen-rival"
 )
 
 // meet notes that the run has met a listed bug.
