@@ -63,10 +63,13 @@ func (l *look) close(first api.Block) { l.Closed = min(cmp.Or(l.Closed, first.Nu
 // closed gives each chain's [Ruling.Closed].
 func Reopens(state *safety.State, head *safety.Head, closed func(chain int) uint64) bool {
 	own := int(head.Chain)
-	if !hasFallenBlock(head, state.Chain(own)) {
-		return false
-	}
-	after, err := state.Apply(head)
+	return hasFallenBlock(head, state.Chain(own)) && BringsBackConsumer(state, head, own, closed)
+}
+
+// BringsBackConsumer is [Reopens] for any record of the chain with the index own. A posted block's refutation may let
+// the next batch bring back such a block.
+func BringsBackConsumer(state *safety.State, record safety.Record, own int, closed func(chain int) uint64) bool {
+	after, err := state.Apply(record)
 	if err != nil {
 		return false
 	}

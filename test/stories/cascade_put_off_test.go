@@ -7,15 +7,11 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // C prepares siblings that consume from A, and has them rolled back. Each also names a log that proves absent later.
 // It then posts them all, just before A rolls back.
 func TestCascade_PostedSiblingsPutOffNoOtherChainsRollback(t *testing.T) {
-	if known.Bug(t, "posted-siblings", `is not invalid after 15 s`) {
-		return
-	}
 	n, v := alone(t)
 	a1, b1 := n.pair()
 	base, sequencer, at := n.C.Head(), v.sequencerOf(n.C), a1.Time+45

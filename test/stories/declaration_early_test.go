@@ -5,14 +5,10 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // B declares a link, with no nextNotice, well before its node shows the block. The node serves no receipts.
 func TestDeclarationThatCameEarlyFellsItsBlock(t *testing.T) {
-	if known.Bug(t, "early-declaration", `is not invalid after 15 s`) {
-		return
-	}
 	n, v := alone(t)
 	a1 := n.A.Add(hello)
 	v.shows("cross-unsafe", a1)
