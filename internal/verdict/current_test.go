@@ -78,12 +78,31 @@ func TestARelaySaysWhenSettlementsHeadCame(t *testing.T) {
 
 // Both of the validator's clocks stand still for a block time. Settlement posts A3 meanwhile, behind a frozen node.
 func TestAClockThatStoodStillShowsNothingUnposted(t *testing.T) {
+	s := newPacedScene(t)
+	s.head = s.child(s.blocks[2], s.now.Add(settlementPace))
+	s.givesNothing(3*MaxLag, "though the rival is newer than settlement's next block")
+	s.post()
+	s.gives(tick)
+}
+
+// The same, but the rival has its sibling's timestamp, so nothing shows the time that was lost.
+func TestAClockThatStoodStillUnseenShowsNothingUnposted(t *testing.T) {
 	if known.Bug(t, "stopped-clock", `the gate gives`) {
 		return
 	}
 	s := newPacedScene(t)
-	s.head = s.child(s.blocks[2], s.now.Add(settlementPace))
-	s.givesNothing(3*MaxLag, "though the rival is newer than settlement's next block")
+	s.head = s.child(s.blocks[2], epoch)
+	s.givesNothing(3*MaxLag, "though settlement's next block is overdue")
+}
+
+// The validator's clocks stand still for a minute, in which the chain builds block 4, and later block 5.
+func TestABlockThatIsFirstSeenAfterBothClocksStoodStillIsNotYoung(t *testing.T) {
+	s := newScene(t, 3)
+	s.poll(tick, s.blocks[3])
+	s.poll(tick, s.child(s.child(s.blocks[3], s.now), s.now.Add(time.Minute)))
+	if young := s.nodes.young(ForSupport(s.now)); young <= 4 {
+		t.Errorf("the blocks from %d up are young", young)
+	}
 }
 
 func TestASettlementNodeThatIsBackBehindShowsNothingUnposted(t *testing.T) {

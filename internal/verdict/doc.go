@@ -11,10 +11,10 @@
 //	new blocks              new_blocks.go
 //	a rollback              rival.go or low_head.go, then drops.go; or announced.go
 //	"it is unposted"        posting.go, by unposted.go, agent.go or derived.go
-//	"it is posted"          credit.go, for a derived chain
+//	"it is posted"          credit.go and synced.go, for a derived chain
 //	a batch differs         astray.go, resume.go
 //	a notice's moment       moment.go, retraction.go
-//	what is no proof        doubt.go, catching_up.go, sequencer.go, warning.go, hearing.go
+//	what is no proof        doubt.go, catching_up.go, stopped_clock.go, sequencer.go, warning.go, hearing.go
 //	a message and its log   compare.go, table.go, proof.go; hope.go and failure.go for a derived chain
 //	after a restore         restored.go, takeover.go
 //	for an operator         node_state.go

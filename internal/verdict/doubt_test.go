@@ -345,3 +345,13 @@ func TestADeepRollbackIsReportedInTimeThoughItsRivalHasNoChild(t *testing.T) {
 	s.shows(rival, cascadeTime)
 	s.want(rival, 2)
 }
+
+// The chain builds block 4 while the validator is paused, and then sets out for block 3.
+func TestARewindByWayOfASiblingSparesATargetWhoseChildNobodySaw(t *testing.T) {
+	if known.Bug(t, "rewind-by-a-sibling", `on its way to block 3, the gate gives`) {
+		return
+	}
+	s := newStepScene(t, 0, 0)
+	s.head, s.now = s.rival(3), s.now.Add(modelBlockTime)
+	s.givesNothing(3*MaxLag, "while the chain may be on its way to block 3")
+}

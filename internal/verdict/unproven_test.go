@@ -42,16 +42,6 @@ func TestAnAnnouncementIsReportedInTimeThoughTheRollupNodeTrailsSettlement(t *te
 	s.settlesAt(api.LocalUnsafe, 2, "after 10 s")
 }
 
-func TestTagsThatAnExecutionLayerSyncHasSetPostNothing(t *testing.T) {
-	if known.Bug(t, "synced-tags", `the cross-safe head is 3`) {
-		return
-	}
-	s := newDerivedScene(t)
-	s.derives(s.blocks[3], nil)
-	s.safe.Finalized = s.safe.Posted
-	s.settlesAt(api.CrossSafe, 0, "with no batch")
-}
-
 // The invalid block is newer than the restore, so no lost log can have finalized it.
 func TestAfterARestoreARebuildIsOrderedInTimeThoughTheRollupNodeTrailsSettlement(t *testing.T) {
 	if known.Bug(t, "rebuild-after-a-restore", `no rebuild is ordered, and that the node trails is true`) {

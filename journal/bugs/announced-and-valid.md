@@ -8,10 +8,10 @@
 
 **The cure.** After such an announcement the unposted blocks get retry, unless the sequencer's node holds them or the nodes have just risen.
 
-**What is left.** A model that was testing the gate saw a dropped log stay valid for 5 s. The replicas' last rise counts, though it came before the announcement. That is the known issue `announced-after-a-rise`.
+**It came back.** A model that was testing the gate saw a dropped log stay valid for 5 s. The replicas' last rise counted, though it came before the announcement. Each validator now dates the announcement, and counts only a rise from a second after it.
 
-**A failed try.** Each validator dated the announcement, and counted only a later rise: [the patch](../experiments/dated-announcements.patch). It cured that case, but the simulation's seed 8000003 then broke the cascade's promise. A log was valid 11.7 s after it fell, at a validator that had just woken from 2.4 s with a stalled clock. The patch only withholds answers, so it may just have shifted the run onto an older bug. That was not established.
+**A wrong guess.** That cure was first set aside, as the simulation's seed 8000003 then broke the cascade's promise, and the seed was next blamed on a stopped clock. It was neither. The simulation's stand-in for the wall clock lost a stall when a check was paused after its arrival.
 
-**Tests.** `TestAnnouncement_BlocksBetweenAPostedOneAndAnUnseenOneDoNotStayValid`.
+**Tests.** `TestAnnouncement_BlocksBetweenAPostedOneAndAnUnseenOneDoNotStayValid`, `TestARiseFromBeforeAnAnnouncementVouchesForNothing`.
 
 **Cost.** The notice still waits for the chain's next block.

@@ -6,10 +6,14 @@
 
 **The cause.** Answers went by the monotonic clock, which stops.
 
-**The cure.** They go by whichever clock has run further. A head of settlement from before a suspension shows nothing unposted. If both clocks stop, the bug stays: the gate's model shows that with seeds 125, 138 and 173.
+**The cure.** They go by whichever clock has run further. A head of settlement from before a suspension shows nothing unposted.
+
+If both clocks stop, a chain's timestamps are a third. The gate's model gave false rollbacks with seeds 125, 138 and 173. In the two that were traced, a validator lost 5 s, and settlement's node showed no further block. Now a head that comes over 2 s earlier than any before undates all that was read of settlement, for that chain alone.
+
+**What is left.** If no new timestamp is shown, the validator has exactly the replies of a history with no suspension. Only waiting for settlement's next block in every rollback would be right in both, and with 12 s blocks a quarter of all notices would be late.
 
 The first cure left out the 8 s for which a new block may wait for its source. The simulation's seed 8000003 showed that, once its judge no longer excused a stopped clock.
 
-**Tests.** `TestNoReadingFromBeforeASuspensionMakesALogValid` and `TestABlockThatIsFirstSeenAfterASuspensionIsNotYoung`.
+**Tests.** `TestNoReadingFromBeforeASuspensionMakesALogValid`, `TestAClockThatStoodStillShowsNothingUnposted`, `TestABlockThatIsFirstSeenAfterBothClocksStoodStillIsNotYoung` and `TestABlockThatIsFirstSeenAfterASuspensionIsNotYoung`.
 
 **Cost.** A wall clock that jumps forward costs a retry, and a notice the wait for settlement's next block.

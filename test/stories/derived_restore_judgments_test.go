@@ -85,7 +85,7 @@ func TestDerived_ARestoreShowsNoLowerFinalizedHeadWhileTheNodesDeriveAgain(t *te
 		})
 		restore := v.backUp()
 		a1 := n.A.Add(hello)
-		n.derive(a1)
+		n.S.Finalize(n.derive(a1))
 		n.A.Finalize(a1)
 		n.keepFinalizing()
 		v.shows("finalized", a1)

@@ -18,7 +18,7 @@ func TestDerived_WhatWasJudgedAfreshAndFinalizedSinceABackupStandsAfterARestore(
 		v.shows("cross-unsafe", replace(a1))
 		restore := v.backUp()
 		again := n.A.Move(a1.Parent.Child(hello))
-		n.derive(b1)
+		n.S.Finalize(n.derive(b1))
 		n.B.Finalize(b1)
 		v.comesBack("cross-unsafe", b1)
 		c1 := n.C.Add(consume(b1.Message(0)))

@@ -117,7 +117,8 @@ func TestDerived_ARestoreShowsNoLowerFinalizedHeadWhileTheNodeCatchesUp(t *testi
 		old = append(old, n.A.Move(n.A.Head().ChildAt(uint64(time.Now().Unix())-ago)))
 	}
 	final := n.A.Head()
-	n.derive(final)
+	addNow(n.S) // A batch is newer than its blocks.
+	n.S.Finalize(n.derive(final))
 	n.A.Finalize(final)
 	n.ticks(n.A)
 	n.keepFinalizing()

@@ -1,0 +1,52 @@
+package verdict
+
+import (
+	"testing"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/known"
+)
+
+// finalizes has the node give a block as its finalized tag.
+func (s *derivedScene) finalizes(b *treeBlock) {
+	s.safe.Finalized, s.safe.UnvettedTime = b.Block(), b.Time
+}
+
+// newSyncedScene has both tags leap to block 2, which is newer than settlement's finalized block. Finality then passes it.
+func newSyncedScene(t *testing.T) *derivedScene {
+	s := newDerivedScene(t)
+	s.derives(s.blocks[2], nil)
+	s.finalizes(s.blocks[2])
+	s.settlesAt(api.CrossSafe, 0, "with no batch")
+	s.finalTime = uint64(s.now.Unix())
+	return s
+}
+
+func TestTagsThatAnExecutionLayerSyncHasSetPostNothing(t *testing.T) {
+	s := newSyncedScene(t)
+	s.settlesAt(api.CrossSafe, 0, "once finality has passed its timestamp")
+	s.derives(s.blocks[3], nil)
+	s.finalizes(s.blocks[2])
+	s.settlesAt(api.CrossSafe, 0, "while only the safe tag has moved")
+	s.finalizes(s.blocks[3])
+	s.settlesAt(api.CrossSafe, 3, "once both have")
+}
+
+func TestTagsThatLeapToAnOldBlockPostIt(t *testing.T) {
+	s := newDerivedScene(t)
+	s.derives(s.blocks[2], nil)
+	s.finalizes(s.blocks[2])
+	s.passes(MaxLag / 2) // Settlement's node trails the one that the rollup reads.
+	s.finalTime = s.blocks[2].Time
+	s.settlesAt(api.CrossSafe, 2, "though its batch can be final")
+}
+
+func TestSyncedTagsPostNothingAfterARestart(t *testing.T) {
+	if known.Bug(t, "synced-tags", `after a restart, the cross-safe head is 2`) {
+		return
+	}
+	s := newSyncedScene(t)
+	s.restart()
+	s.nodes.Safe.Readings[0] = SafeReading{}
+	s.settlesAt(api.CrossSafe, 0, "after a restart")
+}

@@ -1,0 +1,15 @@
+# With only tags, an execution-layer sync had unposted blocks finalized
+
+**Who found it.** A model that was reviewing other projects' bugs.
+
+**How it showed.** Both tags leapt to the sequencer's head. The blocks became cross-safe, and then finalized.
+
+**The cause.** Belay knew a sync only by `optimism_syncStatus`, whose `finalized_l2` was newer than its `finalized_l1`. Tags name no block of settlement.
+
+**The cure.** When both tags leap to one block, the gate reads settlement's finality a second later. If the block is newer than that, the tag counts for nothing until it moves. The same now covers a sync status with no `finalized_l1`.
+
+**What is left.** A validator that first asks after finality has passed the block's timestamp has two histories that look alike. In one the node synced to the block, and the batcher has been idle since. In the other the block was posted, and the batcher has been idle since. Waiting would be right in the first. In the second, a restored cluster would never finalize what it had finalized. A note of the sync in the agreed log would cover a restart, though not an outage, and was not built.
+
+**Tests.** `TestTagsThatAnExecutionLayerSyncHasSetPostNothing`, `TestTagsThatLeapToAnOldBlockPostIt`. Three stories had a chain finalize before settlement did, and now finalize settlement first.
+
+**Cost.** A credit after such a leap takes a second more. If settlement's nodes then trail the rollup's in finality, it waits for the chain's next batch.
