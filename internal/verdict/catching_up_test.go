@@ -83,3 +83,22 @@ func TestASettlementNodeThatTrailsByUnderABlockShowsNothingUnposted(t *testing.T
 	s.post()
 	s.gives(tick)
 }
+
+func TestAFastClockCostsAWaitOnlyUntilItsOffsetIsKnown(t *testing.T) {
+	s := newStepScene(t, 0, settlementPace)
+	next := func() bool {
+		s.now = s.now.Add(settlementPace)
+		s.look()
+		s.settlementHead = s.child(s.settlementHead, s.now.Add(-time.Hour))
+		s.record(s.settlementHead)
+		s.look()
+		return s.settlement.IsRecorded(ForSupport(s.now))
+	}
+	if first, second := next(), next(); first || !second {
+		t.Fatalf("that settlement is read is %v after one block, and %v after two", first, second)
+	}
+	s.settlement.Readings[0] = &Reading{HeadBefore: s.settlement.Heads()[0], MovedBefore: s.settlement.Moves()[0]}
+	if s.look(); !s.settlement.IsRecorded(ForSupport(s.now)) {
+		t.Error("a restart begins the wait again")
+	}
+}

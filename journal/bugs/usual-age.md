@@ -12,4 +12,4 @@
 
 **Tests.** `TestASettlementNodeThatCatchesUpShowsNothingUnposted`, `TestASettlementNodeThatTrailsByUnderABlockShowsNothingUnposted`, `TestTakeover_AnOldVoterSaysNothingValidAsItsNodeCatchesUp`.
 
-**Cost.** A validator whose clock is fast says retry after a start, until settlement has made two blocks at its pace.
+**Cost.** A validator whose clock is fast says retry after a reboot, until settlement has made two blocks at its pace.

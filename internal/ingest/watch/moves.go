@@ -75,7 +75,8 @@ func retimed(memory Memory, older, newer func(time.Time) time.Time) Memory {
 		moved.Moves[node] = older(at)
 	}
 	for node, head := range memory.Heads {
-		moved.Heads[node] = verdict.Shown{Number: head.Number, Asked: older(head.Asked)}
+		head.Asked = older(head.Asked)
+		moved.Heads[node] = head
 	}
 	for _, wait := range memory.Waits {
 		wait.Since, wait.Noted = newer(wait.Since), older(wait.Noted)
