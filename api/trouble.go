@@ -54,6 +54,8 @@ const (
 	TroubleAwaitsTakeover TroubleKind = "awaits-takeover"
 	// TroubleCredential: an admin credential's secret cannot be read, or is another's too.
 	TroubleCredential TroubleKind = "bad-credential"
+	// TroubleCredentialsDiffer: one voter lists an admin credential that another lacks.
+	TroubleCredentialsDiffer TroubleKind = "credentials-differ"
 	// TroubleTakeoverSecret: the voter's takeover secret is not the one that the cluster heeds.
 	TroubleTakeoverSecret TroubleKind = "wrong-takeover-secret"
 	// TroubleNoMemory: the validator cannot write the files that should outlast its data folder.

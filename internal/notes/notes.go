@@ -6,6 +6,7 @@
 //	belay.yaml.memory.counts     how far the notices have gone
 //	belay.yaml.memory.acts       how far the operators' acts have gone
 //	belay.yaml.memory.chains     the chains that were added, with their anchors
+//	belay.yaml.memory.admins     the admin credentials that each voter lists or has dropped, as fingerprints
 //	belay.yaml.memory.archive/   the digests of the archive's objects
 //	data/index/archive/          the same again
 //	data/moves                   when each node last showed a new block
@@ -52,6 +53,9 @@ func (p Place) OldCounts() File { return File(p.Log + ".counts") }
 
 // Chains has the chains that were added.
 func (p Place) Chains() File { return p.Memory() + ".chains" }
+
+// Admins has the admin credentials that each voter lists or has dropped.
+func (p Place) Admins() File { return p.Memory() + ".admins" }
 
 // Moves has when each node last showed a new block.
 func (p Place) Moves() File { return p.data().File("moves") }

@@ -48,8 +48,11 @@ func (s *Server) SetCredentials(all ...Credential) {
 func (s *Server) listAdmins(context.Context) ([]api.Admin, error) { return s.Admins(), nil }
 
 // Admins describes the credentials in force.
-func (s *Server) Admins() (admins []api.Admin) {
-	for _, credential := range s.credentials.Load() {
+func (s *Server) Admins() []api.Admin { return Describe(s.credentials.Load()) }
+
+// Describe returns what may be shown of each credential.
+func Describe(all []Credential) (admins []api.Admin) {
+	for _, credential := range all {
 		admins = append(admins, credential.Describe())
 	}
 	return admins

@@ -14,13 +14,9 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/test/known"
 )
 
 func TestAccess_ACredentialThatMostVotersHaveDroppedHaltsAtNone(t *testing.T) {
-	if known.Bug(t, "missed-revocation", `it still halts`) {
-		return
-	}
 	voters := newNetwork(t).found(3)
 	for _, v := range voters {
 		withOnCall(v)
@@ -35,6 +31,59 @@ func TestAccess_ACredentialThatMostVotersHaveDroppedHaltsAtNone(t *testing.T) {
 	time.Sleep(15 * time.Second)
 	if _, err := voters[2].adminWith(onCallSecret).Halt(t.Context(), api.HaltRequest{Reason: "a story"}); err == nil {
 		t.Error("it still halts at the third voter")
+	}
+	for _, v := range voters {
+		v.warnsOf(api.TroubleCredentialsDiffer)
+	}
+}
+
+// letsIn reports whether a running validator takes a secret.
+func (v *node) letsIn(secret config.Secret) bool {
+	return v.adminWith(secret).Call(v.t.Context(), nil, "admin_admins") == nil
+}
+
+func TestAccess_AVoterThatWasDownForARevocationLearnsItAndKeepsIt(t *testing.T) {
+	voters := newNetwork(t).found(3)
+	for _, v := range voters {
+		withOnCall(v)
+	}
+	start(voters...)
+	others, missed := voters[:2], voters[2]
+	stopAll := func() {
+		for _, v := range voters {
+			v.stop()
+		}
+	}
+	stopAll()
+	for _, v := range others {
+		v.config.Admins = nil
+	}
+	start(voters...)
+	waitFor(t, "the revocation", func() bool { return !missed.letsIn(onCallSecret) })
+
+	stopAll()
+	missed.launch()
+	waitFor(t, "its admin listener", func() bool { return missed.admin.Call(t.Context(), nil, "admin_admins") == nil })
+	if missed.letsIn(onCallSecret) {
+		t.Error("a restart with no peers has brought the credential back")
+	}
+
+	withOnCall(others[0])
+	start(others...)
+	waitFor(t, "the credential that most voters list again", func() bool { return missed.letsIn(onCallSecret) })
+}
+
+func TestAccess_OneVoterCannotRevokeACredentialAtTheOthers(t *testing.T) {
+	voters := newNetwork(t).found(3)
+	for _, v := range voters {
+		withOnCall(v)
+	}
+	start(voters...)
+	voters[0].config.Admins = nil
+	voters[0].writeConfig()
+	voters[1].warnsOf(api.TroubleCredentialsDiffer)
+	if !voters[1].letsIn(onCallSecret) {
+		t.Error("the credential is refused")
 	}
 }
 

@@ -1,0 +1,17 @@
+# A revoked credential worked at a voter that was missed
+
+**Found by** a model that was following the documents.
+
+**How it showed.** A credential was removed at two voters of three. It still halted every chain at the third, and the status said that all was well.
+
+**Cause.** Each voter knew only its own files.
+
+**Cure.** Each voter remembers which credentials it has dropped, and its peers ask it twice a second. One that most voters have dropped is refused by all. Any difference is a warning at every voter.
+
+**Tests.** `TestAccess_ACredentialThatMostVotersHaveDroppedHaltsAtNone`, `TestAccess_AVoterThatWasDownForARevocationLearnsItAndKeepsIt` and `TestAccess_OneVoterCannotRevokeACredentialAtTheOthers`.
+
+**Cost.** One side file, and four small requests a second from each of three voters.
+
+**Weighed and dropped.** To refuse whatever most voters lack needs no memory. But a credential that only one voter lists works in 659892ff, and a new secret would be refused in mid-rotation. To let one voter's removal count would let one unreadable file lock out whoever is on call.
+
+**What is left.** A missed voter takes the credential until it first hears the others, as each voter does in the 2 s that a revocation may take. A removal that was made under 659892ff gives only the warning.
