@@ -3,14 +3,22 @@ package rpc
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/sleep"
 )
 
 // failsafeReason marks the halts that the OP Stack's failsafe begins, and its resumes.
 const failsafeReason = "admin_setFailsafeEnabled"
+
+// failsafeKey is the form of such a halt's key: the time in its caller's token, and a random text.
+const failsafeKey = "failsafe-%d-%s"
+
+// tokenTick is the unit in which a token tells the time.
+const tokenTick = time.Second
 
 // networkHalts returns the halts in force that cover every chain. Only they count
 // as the failsafe, on which a client drops all its cross-chain transactions.
@@ -32,9 +40,11 @@ func (s *Server) setFailsafe(ctx context.Context, enabled bool) (any, error) {
 		return nil, s.clearFailsafe(ctx, from)
 	}
 	// No halt that is in force will do, as its resume may be on its way.
-	number, err := s.halt(ctx, api.HaltRequest{Reason: failsafeReason, Key: rand.Text()})
+	number, err := s.halt(ctx, api.HaltRequest{Reason: failsafeReason, Key: fmt.Sprintf(failsafeKey, from.signedAt.Unix(), rand.Text())})
 	if err == nil {
 		from.failsafes.Store(number, time.Now())
+		// The halt is in force. Its reply waits, so that the caller's next token shows a later time than any earlier one.
+		sleep.For(ctx, tokenTick)
 	}
 	return nil, err
 }
@@ -69,8 +79,9 @@ func (s *Server) clearFailsafe(ctx context.Context, from *proof) error {
 // earliestClearing is the least time that a token must show to lift a halt unnamed. A tool may clear the failsafe
 // as soon as it has set it. For any other halt, its clock is taken to be as far ahead as the listener allows.
 func earliestClearing(halt api.Halt) time.Time {
-	if halt.Reason == failsafeReason {
-		return halt.At.Truncate(time.Second) // Tokens count whole seconds.
+	var signed int64
+	if _, err := fmt.Sscanf(halt.Key, failsafeKey, &signed, new(string)); err == nil {
+		return time.Unix(max(signed, halt.At.Unix()), 0).Add(tokenTick)
 	}
 	return halt.At.Add(maxTokenAge)
 }

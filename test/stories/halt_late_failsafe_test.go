@@ -67,11 +67,7 @@ func TestHalt_ALateFailsafeCallLiftsNoLaterHalt(t *testing.T) {
 
 // A token tells the time only in whole seconds.
 func TestHalt_ALateFailsafeCallLiftsNoLaterFailsafe(t *testing.T) {
-	open := known.Table{"within-a-second": {Bug: "late-failsafe-call", Failure: `the later failsafe was lifted`}}
 	withAndWithout(t, "within-a-second", func(t *testing.T, quick bool) {
-		if open.Bug(t) {
-			return
-		}
 		_, v := alone(t)
 		must(t, v.admin.Call(t.Context(), nil, "admin_setFailsafeEnabled", true))
 		sent := v.status().Halts[0].At.Truncate(time.Second)
@@ -80,15 +76,44 @@ func TestHalt_ALateFailsafeCallLiftsNoLaterFailsafe(t *testing.T) {
 		}
 		secret, err := client.ReadSecret(v.config.JWTSecretFile)
 		must(t, err)
-		socket := v.adminSocketAt(secret, sent)
-		call := `{"jsonrpc":"2.0","id":1,"method":"admin_setFailsafeEnabled","params":[false]}`
-		must(t, socket.Write(t.Context(), websocket.MessageText, []byte(call)))
-		_, reply, err := socket.Read(t.Context())
-		must(t, err)
+		reply := setFailsafe(t, v.adminSocketAt(secret, sent), false)
 		if len(v.status().Halts) == 0 || !bytes.Contains(reply, []byte("belay resume ")) {
 			t.Errorf("the later failsafe was lifted: %s", reply)
 		}
 	})
+}
+
+// The late call's clock is ahead, so its token shows a time after the halt's.
+func TestHalt_ALateFailsafeCallWithAFastClockLiftsNoLaterFailsafe(t *testing.T) {
+	open := known.Table{"two-clocks": {Bug: "late-failsafe-call", Failure: `the later failsafe was lifted`}}
+	withAndWithout(t, "two-clocks", func(t *testing.T, two bool) {
+		if open.Bug(t) {
+			return
+		}
+		_, v := alone(t)
+		secret, err := client.ReadSecret(v.config.JWTSecretFile)
+		must(t, err)
+		v.status() // It waits for a quorum.
+		ahead := time.Now().Add(40 * time.Second)
+		late, setter := v.adminSocketAt(secret, ahead), v.adminSocketAt(secret, ahead)
+		if two {
+			setter = v.adminSocketAt(secret, time.Now())
+		}
+		if reply := setFailsafe(t, setter, true); len(v.status().Halts) == 0 {
+			t.Fatalf("the failsafe was not set: %s", reply)
+		}
+		if reply := setFailsafe(t, late, false); len(v.status().Halts) == 0 {
+			t.Errorf("the later failsafe was lifted: %s", reply)
+		}
+	})
+}
+
+func setFailsafe(t *testing.T, socket *websocket.Conn, enabled bool) (reply []byte) {
+	call := fmt.Appendf(nil, `{"jsonrpc":"2.0","id":1,"method":"admin_setFailsafeEnabled","params":[%v]}`, enabled)
+	must(t, socket.Write(t.Context(), websocket.MessageText, call))
+	_, reply, err := socket.Read(t.Context())
+	must(t, err)
+	return reply
 }
 
 func TestHalt_AWebSocketClearsOnlyTheFailsafeThatItHasSet(t *testing.T) {
@@ -99,12 +124,9 @@ func TestHalt_AWebSocketClearsOnlyTheFailsafeThatItHasSet(t *testing.T) {
 	set := func(enabled bool, haltsAfter int) {
 		t.Helper()
 		v.status() // It waits for a quorum.
-		call := fmt.Appendf(nil, `{"jsonrpc":"2.0","id":1,"method":"admin_setFailsafeEnabled","params":[%v]}`, enabled)
-		must(t, socket.Write(t.Context(), websocket.MessageText, call))
-		_, reply, err := socket.Read(t.Context())
-		must(t, err)
+		reply := setFailsafe(t, socket, enabled)
 		if halts := len(v.status().Halts); halts != haltsAfter {
-			t.Fatalf("%s got %s, and left %d halts", call, reply, halts)
+			t.Fatalf("%v got %s, and left %d halts", enabled, reply, halts)
 		}
 	}
 	set(true, 1)
