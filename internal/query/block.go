@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -14,7 +13,6 @@ import (
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/lookup"
 	"github.com/meridian-network/belay/internal/quorum"
-	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
@@ -43,7 +41,7 @@ func (e *Explainer) Block(ctx context.Context, chain message.ChainID, number *ui
 	}
 	if hash != nil {
 		var found bool
-		if asked, found, err = e.placeOf(ctx, snapshot.Chain(i), chains[i].RPC, *hash); !found {
+		if asked, found, err = e.placeOf(ctx, snapshot.Chain(i), snapshot.Network().Chains[i].Anchor, chains[i].RPC, *hash); !found {
 			if err == nil && snapshot.Chain(i).Behind() {
 				err = quorum.ErrCatchingUp // The nodes were held only to the backup's finalized head.
 			}
@@ -62,55 +60,6 @@ func (e *Explainer) Block(ctx context.Context, chain message.ChainID, number *ui
 		addHeader(ctx, &report, chains[i].RPC)
 	}
 	return report, err
-}
-
-// placeOf finds which number has a hash. The core forgets final blocks, so the chain may have to say. A batch can put any
-// hash at any number, even a final block's. So its word counts only if no header and no final block says otherwise.
-func (e *Explainer) placeOf(ctx context.Context, c safety.Chain, nodes *ethrpc.Chain, hash common.Hash) (b api.Block, found bool, err error) {
-	if b, found = c.FindRead(hash); found {
-		return b, true, nil
-	}
-	b, found = c.Find(hash)
-	header, err := lookup.Header(ctx, nodes, hash)
-	switch {
-	case err == nil:
-		return header.Block(), true, nil
-	case found:
-		return e.finalInPlaceOf(ctx, c, b)
-	}
-	return api.Block{Hash: hash}, false, confirmUnknown(ctx, nodes, hash, c.At(c.Height(api.Finalized)).Block, err)
-}
-
-// confirmUnknown follows a lookup of a hash that has failed with err. It says retry unless there is no such block.
-func confirmUnknown(ctx context.Context, nodes *ethrpc.Chain, hash common.Hash, finalized api.Block, err error) error {
-	if nodes.AgreeOnAbsence(err) {
-		// A node that is behind lacks final blocks too, so only the word of those with the finalized head counts.
-		var lacked bool
-		if err = lookUpFor(ctx, func(ctx context.Context) (err error) {
-			lacked, err = nodes.LacksOn(ctx, hash, finalized)
-			return err
-		}); lacked {
-			return nil
-		}
-	}
-	if errors.Is(err, ethrpc.ErrRationed) {
-		return &api.Error{Code: api.CodeRetry, Message: "too many unknown hashes are being asked about; try again, or ask by number"}
-	}
-	return &api.Error{Code: api.CodeRetry, Message: "too few nodes have said whether they have that block; try again, or ask by number"}
-}
-
-// finalInPlaceOf returns the final block with the hash of one that is only a batch's word, or else that one.
-func (e *Explainer) finalInPlaceOf(ctx context.Context, c safety.Chain, posted api.Block) (_ api.Block, found bool, err error) {
-	turn := admit.TurnOf(ctx)
-	for number, hash := range e.sources.Load().Index.Finals(c.ID(), c.Height(api.Finalized)) {
-		if hash == posted.Hash && hash != (common.Hash{}) {
-			return api.Block{Number: number, Hash: hash}, true, nil
-		}
-		if turn.Yield(); ctx.Err() != nil {
-			return posted, false, ctx.Err()
-		}
-	}
-	return posted, true, nil
 }
 
 // settlementBlock reports on the block of settlement that is picked from the agreed state.

@@ -39,7 +39,7 @@ func TestABlockIsReportedAmongAnyNumberOfSiblings(t *testing.T) {
 	q, siblings := withSiblings(t)
 	last := siblings[len(siblings)-1]
 	for _, b := range []api.Block{siblings[0], siblings[safety.MaxSiblings], last} {
-		placed, _, _ := new(Explainer).placeOf(t.Context(), q.State.Chain(0), nil, b.Hash)
+		placed, _, _ := new(Explainer).placeOf(t.Context(), q.State.Chain(0), api.Block{}, nil, b.Hash)
 		if report, err := q.explain(0, placed); err != nil || report.Block != b || report.Standing != api.RolledBack {
 			t.Errorf("by the hash of %v, it says that %v is %s: %v", b, report.Block, report.Standing, err)
 		}

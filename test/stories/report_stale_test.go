@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/test/known"
+	"github.com/meridian-network/belay/test/chaintest"
 )
 
 // unheardReorganization has settlement drop A1's batch while its node refuses requests. B1 consumes from A1.
@@ -43,9 +45,6 @@ func TestReport_ADroppedBlockOfSettlementIsNotLive(t *testing.T) {
 
 // A batch repeats the hash of a finalized block, which the node and the index have lost.
 func TestReport_AFinalizedBlockKeepsItsHeight(t *testing.T) {
-	if known.Bug(t, "false-height", `has the number 21`) {
-		return
-	}
 	n, v := alone(t)
 	final := n.finalize(20, hello)
 	old, head := final[4], final[19]
@@ -61,6 +60,23 @@ func TestReport_AFinalizedBlockKeepsItsHeight(t *testing.T) {
 			t.Fatalf("%v was finalized, and now has the number %d", old, report.Block.Number)
 		}
 	}
+}
+
+// The index cannot get the final blocks, so only the node can say that the hash is none of theirs.
+func TestReport_AWithheldBlockIsFoundByHashThoughTheIndexLacksOldBlocks(t *testing.T) {
+	n, v := alone(t)
+	final := n.finalize(20, hello)
+	v.shows("finalized", final[19])
+	v.stop()
+	must(t, os.RemoveAll(filepath.Join(v.config.DataDir, "index")))
+	v.endpoints[n.A].Tamper(chaintest.Calls("eth_getBlockReceipts"), func(string) string { return "" })
+	v.start()
+	withheld := &block{Chain: n.A, Parent: final[19], Block: api.Block{Number: 21, Hash: common.Hash{1}}}
+	n.S.Add(post(withheld))
+	waitFor(t, "its report", func() bool {
+		report, _ := v.client.BlockByHash(t.Context(), n.A.ID, withheld.Hash)
+		return report.Block == withheld.Block && report.Standing == api.Live
+	})
 }
 
 func TestReport_AHaltHidesNoMessagesFate(t *testing.T) {
