@@ -39,6 +39,13 @@ A block's receipts may never be served. It consumed one message in one world, an
 
 Tests: `TestNoticeCountsTheMessagesOfEveryBlockThatWasRead` and `TestNoticeSaysHowManyBlocksItsCountLeavesOut`.
 
+## History before an anchor
+
+**`--new-anchor`.** A chain was added with an anchor above an unsound block, so that block was trusted, and its consumers were finalized. In the twin world the anchor was below it, and they were invalid.
+The backup is older than the chain, and every voter's note of the anchor is lost. Settlement and the nodes are the same in both, if the consumers' chain ignored its notice. So Belay refuses, until an operator gives the old anchor or accepts a new one.
+
+**`--trust-through`.** It tells `init` not to read the batches up to some block. A sound and an unsound batch differ only in what is then not read. Without the flag, every batch is read.
+
 ## Old voters that no takeover reaches
 
 A later review found that these proofs claim too much. The first holds only for exact clones of whole machines, as a copied folder has another inode.

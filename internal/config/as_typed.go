@@ -3,8 +3,10 @@ package config
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/big"
 	"regexp"
+	"strings"
 
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
@@ -40,10 +42,27 @@ func asText(node ast.Node) ast.Node {
 // mayGroupThousands matches a number such as 1.000.
 var mayGroupThousands = regexp.MustCompile(`\.\d{3}$`)
 
-// wholeNumber decodes one that is decimal, unless it has a prefix such as 0x.
+// parseNumber reads one that is decimal, unless it has a prefix such as 0x.
+func parseNumber(text []byte) (_ *big.Rat, ok bool) {
+	return new(big.Rat).SetString(strings.ReplaceAll(string(bare(text)), "_", ""))
+}
+
+func decodeFraction(to *float64, text []byte) error {
+	if strings.EqualFold(string(bare(text)), ".inf") {
+		*to = math.Inf(1)
+		return nil
+	}
+	number, ok := parseNumber(text)
+	if !ok {
+		return errors.New("want a number")
+	}
+	*to, _ = number.Float64()
+	return nil
+}
+
 func wholeNumber[T int | int64 | uint | uint16 | uint32 | uint64]() yaml.DecodeOption {
 	return yaml.CustomUnmarshaler(func(to *T, text []byte) error {
-		number, ok := new(big.Rat).SetString(string(bare(text)))
+		number, ok := parseNumber(text)
 		if !ok || !number.IsInt() || mayGroupThousands.Match(bare(text)) {
 			return errors.New("want a whole number")
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"regexp"
 	"strings"
 	"time"
 
@@ -81,6 +82,7 @@ func PlainText(text []byte) []byte {
 var decoding = []yaml.DecodeOption{
 	yaml.Strict(), verbatim[common.Hash](), verbatim[common.Address](), verbatim[message.ChainID](), verbatim[Secret](),
 	wholeNumber[int](), wholeNumber[int64](), wholeNumber[uint](), wholeNumber[uint16](), wholeNumber[uint32](), wholeNumber[uint64](),
+	yaml.CustomUnmarshaler(decodeFraction),
 	yaml.CustomUnmarshaler(func(to *time.Duration, text []byte) (err error) {
 		*to, err = ParseDuration(string(bare(text)))
 		return err
@@ -100,11 +102,13 @@ func verbatim[T any, P interface {
 	})
 }
 
-// bare returns a value without its quotes and its comment.
+// bare returns a value without its quotes or block header, and its comment.
 func bare(text []byte) []byte {
 	text, _, _ = bytes.Cut(text, []byte("#"))
-	return bytes.Trim(text, "\"' \t\r\n")
+	return bytes.Trim(blockHeader.ReplaceAll(text, nil), "\"' \t\r\n")
 }
+
+var blockHeader = regexp.MustCompile(`^\s*[>|]\S*`)
 
 // ParseDuration reads a time with its unit, as Go writes it, or with days and weeks as Prometheus does.
 func ParseDuration(text string) (time.Duration, error) {

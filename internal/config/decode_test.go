@@ -1,6 +1,7 @@
 package config
 
 import (
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -86,14 +87,22 @@ func TestAValidatorListensAtOneAddressAndAdvertisesAnother(t *testing.T) {
 
 func TestNamesAndNumbersAreReadAsTheyWereTyped(t *testing.T) {
 	for _, name := range []string{"1.10", "007", "010", "0x1F", "1e3"} {
-		for _, number := range []string{"0200", "200", "0xc8", "2e2", "2_00", "200.0", "'200' # blocks"} {
-			c, err := Parse([]byte(shortest+"      name: "+name+"\nauto_halt:\n  cascade_blocks: "+number+"\n"), "/srv")
+		for _, number := range []string{"0200", "200", "0xc8", "2e2", "2_00", "2__00", "200.0", "'200' # blocks", ">-\n    200"} {
+			c, err := Parse([]byte(shortest+"      name: "+name+"\nauto_halt:\n  cascade_blocks: "+number+"\nlimits:\n  public_cores: "+number+"\n"), "/srv")
 			if err != nil {
 				t.Fatal(name, number, err)
 			}
-			if got := c.Network.Chains[0].Name; got != name || c.AutoHalt.CascadeBlocks != 200 {
-				t.Errorf("%s and %s became %s and %d", name, number, got, c.AutoHalt.CascadeBlocks)
+			if got := c.Network.Chains[0].Name; got != name || c.AutoHalt.CascadeBlocks != 200 || c.Limits.PublicCores != 200 {
+				t.Errorf("%s and %s became %s, %d and %v", name, number, got, c.AutoHalt.CascadeBlocks, c.Limits.PublicCores)
 			}
+		}
+	}
+}
+
+func TestAFractionMayBeLeftEmptyOrBeUnbounded(t *testing.T) {
+	for text, want := range map[string]float64{"": 0, "null": 0, ".5": 0.5, "1.250": 1.25, ".inf": math.Inf(1)} {
+		if c, err := Parse([]byte(shortest+"limits:\n  public_cores: "+text+"\n"), "/srv"); err != nil || c.Limits.PublicCores != want {
+			t.Errorf("%q is not read as %v: %v", text, want, err)
 		}
 	}
 }

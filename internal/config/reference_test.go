@@ -31,7 +31,7 @@ An unknown key is an error. A relative path is relative to the file, and a leadi
 Any text may hold ~${NAME}~, for a variable of the environment, or ~${file:PATH}~, for a file's contents. Inside brackets or braces, put that text in quotes.
 [Deployment](deployment.md#secrets) has examples.
 
-A running validator picks up changes to a chain's nodes and its agent, to ~admins~ and their secrets, and renewed certificates. For anything else, restart it.
+A running validator picks up changes to [most of a chain's keys](#networkchains), to ~voters~, to ~admins~ and their secrets, and renewed certificates. For anything else, restart it.
 `
 
 func TestReferenceIsUpToDate(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 
 func TestCallsTakeAChainsNameInPlaceOfItsID(t *testing.T) {
 	var names []api.ChainName
-	for k, name := range []string{"", "alpha", "beta", "twin", "twin"} {
+	for k, name := range []string{"", "alpha", "beta", "twin", "twin", "0xFour"} {
 		names = append(names, api.ChainName{ChainID: message.ChainIDFromUint64(900 + uint64(k)), Name: name})
 	}
 	backend := new(rpctest.Backend)
@@ -30,6 +30,9 @@ func TestCallsTakeAChainsNameInPlaceOfItsID(t *testing.T) {
 		if got != want || !strings.Contains(got, `"result"`) {
 			t.Errorf("%s gives %s by name, and %s by ID", method, got, want)
 		}
+	}
+	if got, want := ask("belay_gate", `%q`, "0xFour"), ask("belay_gate", `%q`, "905"); got != want {
+		t.Errorf("a name that begins like a number gives %s, and its ID %s", got, want)
 	}
 	for name, why := range map[string]string{"gamma": "901 (alpha)", "": "nor the name", "twin": "give an ID"} {
 		reply := ask("admin_halt", `{"chainID":%q}`, name)

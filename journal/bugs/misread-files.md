@@ -9,3 +9,6 @@
 **Cure.** Numbers stay text until their key is known. A second document, a fraction, and a name that is the ID of another chain are refused. Flags read times and numbers as files do.
 
 **Tests.** `TestNamesAndNumbersAreReadAsTheyWereTyped`, `TestAFileThatWouldBeMisreadIsRefused`.
+
+**What the cure broke.** `public_cores: 0x2`, `4__096` and a number in a folded block had loaded, and were now refused. They load again.
+A list on the command line may also have spaces after its commas (`TestAListMayHaveSpacesAfterItsCommas`).

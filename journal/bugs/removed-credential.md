@@ -6,6 +6,6 @@
 
 **Cause.** Only admin methods looked at the credential again. Only the comments of nodes moved with their items. Rereading dropped two of its errors. An edit took no lock.
 
-**Cure.** A session ends with its credential. Comments move with credentials, voters and nodes alike. Both errors give `config-ignored`. An edit locks the folder. A new secret gets the owner of the configuration, which has no test, as that needs two users.
+**Cure.** A session ends with its credential. Comments move with credentials, voters and nodes alike. Both errors give `config-ignored`. An edit locks the folder. A new secret gets the owner of the configuration (`TestASecretThatRootAddsBelongsToTheValidatorsUser`, which needs root).
 
 **Tests.** `TestAccess_ARemovedCredentialsSocketGetsNoChecks`, `TestACommentStaysWithItsCredential`, `TestAccess_AConfigurationThatIsNotAppliedShowsInTheStatus`, `TestEditsAtOnceAreAllKept`. `TestAccess_ACredentialThatIsRemovedLosesItsOpenWebSocketToo` now takes a closed socket for a refusal.
