@@ -32,9 +32,13 @@ func (v numbersAsText) Visit(node ast.Node) ast.Visitor {
 }
 
 func asText(node ast.Node) ast.Node {
-	switch node.(type) {
+	switch node := node.(type) {
 	case *ast.IntegerNode, *ast.FloatNode:
 		return ast.String(node.GetToken())
+	case *ast.LiteralNode:
+		if _, isNumber := parseNumber([]byte(node.Value.Value)); isNumber {
+			return node.Value
+		}
 	}
 	return node
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"regexp"
 	"strings"
 	"time"
 
@@ -102,13 +101,11 @@ func verbatim[T any, P interface {
 	})
 }
 
-// bare returns a value without its quotes or block header, and its comment.
+// bare returns a value without its quotes and its comment.
 func bare(text []byte) []byte {
 	text, _, _ = bytes.Cut(text, []byte("#"))
-	return bytes.Trim(blockHeader.ReplaceAll(text, nil), "\"' \t\r\n")
+	return bytes.Trim(text, "\"' \t\r\n")
 }
-
-var blockHeader = regexp.MustCompile(`^\s*[>|]\S*`)
 
 // ParseDuration reads a time with its unit, as Go writes it, or with days and weeks as Prometheus does.
 func ParseDuration(text string) (time.Duration, error) {
