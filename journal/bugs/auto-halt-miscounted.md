@@ -9,5 +9,3 @@
 **Cure.** A notice counts if it replaces the block that it blames, or if no earlier notice blames that block.
 
 **Tests.** `TestHalt_EachTurnBetweenTwoBranchesCountsAsARollback`, `TestHalt_ALateConsumerOfARollbackHaltsNoSecondTime`.
-
-**A lead, by reading.** The time of the chains is their median, which stops if most of them are retired. Old rollbacks would then go on counting.

@@ -18,6 +18,8 @@ type story struct {
 	*Tripwire
 	state  *safety.State
 	hashes uint64
+	// wall dates the notices, unless it is zero.
+	wall time.Time
 }
 
 func begin(t *testing.T, limits config.AutoHalt) *story {
@@ -33,6 +35,9 @@ func begin(t *testing.T, limits config.AutoHalt) *story {
 
 func (s *story) apply(record safety.Record) {
 	s.Helper()
+	if _, falls := record.(*safety.Fall); falls && !s.wall.IsZero() {
+		record = &safety.Dated{UnixMilli: uint64(s.wall.UnixMilli()), Record: record}
+	}
 	after, err := s.state.Apply(record)
 	if err != nil {
 		s.Fatal(err)
