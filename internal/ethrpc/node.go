@@ -47,6 +47,7 @@ func (c *Chain) newNode(d dialer) *Node {
 	n.lookups = newPool(n.life, d, ration, memory)
 	d.tryWebSocket = true
 	n.heads = newPool(n.life, d, ration, memory)
+	n.heads.unraced = []*pool{n.receipts, n.lookups}
 	return n
 }
 

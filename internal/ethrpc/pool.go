@@ -30,6 +30,8 @@ type pool struct {
 	life  context.Context
 	idle  chan *conn
 	dials chan struct{}
+	// unraced are the same node's pools for large calls, which would wait out a silent connection.
+	unraced []*pool
 
 	rations rations
 	memory  *budget.Account
@@ -218,7 +220,13 @@ func ask[T any](ctx context.Context, p *pool, call func(*conn) (T, error)) (T, e
 // askAnew repeats a late call. It must not take the first's connection as that comes free. It would be cut short at once, and close it.
 func askAnew[T any](ctx context.Context, p *pool, call func(*conn) (T, error)) (T, error) {
 	p.closeIdle()
-	return askOn(ctx, p, nil, call)
+	result, err := askOn(ctx, p, nil, call)
+	if err == nil { // Only the old connection was silent, and the node's others may be too.
+		for _, other := range p.unraced {
+			other.closeIdle()
+		}
+	}
+	return result, err
 }
 
 func askOn[T any](ctx context.Context, p *pool, idle <-chan *conn, call func(*conn) (T, error)) (result T, err error) {
