@@ -14,12 +14,12 @@ import (
 // activationSpanSeconds is how long after the time that block may come. No OP Stack chain is slower than Ethereum.
 const activationSpanSeconds = 60
 
-// isBeforeMessages reports whether a timestamp alone shows that a block of a chain neither sends nor executes any.
-func isBeforeMessages(activation, time uint64) bool { return activation > 0 && time <= activation }
+// isTooSoonToExecute goes by a block's timestamp alone, as a check names no parent.
+func isTooSoonToExecute(activation, time uint64) bool { return activation > 0 && time <= activation }
 
 // mayBeActivationBlock reports whether the parent must be looked at, of a block with a timestamp.
 func mayBeActivationBlock(activation, time uint64) bool {
-	return activation > 0 && time > activation && time-activation < activationSpanSeconds
+	return activation > 0 && time >= activation && time-activation < activationSpanSeconds
 }
 
 // found returns the finding for a claim whose log a live block has.

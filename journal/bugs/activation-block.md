@@ -10,4 +10,6 @@
 
 **Tests.** `TestOPStack_ALogOfTheActivationBlockIsNoMessage`, `TestOPStack_NoMessageExecutesBeforeItsChainsActivation`.
 
+**What the cure broke.** With blocks under a second apart, every block that had the activation's timestamp was refused, and a sound consumer fell. A model that was recording clients' answers found it. The parent now decides for those too (`TestOPStack_ABlockThatSharesTheActivationBlocksTimestampSendsMessages`).
+
 **Cost.** Logs of that minute get retry if no node or peer has their block's parent.

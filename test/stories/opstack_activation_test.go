@@ -31,6 +31,17 @@ func TestOPStack_ALogOfTheActivationBlockIsNoMessage(t *testing.T) {
 	})
 }
 
+func TestOPStack_ABlockThatSharesTheActivationBlocksTimestampSendsMessages(t *testing.T) {
+	const activation = genesisTime + 1
+	n, v := alone(t, func(v *node) { v.follows(v.A).Activation = activation })
+	first := n.A.Move(n.A.Head().ChildAt(activation, hello))
+	second := n.A.Move(first.ChildAt(activation, hello))
+	v.shows("cross-unsafe", second)
+	v.says(first.Message(0), "invalid not-activated")
+	v.says(second.Message(0), "valid cross-unsafe")
+	v.shows("cross-unsafe", n.B.Add(consume(second.Message(0))))
+}
+
 func TestOPStack_NoMessageExecutesBeforeItsChainsActivation(t *testing.T) {
 	const activation = genesisTime + 10
 	n, v := alone(t, func(v *node) { v.follows(v.B).Activation = activation })
