@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
@@ -68,7 +69,7 @@ func (r *Restoration) amend(ctx context.Context, command, what string) raftlog.A
 	return func(saved raftlog.Contents) (raftlog.Contents, error) {
 		state, err := stateOf(saved)
 		if err == nil {
-			state = state.WithLatestRules()
+			state = state.WithLatestRules(uint64(time.Now().Unix()))
 			record := restoredRecord(state, quorum.Act(r.By, what+"; later halts and notices may be lost"))
 			record.Sole = r.sole && !state.TakenOver()
 			record.Provisional = r.Copy != "" || r.Config.Archive == nil

@@ -57,12 +57,18 @@ func (r Rules) check() error {
 	return nil
 }
 
-// WithLatestRules returns the state from which a restore goes on.
-func (s *State) WithLatestRules() *State {
+// WithLatestRules returns the state from which a restore goes on, at a Unix time.
+func (s *State) WithLatestRules(now uint64) *State {
 	next := s.clone()
-	next.rules = max(s.rules, LatestRules)
+	if next.rules = max(s.rules, LatestRules); s.Rules() < Rules3 {
+		next.rules2Until = now
+	}
 	return next
 }
+
+// MayHaveHadRules2 reports whether a log that a restore has lost may have judged a block, with some timestamp, by the
+// rules before [Rules3]. What those finalized must be finalized again.
+func (s *State) MayHaveHadRules2(time uint64) bool { return time <= s.rules2Until && s.rules2Until > 0 }
 
 // CheckFormat fails if a later release has written a log's checkpoint, or any of its records. It applies none of them.
 func CheckFormat(checkpoint []byte, records [][]byte) error {

@@ -36,14 +36,14 @@ func TestRulesRiseByARecordAndOutlastACheckpoint(t *testing.T) {
 		{"as de916af3 left it", old, safety.Rules1},
 		{"activated", mustApply(t, old, &safety.Activate{Rules: safety.Rules2}), safety.Rules2},
 		{"after all voters start", mustApply(t, old, safety.NewRestarted(0, nil)), safety.CommonRules},
-		{"restored", old.WithLatestRules(), safety.LatestRules},
+		{"restored", old.WithLatestRules(0), safety.LatestRules},
 	} {
 		restored, err := safety.Restore(c.state.Checkpoint())
 		if err != nil || c.state.Rules() != c.want || restored.Rules() != c.want {
 			t.Errorf("%s: rules %d, want %d in it and in its checkpoint: %v", c.name, c.state.Rules(), c.want, err)
 		}
 	}
-	if old.Fingerprint() == old.WithLatestRules().Fingerprint() {
+	if old.Fingerprint() == old.WithLatestRules(0).Fingerprint() {
 		t.Error("replicas that go by different rules would not notice")
 	}
 }

@@ -40,6 +40,24 @@ func (l Logs) found(c safety.Chain, b safety.Block, claim message.Claim) Finding
 	return Finding{Outcome: Found, Block: b}
 }
 
+// Executor returns the executing chain that [Admit] is to be given for a block with some timestamp.
+// 659892ff heeded no such chain's activation.
+func Executor(state *safety.State, chain int, time uint64) int {
+	if state.MayHaveHadRules2(time) {
+		return safety.AnyDestination
+	}
+	return chain
+}
+
+// CompareFor is [Logs.Compare], for a message in a block with some timestamp. 659892ff accepted an activation block's logs.
+func (l Logs) CompareFor(state *safety.State, time uint64, source safety.Chain, claim message.Claim) Finding {
+	finding := l.Compare(source, claim)
+	if finding.Reason == api.ReasonNotActivated && state.MayHaveHadRules2(time) {
+		return Finding{Outcome: Found, Block: finding.Block}
+	}
+	return finding
+}
+
 // timeAt returns the timestamp of a chain's block that is final, or on its branch.
 func (l Logs) timeAt(c safety.Chain, at message.Position) (time uint64, known bool) {
 	if n := at.BlockNumber; n >= c.Height(api.Finalized) && c.At(n).Time > 0 {

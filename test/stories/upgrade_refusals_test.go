@@ -95,6 +95,10 @@ func TestUpgradeStopsAtALaterFormatAndChangesNothing(t *testing.T) {
 
 // editedBackup returns the path of a copy of a backup, with one piece of its JSON replaced.
 func editedBackup(t *testing.T, path, old, with string) string {
+	return rewrittenBackup(t, path, func(text string) string { return strings.Replace(text, old, with, 1) })
+}
+
+func rewrittenBackup(t *testing.T, path string, rewrite func(text string) string) string {
 	file, err := os.ReadFile(path)
 	must(t, err)
 	unzipped, err := gzip.NewReader(bytes.NewReader(file))
@@ -103,7 +107,7 @@ func editedBackup(t *testing.T, path, old, with string) string {
 	must(t, err)
 	var edited bytes.Buffer
 	zipped := gzip.NewWriter(&edited)
-	_, err = io.WriteString(zipped, strings.Replace(string(text), old, with, 1))
+	_, err = io.WriteString(zipped, rewrite(string(text)))
 	path = filepath.Join(t.TempDir(), "backup")
 	must(t, errors.Join(err, zipped.Close()))
 	must(t, os.WriteFile(path, edited.Bytes(), 0o600))
