@@ -86,10 +86,7 @@ func ownURL(cfg *config.Config, listen string) string {
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		host = "127.0.0.1"
 	}
-	if cfg.Listen.TLS != nil {
-		return "https://" + net.JoinHostPort(host, port)
-	}
-	return "http://" + net.JoinHostPort(host, port)
+	return cfg.Listen.URL(net.JoinHostPort(host, port))
 }
 
 // trust returns what to trust for https: the system's authorities, --ca, and the configuration's own certificate.

@@ -56,3 +56,11 @@ func (p *problems) advertised(c *Config) {
 		p.reachable("advertise.rpc", c.Advertise.RPC)
 	}
 }
+
+// URL returns that of the public or the admin listener, given a host and port that reach it.
+func (l Listen) URL(address string) string {
+	if l.TLS != nil {
+		return "https://" + address
+	}
+	return "http://" + address
+}

@@ -36,7 +36,7 @@ func (a *Agent) ActForSequencer(clusterDir, engineURL string) error {
 	}
 	cfg.Belay = new(config.AgentBelay)
 	for _, member := range members {
-		cfg.Belay.URLs = append(cfg.Belay.URLs, "http://"+member.PublicAddress())
+		cfg.Belay.URLs = append(cfg.Belay.URLs, member.Listen.URL(member.PublicAddress()))
 	}
 	slices.Sort(cfg.Belay.URLs)
 	cfg.Belay.URLs = slices.Compact(cfg.Belay.URLs)
