@@ -39,3 +39,23 @@ func TestARetiredChainsNewBlockIsHaltedThoughItReplacesAnOldOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAChainThatTheLastReleaseRetiredHasItsNewBlocksHalted(t *testing.T) {
+	s0, a0 := api.Block{Hash: common.Hash{1}}, api.Block{Hash: common.Hash{2}}
+	opened, err := new(safety.State).Apply(&safety.Restarted{Leap: 1 << 20, Rules: safety.Rules2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	batch := safety.Batch{First: 1, Parent: a0.Hash, Hashes: []common.Hash{{3}}}
+	c := mustApply(t, opened,
+		&safety.Network{
+			Settlement: safety.ChainSpec{ID: idOf(9), Anchor: s0}, Chains: []safety.ChainSpec{{ID: idOf(0), Anchor: a0}},
+		},
+		&safety.Abandon{Force: true, Retire: true},
+		&safety.Activate{Rules: safety.Rules3},
+		&safety.Settlement{Base: s0, Blocks: []safety.SettlementBlock{{Hash: common.Hash{4}, Batches: []safety.Batch{batch}}}},
+	).Chain(0)
+	if c.Posted() != 1 || c.RetiredBefore(0) || !c.RetiredBefore(1) {
+		t.Error("the batch does not count, or it is not just the new block that is halted")
+	}
+}

@@ -158,3 +158,18 @@ func TestABriefRivalUnpostsABlockOnlyIfThatHasCeasedToBeSafe(t *testing.T) {
 		}
 	}
 }
+
+func TestASafeHeadFromBeforeAThawVouchesForNothing(t *testing.T) {
+	s := newDerivedScene(t)
+	s.derives(s.blocks[3], s.settlementHead)
+	s.settlesAt(api.CrossSafe, 3, "at first")
+	s.nodes.BlockTime = modelBlockTime
+	s.passes(minFrozenAfter)
+	s.head = s.child(s.head, s.now)
+	if s.poll(tick, s.head); s.nodes.SafeThrough(s.agreed()) != 0 {
+		t.Error("it does, though the chain may have left block 3 meanwhile")
+	}
+	if s.passes(tick); s.nodes.SafeThrough(s.agreed()) != 3 {
+		t.Error("a newer one does not")
+	}
+}

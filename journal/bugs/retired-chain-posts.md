@@ -12,6 +12,6 @@
 
 **It came back.** A model that was testing the gate had settlement drop the chain's last batch. The chain posted a rival under the noted height, and its log became finalized. A rollback now lowers that height.
 
-**Tests.** `TestARetiredChainsNewBlockIsHaltedThoughItReplacesAnOldOne`, `TestAbandon_ARetiredChainsNewLogsAreNeverValid`, `TestAbandon_ARetiredChainsBatchStillCountsIfSettlementMovesIt`.
+**Tests.** `TestAChainThatTheLastReleaseRetiredHasItsNewBlocksHalted`, `TestARetiredChainsNewBlockIsHaltedThoughItReplacesAnOldOne`, `TestAbandon_ARetiredChainsNewLogsAreNeverValid`, `TestAbandon_ARetiredChainsBatchStillCountsIfSettlementMovesIt`.
 
-**Cost.** It does not cover a chain that 659892ff retired. A block that falls after the retirement stays halted, even if a later batch brings the same block back.
+**Cost.** For a chain that 659892ff retired, the height is noted only when the new rules become active. A block that falls after the retirement stays halted, even if a later batch brings the same block back.

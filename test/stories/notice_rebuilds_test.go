@@ -270,3 +270,21 @@ func TestNotice_ARebuildThatCameWhileTheNodeWasBehindComesAgain(t *testing.T) {
 		t.Errorf("B has built %v on an invalid block, and owes a rebuild, but FollowRebuilds says nothing", b2)
 	}
 }
+
+// B's node is too slow for its head to count, so B1 is known only from its batch.
+func TestNotice_TheGateOrdersTheRebuildOfABlockThatNoNodeHasShown(t *testing.T) {
+	n, v := alone(t)
+	v.hears(n.B)
+	v.endpoints[n.B].Hold(chaintest.Heads)
+	v.meetsFault(n.B, 1)
+	a1, b1 := n.pair()
+	n.S.Add(post(b1))
+	v.says(b1.Message(0), "valid cross-unsafe")
+	replace(a1)
+	v.told("rollback A1: A0 B0")
+	v.owes(n.B, "B0")
+
+	v.endpoints[n.B].Heal()
+	v.shows("cross-unsafe", replace(b1))
+	v.owes(n.B, "nothing")
+}

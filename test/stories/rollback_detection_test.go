@@ -71,7 +71,7 @@ func TestRollbackDoesNotWaitForReceipts(t *testing.T) {
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
 	v.endpoints[n.A].Hold(chaintest.Receipts)
-	a2 := n.A.Add(hello)
+	a3 := n.A.Move(a1.Child().Child(hello))
 	v.meetsFault(n.A, 1)
 
 	replaceBranch(a1)
@@ -79,8 +79,8 @@ func TestRollbackDoesNotWaitForReceipts(t *testing.T) {
 
 	// The receipts come after all, and bring nothing back.
 	v.endpoints[n.A].Heal()
-	v.says(a2.Message(0), "invalid rolled-back")
-	v.keeps("rolled-back", a2)
+	v.says(a3.Message(0), "invalid rolled-back")
+	v.keeps("rolled-back", a3)
 }
 
 func TestRollbackToARivalWithAnEarlierTimestampIsReported(t *testing.T) {
