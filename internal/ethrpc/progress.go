@@ -2,8 +2,10 @@ package ethrpc
 
 import (
 	"context"
+	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -120,6 +122,9 @@ func (f *flow) served() {
 type Progress struct {
 	// Failures says how often the same read has failed before. Its nodes are then given longer.
 	Failures int
+	// Overruns counts those in which it ran out of time. Each doubles the time for the whole read.
+	Overruns int
+	overran  atomic.Bool
 
 	mu sync.Mutex
 	// due has, for each node being asked, when it will have kept us waiting for too long.
@@ -131,6 +136,29 @@ type progressKey struct{}
 // WithProgress has the reads made with a context, one at a time, report to p.
 func WithProgress(ctx context.Context, p *Progress) context.Context {
 	return context.WithValue(ctx, progressKey{}, p)
+}
+
+// maxOverruns bounds the time that a node can hold a read up for, by trickling its reply.
+const maxOverruns = 4
+
+// WithTimeFor bounds a read whose first try may take some time. If that runs out, end notes it in the [Progress].
+func WithTimeFor(ctx context.Context, first time.Duration) (bounded context.Context, end func()) {
+	p := progressOf(ctx)
+	bounded, cancel := context.WithTimeout(ctx, first<<min(p.Overruns, maxOverruns))
+	return bounded, func() {
+		if errors.Is(bounded.Err(), context.DeadlineExceeded) {
+			p.overran.Store(true)
+		}
+		cancel()
+	}
+}
+
+// NextOverruns returns the Overruns of the next try.
+func (p *Progress) NextOverruns() int {
+	if p.overran.Load() {
+		return p.Overruns + 1
+	}
+	return p.Overruns
 }
 
 func progressOf(ctx context.Context) *Progress {

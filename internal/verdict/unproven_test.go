@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
@@ -44,24 +45,34 @@ func TestAnAnnouncementIsReportedInTimeThoughTheRollupNodeTrailsSettlement(t *te
 
 // The invalid block is newer than the restore, so no lost log can have finalized it.
 func TestAfterARestoreARebuildIsOrderedInTimeThoughTheRollupNodeTrailsSettlement(t *testing.T) {
-	if known.Bug(t, "rebuild-after-a-restore", `no rebuild is ordered, and that the node trails is true`) {
-		return
-	}
-	for _, trails := range []bool{false, true} { // The bug's case is last, so that it hides no other.
-		s := newDerivedScene(t)
-		s.apply(&safety.Restored{NoticeBase: 1})
-		s.apply(s.state.Confirmation())
-		s.post()
-		head, _, revision := s.state.SettlementHeads()
-		if s.apply(&safety.Settlement{Revision: revision, Base: head, Whole: true}); !trails {
-			s.derives(s.blocks[0], s.settlementHead)
-		}
-		s.passes(cascadeTime)
-		s.head = s.child(s.head, s.now)
-		s.settlesAt(api.LocalUnsafe, 4, "after the restore")
-		s.apply(&safety.Refutation{Block: s.head.Block(), Reason: api.ReasonMalformed})
-		if s.passes(cascadeTime); s.state.Order(0) == nil {
-			t.Fatalf("no rebuild is ordered, and that the node trails is %v", trails)
-		}
+	open := known.Table{"first-block": {Bug: "rebuild-after-a-restore", Failure: `no rebuild is ordered`}}
+	for name, c := range map[string]struct {
+		trails    bool
+		blockTime time.Duration
+		blocks    uint64
+	}{"control": {false, 0, 1}, "first-block": {true, 0, 1}, "later-block": {true, modelBlockTime, 2}} {
+		t.Run(name, func(t *testing.T) {
+			if open.Bug(t) {
+				return
+			}
+			s := newDerivedScene(t)
+			s.nodes.BlockTime = c.blockTime
+			s.apply(&safety.Restored{NoticeBase: 1})
+			s.apply(s.state.Confirmation())
+			s.post()
+			head, _, revision := s.state.SettlementHeads()
+			if s.apply(&safety.Settlement{Revision: revision, Base: head, Whole: true}); !c.trails {
+				s.derives(s.blocks[0], s.settlementHead)
+			}
+			s.passes(cascadeTime)
+			for k := range c.blocks {
+				s.head = s.child(s.head, s.now)
+				s.settlesAt(api.LocalUnsafe, 4+k, "after the restore")
+			}
+			s.apply(&safety.Refutation{Block: s.head.Block(), Reason: api.ReasonMalformed})
+			if s.passes(cascadeTime); s.state.Order(0) == nil {
+				t.Fatal("no rebuild is ordered")
+			}
+		})
 	}
 }

@@ -6,8 +6,8 @@
 
 **The cause.** The order waits until the nodes have shown how much the lost log held safe.
 
-**The cure.** The gate says retry meanwhile.
+**The cure.** The gate says retry meanwhile. Once the chain's nodes have been seen to move, and are not catching up, their head is also recorded. No lost log can have finalized a later block, so its rebuild is ordered at once.
 
-**Tests.** `TestDerived_ARestoredGateDeniesNoRebuildThatItWithholds`.
+**Tests.** `TestDerived_ARestoredGateDeniesNoRebuildThatItWithholds`, `TestAfterARestoreARebuildIsOrderedInTimeThoughTheRollupNodeTrailsSettlement`.
 
-**Cost.** The order is as late as before.
+**Cost.** For that head and earlier blocks, and with no `block_time`, the order is as late as before. The nodes may be behind, and the block one that the lost log finalized.

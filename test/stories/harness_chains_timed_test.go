@@ -9,9 +9,7 @@ package stories
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -239,20 +237,4 @@ func forgets(e *chaintest.Endpoint, b *block, first func()) {
 		id := reply[strings.Index(reply, `"id"`):]
 		return `{` + id[:strings.Index(id, ",")] + `,"result":null}`
 	})
-}
-
-// proxy returns the URL of a node that sends the replies of another in its own way.
-func proxy(t testing.TB, behind string, serve func(w http.ResponseWriter, request, reply []byte)) string {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		request, _ := io.ReadAll(r.Body)
-		response, err := http.Post(behind, "application/json", bytes.NewReader(request))
-		if err != nil {
-			return
-		}
-		defer response.Body.Close()
-		reply, _ := io.ReadAll(response.Body)
-		serve(w, request, reply)
-	}))
-	t.Cleanup(server.Close)
-	return server.URL
 }
