@@ -8,8 +8,13 @@ import "time"
 func Now() time.Time {
 	current.step()
 	elapsed += 100 * time.Nanosecond
-	return Epoch.Add(elapsed - current.stalled + current.Ahead)
+	return clock()
 }
+
+func clock() time.Time { return Epoch.Add(elapsed - current.stalled + current.Ahead) }
+
+// Ago is [Since], but leaves the clock where it is.
+func Ago(t time.Time) time.Duration { return clock().Sub(t) }
 
 func Since(t time.Time) time.Duration { return Now().Sub(t) }
 

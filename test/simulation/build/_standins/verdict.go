@@ -6,11 +6,12 @@ import (
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
-// A simulated time has only the monotonic clock's reading.
+// A simulated time has only the monotonic clock's reading. now may be well in the past, as when a check has been paused.
 func wallSince(then, now time.Time) time.Duration {
-	return sched.Host[interface {
+	host := sched.Host[interface {
 		WithStalls(time.Duration) time.Duration
-	}]().WithStalls(min(now.Sub(then), time.Hour))
+	}]()
+	return host.WithStalls(min(sched.Ago(then), time.Hour)) - host.WithStalls(min(sched.Ago(now), time.Hour))
 }
 
 var (
