@@ -25,6 +25,9 @@ func (t *trial) lateBy(f *fall, at moment) string {
 	if t.awaitsReading(f, at) {
 		return bugOverdue
 	}
+	if t.awaitsRival(f, at) {
+		return bugRewindsAndDies
+	}
 	if c.rivalBlock == nil || c.cause != api.CauseSettlementConflict || !t.settler.slow() {
 		return ""
 	}
@@ -36,6 +39,21 @@ func (t *trial) lateBy(f *fall, at moment) string {
 		return ""
 	}
 	return bugSlowSettlement
+}
+
+// bugRewindsAndDies is a rewind's notice that waits for a rival, as the node that showed it may have restarted since.
+const bugRewindsAndDies = "rewinds-and-dies"
+
+// awaitsRival reports whether the sequencer's node went unheard before its low head had lasted, and no rival or
+// announcement came until just before that moment.
+func (t *trial) awaitsRival(f *fall, at moment) bool {
+	c := f.root()
+	if !c.isRewind() || c.shownLow == never {
+		return false
+	}
+	low := window{c.shownLow, c.shownLow + lowFor + breakLasts}
+	unheard := t.maybe.lasting(low, func(e *epoch) bool { return !e.reachesDeciders(c.chain) })
+	return unheard >= breakLasts && t.ticked(f, at)-t.ticked(f, min(at, c.proved())) <= 2*healthyLag
 }
 
 // bugOverdue is a rewind's notice that waits until settlement is read.

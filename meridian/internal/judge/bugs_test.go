@@ -30,6 +30,12 @@ var bugCases = []struct {
 		s.at(15).post()
 		s.at(16).cascade(api.CauseRollback, a, b)
 	}},
+	{"a rewind whose node then dies is told soon after its rival", bugRewindsAndDies, func(s *story, near bool) {
+		s.lateRival("chain-0", either(near, 21.9, 22.1))
+	}},
+	{"the node must be that chain's", bugRewindsAndDies, func(s *story, near bool) {
+		s.lateRival(either(near, "chain-0", "chain-2"), 21)
+	}},
 	{"settlement must be slow", bugSlowSettlement, func(s *story, near bool) {
 		s.lateConflict(either[moment](near, 12, 7), 13)
 	}},
@@ -53,6 +59,17 @@ func (s *story) lateRewind(cutOff string, noticeAt float64) {
 	s.cutOff(12, cutOff)
 	s.rollBack(a)
 	s.at(13).post()
+	s.at(noticeAt).cascade(api.CauseRollback, a, b)
+}
+
+// lateRival has a chain rewind, a node be cut off from 2 s to 5 s, and a rival come at 20 s.
+func (s *story) lateRival(cutOff string, noticeAt float64) {
+	a := s.grow(chainA)
+	b := s.grow(chainB, a.log(0))
+	s.show(api.CrossUnsafe, b)
+	s.rollBack(a)
+	s.at(2).cutOff(3, cutOff)
+	s.at(20).grow(chainA)
 	s.at(noticeAt).cascade(api.CauseRollback, a, b)
 }
 
