@@ -103,12 +103,12 @@ defect 'Settlement that is unread for 3 s has no batch' verdict/unposted.go 'ret
 	'return (s.Read(settlement, now) || now.Sub(s.Since) > 3*time.Second) && peersAsked' 'under a batch|node dies|nodes freeze'
 defect 'A notice waits for three blocks after a reorganization' verdict/unposted.go 'head.tip.Number <= turned' 'head.tip.Number <= turned+2' 'reorganizes|^rollback$'
 first=1000000000000 derived='derived chain|rollup nodes|under a batch|and a return'
-defect 'Cross-safe rests on a reading that is 1 s old' check/derived.go 'true, e.window(0))' 'true, e.window(verdict.BlockAllowance))' "$derived"
-defect 'A stalled rollup node earns a credit' verdict/credit.go 'r.hasRead(l.settlement.Agreed, through) ||' 'through != unreadHeight ||' "$derived"
+defect 'Cross-safe rests on a reading that is 1 s old' check/derived.go 'true, e.window(0))' 'true, e.window(verdict.BlockAllowance))' 'leaves the source'
+defect 'A stalled rollup node earns a credit' verdict/credit.go 'r.hasRead(l.settlement.Agreed, through) ||' 'through != unreadHeight ||' 'nodes stall'
 defect 'A safe block falls with no rival' verdict/derived.go 'if s.About.Number <= p.agreed.Posted {' 'if true {' "$derived"
-defect 'A block stands afresh by its sources as they were agreed' verdict/derived.go '!hope.borneOut(' 'false && !hope.borneOut(' "$derived"
-defect 'A block that is due afresh is proof' verdict/hearing.go 'if !c.Has(lost) ||' 'if true ||' "$derived"
-defect 'A rival un-posts nothing for 5 s' verdict/derived.go 'return unsent || noLongerSafe ||' 'return l.now.Sub(d.Since) > 5*time.Second && (unsent || noLongerSafe) || l.now.Sub(d.Since) > 5*time.Second &&' "$derived"
+defect 'A block stands afresh by its sources as they were agreed' verdict/derived.go '!hope.borneOut(' 'false && !hope.borneOut(' 'has reappeared'
+defect 'A block that is due afresh is proof' verdict/hearing.go 'if !c.Has(lost) ||' 'if true ||' 'has reappeared'
+defect 'A rival un-posts nothing for 5 s' verdict/derived.go 'return unsent || noLongerSafe ||' 'return l.now.Sub(d.Since) > 5*time.Second && (unsent || noLongerSafe) || l.now.Sub(d.Since) > 5*time.Second &&' 'leaves the source'
 
 # What the simulation does not find. journal/simulation.md says why.
 tested 'A restarted voter counts before it has recovered' cluster/barrier.go 'serving.RosterAt, index)' '0*serving.RosterAt, index)' internal/cluster TestNothingOlderIsShownAfterwards

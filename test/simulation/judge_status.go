@@ -30,6 +30,7 @@ func (m *machine) readStatus() (api.Status, error) {
 		}
 	}
 	m.noteCaughtUp(status)
+	m.judgeLastingHalt(status, known.sent)
 	before = append(before, make([]said, len(m.blocks)-len(before))...)
 	for _, reported := range status.Chains {
 		c := m.chainWith(reported.ChainID)
@@ -43,6 +44,7 @@ func (m *machine) readStatus() (api.Status, error) {
 		}
 		if uint64(status.Notice) == m.judge.latest() {
 			m.judgeOwed(reported.Rebuild)
+			m.noteDerivationAwaited(c, reported.Problems)
 			m.noteAbandoned(c, reported, known)
 		}
 	}
@@ -84,6 +86,7 @@ func (w *world) judgeOwed(owed *api.Rebuild) {
 		return
 	}
 	first := w.named(owed.FirstReplaced)
+	first.owedAt = now()
 	switch c := first.chain; {
 	case !first.told && first.undoneUntil == 0 && first.doubtedUntil < w.earliestMoment(w.all()...):
 		w.violate("containment", "a chain is told to drop a canonical and sound block", "%v, by the status", first)

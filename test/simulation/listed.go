@@ -7,7 +7,7 @@ import (
 
 // The judge allows only what the promises do. What it then finds may still be a known issue. A run is put down to
 // one only if it shows that bug's cause, and breaks the promise by no more than that cause explains. Such a run goes on, and is
-// counted under the bug's name. It is not clean. listed_late.go and derived.go have the test of each cause.
+// counted under the bug's name. It is not clean. The files listed_*.go, and derived.go, have the test of each cause.
 
 // listedBug is an entry of docs/known-issues.md. test/lint holds these against it: when a bug is cured, its test here goes too.
 type listedBug string
@@ -23,6 +23,9 @@ const (
 	bugFurtherBatch   listedBug = "C13-further-batch"
 	bugOverdue        listedBug = "settlement-overdue"
 	bugUnseenRival    listedBug = "unseen-rival"
+	bugTrailingRollup listedBug = "trailing-rollup-node"
+	bugSlowDerived    listedBug = "slow-derived-chain"
+	bugAnnouncedSafe  listedBug = "announced-safe-block"
 )
 
 // meet notes that the run has met a listed bug.

@@ -29,7 +29,7 @@ type lateness struct {
 // explained returns the listed bug for which the notice may be as late as it is now, or none.
 func (l lateness) explained() listedBug {
 	return cmp.Or(l.awaitsSettlement(), l.afterRestart(), l.afterLostWitness(), l.afterFurtherFall(),
-		l.awaitsChain(), l.behindUnreadBatch(), l.awaitsReading())
+		l.awaitsChain(), l.behindUnreadBatch(), l.awaitsReading(), l.awaitsDerivation())
 }
 
 // grows reports whether the clock ran in the last tick. If not, a lateness that was explained stays so.
@@ -191,7 +191,10 @@ func (l lateness) behindUnreadBatch() listedBug {
 	for _, b := range l.fallen {
 		last = max(last, b.chain.deadRivalAt) // The rival may have been voided since.
 		if rival := b.postedRival(); rival != nil {
-			last = max(last, b.chain.misledUntil, rival.headerServedSince())
+			last = max(last, b.chain.misledUntil)
+			if served := rival.headerServedSince(); served > rival.settledAt+tick {
+				last = max(last, served)
+			}
 		}
 	}
 	return l.begunAgain(bugDeadRival, last, cascadeWithin+l.longer)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -63,15 +64,15 @@ func (w *world) lookForRecovery(lacking map[*machine]*lack) (recovered bool) {
 	return recovered
 }
 
-// judgeLack ends the run if a validator has had time to recover. A reorganization ends for Belay only with settlement's
-// next block, which is a listed bug.
+// judgeLack ends the run if a validator has had time to recover, unless a listed bug explains the delay.
 func (m *machine) judgeLack(l *lack) {
-	takes, turned := recoveryWithin+m.creditPutsOff(l), m.settlement.reorganizedAt
-	switch {
-	case now() <= m.storm.endsAt+takes:
-	case turned > 0 && now() <= m.settlementGrewAfter(turned)+takes:
-		m.meet(bugOverdue, "recovery", "%s: %s %s", l.rule, m.name, l.detail)
-	default:
+	takes := recoveryWithin + m.creditPutsOff(l)
+	if now() <= m.storm.endsAt+takes {
+		return
+	}
+	if bug := m.putsOffRecovery(takes); bug != "" {
+		m.meet(bug, "recovery", "%s: %s %s", l.rule, m.name, l.detail)
+	} else {
 		m.violate("recovery", l.rule, "%s %s", m.name, l.detail)
 	}
 }
@@ -88,6 +89,7 @@ func (m *machine) compareWithTruth() *lack {
 	case len(status.Chains) < len(m.chains) || m.changing != nil:
 		return &lack{"a chain cannot be added, or the voters changed", ""}
 	}
+	status.Halts = slices.DeleteFunc(slices.Clone(status.Halts), isLasting)
 	for _, halt := range status.Halts {
 		if halt.Reason != "a drill" && !strings.HasPrefix(halt.Reason, "restored") && !strings.HasPrefix(halt.Reason, "recovered") {
 			m.violate("recovery", "Belay halts by itself", "%s", halt.Reason)

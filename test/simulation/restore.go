@@ -190,9 +190,13 @@ func (w *world) restoreTakes() time.Duration {
 	return paused + w.settlement.blockTime + slowest.blockTime + 6*time.Second
 }
 
-// forgetSinceBackup lets go of what a restore may lose. What was finalized stays.
+// forgetSinceBackup lets go of what a restore may lose, as it "knows only its copy of the agreed log". What was
+// finalized stays, and so does each halt and verdict from before the backup.
 func (w *world) forgetSinceBackup() {
-	w.judge.halts, w.judge.resumed = nil, nil
+	w.judge.halts, w.judge.resumed = nil, nil // Each of those has been resumed.
+	if w.judge.lastingSince >= w.restoration.from.takenAt {
+		w.judge.lastingSince = 0
+	}
 	w.judge.endRoutes(func(set *routeLevel) bool { return set.ackedAt >= w.restoration.from.takenAt })
 	w.advice = nil
 	for _, b := range w.blocks {
@@ -260,6 +264,8 @@ func (w *world) awaitRestored() {
 func (m *machine) judgeRestored(status api.Status) {
 	cursor := m.judge.latest()
 	m.judge.base, m.judge.notices = uint64(status.Notice), nil
+	m.judgeLastingHalt(status, now())
+	status.Halts = slices.DeleteFunc(slices.Clone(status.Halts), isLasting)
 	if len(status.Halts) == 0 || !status.AwaitsConfirmation {
 		m.violate("durability", "a restored cluster is not halted, or does not wait", "%+v", status)
 	}

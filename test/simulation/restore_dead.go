@@ -70,10 +70,15 @@ func (w *world) needingTheDead() (stalled []*chain) {
 	if w.restoration.count == 0 {
 		return nil
 	}
+	kept := w.kept
+	// "A dead derived chain shows no heads, and its consumers wait", even those that were cross-safe.
+	if slices.ContainsFunc(w.chains, func(c *chain) bool { return c.dead() && c.derived }) {
+		kept = func(b *block) bool { return w.restoration.from.final[b.chain.index].holds(b) }
+	}
 	for more := slices.ContainsFunc(w.chains, (*chain).dead); more; {
 		more = false
 		lost := func(source *block) bool { return source.chain.dead() || slices.Contains(stalled, source.chain) }
-		needs := func(b *block) bool { return !w.kept(b) && (b.chain.dead() || slices.ContainsFunc(b.sources(), lost)) }
+		needs := func(b *block) bool { return !kept(b) && (b.chain.dead() || slices.ContainsFunc(b.sources(), lost)) }
 		for _, c := range w.chains {
 			blocks := c.settled.above(c.anchor)
 			if !c.dead() {

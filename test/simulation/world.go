@@ -57,6 +57,7 @@ func simulate(seed uint64, trace io.Writer) *result {
 	w.beginStorm()
 	w.drawOrdinaryFaults()
 	w.drawRoutes()
+	w.drawLastingHalt()
 	w.drawIndexFaults()
 	w.every(60*ms, w.askSomething)
 	w.readClocks()

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"time"
+
+	"github.com/meridian-network/belay/api"
+)
+
+// maxWaitsInARow bounds the blocks of a slow chain for which a recovery may wait, or notices without end would pass for that.
+const maxWaitsInARow = 4
+
+// putsOffRecovery returns the listed bug for which a recovery that may take so long has yet to end, or none.
+func (w *world) putsOffRecovery(takes time.Duration) listedBug {
+	// A reorganization ends for Belay only with settlement's next block.
+	if turned := w.settlement.reorganizedAt; turned > 0 && now() <= w.settlementGrewAfter(turned)+takes {
+		return bugOverdue
+	}
+	for _, c := range w.chains {
+		switch {
+		case now() <= c.awaitedUntil+takes:
+			return c.awaited
+		case c.derived && w.awaitsNextBlock(c):
+			return bugSlowDerived
+		}
+	}
+	return ""
+}
+
+// awaitsNextBlock reports whether a slow chain has yet to build since Belay's last judgment, which may have laid bare a
+// block whose own judgment needs a sign of life.
+func (w *world) awaitsNextBlock(c *chain) bool {
+	judged := w.judge.judgedAt
+	if c.blockTime <= quickBlockTime || judged <= w.storm.endsAt || now() > w.storm.endsAt+maxWaitsInARow*c.blockTime+afterSign {
+		return false
+	}
+	return now() <= lateness{world: w}.signOfLife(c, judged)+afterSign
+}
+
+// noteDerivationAwaited follows a notice that waits until a derived chain's nodes have borne out a block of settlement.
+// That wait begins again with a reorganization, or with a fault of the cluster.
+func (w *world) noteDerivationAwaited(c *chain, problems []api.Problem) {
+	for _, p := range problems {
+		if !c.derived || w.borneOutWithin(c) == 0 || p.Kind != api.ProblemAwaitsSettlement || p.Block == nil {
+			continue
+		}
+		b, again := w.byName[*p.Block], max(w.settlement.reorganizedAt, w.storm.clusterTroubledUntil)
+		until := func(began time.Duration) time.Duration {
+			return min(now(), w.settlementGrewAfter(max(began, again))+w.borneOutWithin(c))
+		}
+		switch {
+		case b == nil:
+		case b.announcedAt > 0 && c.settled.holds(b):
+			c.awaited, c.awaitedUntil = bugAnnouncedSafe, until(b.settledAt)
+		case c.byStatus && (b.announcedAt > 0 || b.rewoundAt > 0 && c.rewound):
+			c.awaited, c.awaitedUntil = bugTrailingRollup, until(max(b.announcedAt, b.rewoundAt+dipLasts))
+		}
+	}
+}
+
+// awaitsDerivation covers a notice that concerns such a chain, whose new blocks Belay may not take meanwhile.
+func (l lateness) awaitsDerivation() (bug listedBug) {
+	for _, c := range l.chains {
+		if bug == "" && l.concerns(c) {
+			bug = l.begunAgain(c.awaited, c.awaitedUntil, cascadeWithin+l.longer)
+		}
+	}
+	return bug
+}
