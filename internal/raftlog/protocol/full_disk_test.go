@@ -76,3 +76,43 @@ func TestCleanRestartBesideAFullDiskIsServedAgain(t *testing.T) {
 		w.wantAll(v...)
 	}
 }
+
+// Only the full disk has the halt, as the others have gone back.
+func TestAllVotersStartFromTheLogOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	for _, voters := range []int{3, 5} {
+		w, v := serving(t, voters, 0)
+		old := w.copyDisks()
+		w.result(v[0].append("a halt"))
+		w.run(time.Second)
+		kill(v...)
+		for k := 1; k < voters; k++ {
+			v[k].disk = old[k]
+		}
+		v[0].diskFull, v[0].hasReserve = true, true
+		start(v...)
+		w.awaitServing(v[1:]...)
+		w.result(v[1].append("another"))
+		w.wantAll(v[1:]...)
+		kill(v...)
+		v[0].diskFull = false
+		start(v...)
+		w.wantAll(v...)
+	}
+}
+
+func TestABootstrapFromAFullDiskServesNothingUntilMostVotersHaveStoredIt(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 3, 0)
+	w.run(time.Second)
+	kill(v...)
+	for _, full := range v[:2] {
+		full.diskFull, full.hasReserve = true, true
+	}
+	start(v...)
+	if w.runUntil(15*time.Second, func() bool { return v[2].engine.View().Serving }) {
+		w.fail("v2 serves a log that only its own disk holds")
+	}
+	v[1].diskFull = false
+	w.awaitServing(v[1:]...)
+}

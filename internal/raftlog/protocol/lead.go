@@ -21,7 +21,8 @@ func (e *Engine) lead() {
 	}
 	switch {
 	case m.roster.Bootstrapping:
-		if next := m.roster; m.mayChangeRoster() && next.Membership.majority(func(name string) bool { return next.Named(name).Votes }) {
+		stores := func(name string) bool { return m.roster.Named(name).Votes && (name != e.cfg.Name || !e.disk.full()) }
+		if next := m.roster; m.mayChangeRoster() && next.Membership.majority(stores) {
 			next.Bootstrapping, next.Membership.History, next.Earlier = false, History{next.Generation, next.Earlier}, nil
 			m.changeRoster(next)
 		}
