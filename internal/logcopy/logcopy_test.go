@@ -33,6 +33,9 @@ var (
 // byRecords takes each record for an act.
 var byRecords = Judge{
 	Holds:     func(log, other *raftlog.Copy) bool { return len(log.Records) >= len(other.Records) },
+	Reflects: func(log *raftlog.Copy, records [][]byte) bool {
+		return slices.ContainsFunc(log.Records, func(r []byte) bool { return bytes.Equal(r, records[len(records)-1]) })
+	},
 	Confirmed: func(*raftlog.Copy) bool { return true },
 }
 
@@ -365,5 +368,20 @@ func TestAListingGoesOnForAsLongAsItsPagesCome(t *testing.T) {
 	store.listTimeout = listTimeout
 	if names, err := store.list(t.Context(), "folder"); len(names) != 2 {
 		t.Errorf("it lists %v, and ends with %v", names, err)
+	}
+}
+
+// Only the earlier history's tails show that the later one holds less.
+func TestACopyThatNoRestoreCanReadStillShowsALoss(t *testing.T) {
+	for _, missing := range []string{"/0-1", "/1-3"} {
+		for agreed, lost := range map[int]int{3: 1, 4: 0} {
+			server := s3test.Start(t)
+			newVoter(t, server, 0, 1).begins().agrees(2).writesTail().agrees(2).writesTail()
+			v := newVoter(t, server, 0, 2, 1)
+			v.check(os.Remove(fileOf(t, server, missing)))
+			if v.agrees(agreed).begins(); len(v.Lost.Load()) != lost {
+				t.Errorf("without %s, a log of %d records lacks the copies %v", missing, agreed, v.Lost.Load())
+			}
+		}
 	}
 }

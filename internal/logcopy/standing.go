@@ -14,6 +14,8 @@ import (
 type Judge struct {
 	// Holds reports whether one log has every act and notice of another.
 	Holds func(log, other *raftlog.Copy) bool
+	// Reflects is Holds for records that follow no whole log, and so cannot be applied.
+	Reflects func(log *raftlog.Copy, records [][]byte) bool
 	// Confirmed reports whether a log waits for no confirmation. Only a confirmation gives a copy up for good.
 	Confirmed func(*raftlog.Copy) bool
 }

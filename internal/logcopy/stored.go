@@ -26,17 +26,21 @@ const (
 type run struct{ first, last extent }
 
 // outcome is the error of the last attempt at some work, or nil.
-type outcome struct{ last latest.Value[failure] }
+type outcome struct {
+	last latest.Value[attempt]
+	// triedAt is when [Writer.persist] last began the work, which may still be under way.
+	triedAt latest.Value[time.Time]
+}
 
-// failure says too when the last attempt began and ended, and when the first began of those that have failed in a row.
-type failure struct {
+// attempt says too when it began and ended, and when the first began of those that have failed, or succeeded, in a row.
+type attempt struct {
 	err                 error
 	since, began, ended time.Time
 }
 
 func (o *outcome) note(began time.Time, err error) {
-	next := failure{err, began, began, time.Now()}
-	if before := o.last.Load(); before.err != nil {
+	next := attempt{err, began, began, time.Now()}
+	if before := o.last.Load(); !before.since.IsZero() && (before.err == nil) == (err == nil) {
 		next.since = before.since
 	}
 	o.last.Store(next)
@@ -63,12 +67,28 @@ func (w *Writer) hasStored(index uint64) bool {
 	return !w.inDoubt() && (whole.covers(need) || (whole.covers(tails.first) && tails.last.covers(need)))
 }
 
-// storeIsDown goes by the whole logs only for the time since the tails came back.
 func (w *Writer) storeIsDown() bool {
-	tails, wholes := w.tailed.last.Load(), w.renewed.last.Load()
-	tailsFail := tails.err != nil && tails.ended.Sub(tails.since) >= downAfter
-	wholesFailFor := min(wholes.began.Sub(wholes.since), wholes.began.Sub(w.doubtedAt.Load()))
-	return tailsFail || (wholes.err != nil && wholesFailFor >= downAfter)
+	tails := w.tailed.last.Load()
+	return (tails.err != nil && tails.ended.Sub(tails.since) >= downAfter) || w.takesNoWholeLog()
+}
+
+// takesNoWholeLog goes only by attempts since the store began to take tails, and by none that is out of date.
+func (w *Writer) takesNoWholeLog() bool {
+	last, tailsSince, triedAt := w.renewed.last.Load(), w.tailsTakenSince(), w.renewed.triedAt.Load()
+	if last.err == nil || last.began.Before(tailsSince) {
+		return false
+	}
+	failedFor := min(last.ended.Sub(last.since), last.ended.Sub(tailsSince))
+	nextHangs := triedAt.After(last.ended) && time.Since(triedAt) >= downAfter
+	return failedFor >= downAfter && (time.Since(last.ended) < tailPace || nextHangs)
+}
+
+// tailsTakenSince is zero while they fail.
+func (w *Writer) tailsTakenSince() time.Time {
+	if tails := w.tailed.last.Load(); tails.err == nil {
+		return tails.since
+	}
+	return time.Time{}
 }
 
 // inDoubt reports whether a write has failed since the last audit or whole log began. The store may have come back empty.

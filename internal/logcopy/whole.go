@@ -57,6 +57,7 @@ func (w *Writer) keepTidy(ctx context.Context) {
 func (w *Writer) persist(ctx context.Context, warning string, last *outcome, work func(context.Context) error) {
 	for pause := tailPace; ; pause = min(2*pause, requestTimeout) {
 		began := time.Now()
+		last.triedAt.Store(began)
 		err := work(ctx)
 		if last.note(began, err); err == nil || ctx.Err() != nil {
 			return
@@ -65,7 +66,16 @@ func (w *Writer) persist(ctx context.Context, warning string, last *outcome, wor
 		if w.tailFails() {
 			_, _ = w.progress.Await(ctx, func(p progress) bool { return p.err == nil })
 		} else {
-			sleep.For(ctx, pause)
+			w.backOff(ctx, began, pause)
+		}
+	}
+}
+
+// backOff ends early once a reply waits, or the store has begun to take tails since some work began.
+func (w *Writer) backOff(ctx context.Context, began time.Time, pause time.Duration) {
+	for failed := time.Now(); sleep.For(ctx, tailPace); {
+		if time.Since(failed) >= pause || w.awaitedAt.Load().After(failed) || w.tailsTakenSince().After(began) {
+			return
 		}
 	}
 }
@@ -174,7 +184,15 @@ func (w *Writer) holds(ctx context.Context, f *folder, s series, log *raftlog.Co
 	if err != nil && !isUnreadable(err) {
 		return false, err
 	}
-	held := err != nil || w.store.judge.Holds(log, other.Copy)
+	held, reach := true, uint64(0)
+	if err == nil {
+		held, reach = w.store.judge.Holds(log, other.Copy), other.Index
+	}
+	loose, err := f.recordsBeyond(ctx, s, reach)
+	if err != nil {
+		return false, err
+	}
+	held = held && (len(loose) == 0 || w.store.judge.Reflects(log, loose))
 	if w.held[s.end()] = held; !held {
 		w.Lost.Store(append(slices.Clip(w.Lost.Load()), s.name()))
 	}

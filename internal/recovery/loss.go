@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 	"regexp"
@@ -27,24 +28,26 @@ var restoreKey = regexp.MustCompile(`^restored-\d+$`)
 // loss describes each act and notice that one log has, and another lacks.
 type loss []string
 
-// fact is an act, a halt or a notice. Its text tells it from any other with its number.
+// fact is an act, a halt or a notice. Its text tells it from any other. Its number does not:
+// a log that ends before a seal drops an act that made a notice, and gives its number to the next.
 type fact struct {
-	number uint64
-	text   string
+	number     uint64
+	kind, text string
 }
 
 // lacks returns what would be lost if one state took the place of another.
 func lacks(state, other *safety.State) (lost loss) {
 	for _, factsOf := range []func(*safety.State) ([]fact, bool){haltsOf, actsOf, noticesOf} {
 		ours, full := factsOf(state)
-		held := map[fact]bool{}
+		held := map[string]int{}
 		for _, f := range ours {
-			held[f] = true
+			held[f.text]++
 		}
 		theirs, _ := factsOf(other)
 		for _, f := range theirs {
-			if madeRoom := full && f.number < ours[0].number; !held[f] && !madeRoom && f.text != "" {
-				lost = append(lost, f.text)
+			held[f.text]--
+			if madeRoom := full && f.number < ours[0].number; held[f.text] < 0 && !madeRoom && f.text != "" {
+				lost = append(lost, fmt.Sprintf("%s %d at %s", f.kind, f.number, f.text))
 			}
 		}
 	}
@@ -56,9 +59,9 @@ func lacks(state, other *safety.State) (lost loss) {
 
 func haltsOf(state *safety.State) (facts []fact, full bool) {
 	for _, h := range state.Halts() {
-		f := fact{number: uint64(h.Number)}
+		f := fact{number: uint64(h.Number), kind: "halt"}
 		if !restoreKey.MatchString(h.Key) {
-			f.text = fmt.Sprintf("halt %d at %s: %q", f.number, stamp(h.At), h.Reason)
+			f.text = fmt.Sprintf("%s: %q", stamp(h.At), h.Reason)
 		}
 		facts = append(facts, f)
 	}
@@ -67,9 +70,9 @@ func haltsOf(state *safety.State) (facts []fact, full bool) {
 
 func actsOf(state *safety.State) (facts []fact, full bool) {
 	for _, a := range slices.Backward(state.Acts(math.MaxUint64, safety.KeptActs)) {
-		f := fact{number: uint64(a.Number)}
+		f := fact{number: uint64(a.Number), kind: "act"}
 		if a.Method != restoreMethod && a.Method != recoverMethod {
-			f.text = fmt.Sprintf("act %d at %s: %s %#q", f.number, stamp(a.At), a.Method, a.Detail)
+			f.text = fmt.Sprintf("%s: %s %#q", stamp(a.At), a.Method, a.Detail)
 		}
 		facts = append(facts, f)
 	}
@@ -80,9 +83,8 @@ func noticesOf(state *safety.State) (facts []fact, full bool) {
 	var all []api.Notice
 	all, full = state.AllNotices()
 	for _, n := range all {
-		number := uint64(n.Number)
-		facts = append(facts, fact{number, fmt.Sprintf("notice %d at %s: %s, at block %v of chain %v",
-			number, stamp(n.Time), n.Cause, n.Fault.Block, n.Fault.ChainID)})
+		facts = append(facts, fact{uint64(n.Number), "notice", fmt.Sprintf("%s: %s, at block %v of chain %v",
+			stamp(n.Time), n.Cause, n.Fault.Block, n.Fault.ChainID)})
 	}
 	return facts, full
 }
@@ -96,6 +98,37 @@ func lacksOf(state *safety.State, other *raftlog.Copy) (loss, error) {
 		return nil, err
 	}
 	return lacks(state, theirs), nil
+}
+
+// reflects reports whether a state has the acts and halts that some records asked for, and the notices that they seal.
+// A record that was refused looks like one that was lost.
+func reflects(state *safety.State, records [][]byte) bool {
+	for _, data := range records {
+		record, _ := safety.Decode(data) // An entry may hold none.
+		if dated, is := record.(*safety.Dated); is {
+			if record = dated.Record; dated.Call != nil && isNews(state, &safety.NoteCall{Call: *dated.Call}) {
+				return false
+			}
+		}
+		switch record := record.(type) {
+		case *safety.Halt, *safety.NoteCall:
+			if isNews(state, record) {
+				return false
+			}
+		case *safety.Seal:
+			notices, full := noticesOf(state)
+			madeRoom := full && record.Notice < notices[0].number
+			if !madeRoom && !slices.ContainsFunc(notices, func(f fact) bool { return f.number == record.Notice }) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func isNews(state *safety.State, record safety.Record) bool {
+	_, err := state.Apply(record)
+	return !errors.Is(err, safety.ErrNoNews)
 }
 
 func (l loss) String() string {
@@ -120,6 +153,10 @@ var judge = logcopy.Judge{
 		}
 		lost, err := lacksOf(state, other)
 		return err == nil && len(lost) == 0
+	},
+	Reflects: func(log *raftlog.Copy, records [][]byte) bool {
+		state, err := replay(log.Contents())
+		return err == nil && reflects(state, records)
 	},
 	Confirmed: func(log *raftlog.Copy) bool {
 		state, err := replay(log.Contents())

@@ -98,3 +98,40 @@ func TestARecoveryGuessesNothingAboutALogFromBeforeSeals(t *testing.T) {
 	l.Counted = []raftlog.Count{{Latest: 1}}
 	l.keeps(1, 1, 0)
 }
+
+// A copy that ends before a seal gives later acts and halts other numbers than they had.
+func TestALogLacksNothingOfItsOwnStartThoughThatEndsBeforeASeal(t *testing.T) {
+	l := logWithTwoBlocks(t, safety.Rules2)
+	called := func(method string, record safety.Record) safety.Record {
+		return &safety.Dated{Record: record, UnixMilli: 1, Call: &safety.Call{Method: method}}
+	}
+	seal := l.add(called("admin_void", &safety.Void{ChainID: message.ChainIDFromUint64(1), Hash: savedBlock(2).Hash}))
+	beforeHalt := l.state
+	l.add(called("admin_halt", &safety.Halt{Key: "an incident"}))
+	start := &raftlog.Copy{Records: l.Records}
+	l.add(seal)
+	if lost, err := lacksOf(l.state, start); err != nil || len(lost) > 0 {
+		t.Errorf("the log lacks %v (%v)", lost, err)
+	}
+	if lost, _ := lacksOf(beforeHalt, start); len(lost) != 2 {
+		t.Errorf("without the halt and its act, the log lacks %v", lost)
+	}
+}
+
+func TestRecordsWithNoWholeLogShowALostActHaltOrNotice(t *testing.T) {
+	l := logWithTwoBlocks(t, safety.Rules2)
+	for _, agree := range []func(){
+		func() { l.add(&safety.Halt{Key: "an incident"}) },
+		func() {
+			resume := &safety.Resume{Halt: uint64(l.state.Halts()[0].Number)}
+			l.add(&safety.Dated{Record: resume, UnixMilli: 1, Call: &safety.Call{Method: "admin_resume"}})
+		},
+		func() { l.add(&safety.NoteCall{Call: safety.Call{Method: "admin_removeMember"}}) },
+		func() { l.add(l.add(&safety.Fall{First: savedBlock(2), Newest: 2})) },
+	} {
+		before := l.state
+		if agree(); reflects(before, l.Records) || !reflects(l.state, l.Records) {
+			t.Errorf("of %d records, the last is misjudged", len(l.Records))
+		}
+	}
+}
