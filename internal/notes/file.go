@@ -18,16 +18,21 @@ type File string
 
 // Read decodes the note. It ignores members that it does not know.
 func (f File) Read(into any) error {
-	file, err := f.open()
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	text, err := io.ReadAll(file)
+	text, err := f.Bytes()
 	if err != nil {
 		return err
 	}
 	return json.Unmarshal(text, into)
+}
+
+// Bytes returns all that the file holds.
+func (f File) Bytes() ([]byte, error) {
+	file, err := f.open()
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
 }
 
 // Recall returns what a note holds, or the zero value if it is missing or damaged.
@@ -40,6 +45,9 @@ func Recall[T any](f File) (note T) {
 
 // Replace writes the note in one step. Once it returns, the note outlasts a loss of power.
 func (f File) Replace(note any) error { return encode(note, f.replace) }
+
+// ReplaceBytes is Replace, for what is encoded already.
+func (f File) ReplaceBytes(data []byte) error { return f.replace(data) }
 
 // ReplaceUnsynced is Replace, for a note that is of no use after a reboot.
 func (f File) ReplaceUnsynced(note any) error { return encode(note, f.replaceUnsynced) }

@@ -8,6 +8,7 @@
 //	belay.yaml.memory.chains     the chains that were added, with their anchors
 //	belay.yaml.memory.archive/   the digests of the archive's objects
 //	data/index/archive/          the same again
+//	data/displaced/              backups of logs that were replaced, and may hold what the cluster lacks
 //	data/moves                   when each node last showed a new block
 //	data/last-known              the last state that a quorum confirmed, for people to see while there is none
 //	data/log.counts              release de916af3's second copy of the counts, which is only read
@@ -52,6 +53,9 @@ func (p Place) OldCounts() File { return File(p.Log + ".counts") }
 
 // Chains has the chains that were added.
 func (p Place) Chains() File { return p.Memory() + ".chains" }
+
+// Displaced has backups, and no JSON.
+func (p Place) Displaced() Folder { return Folder(p.data().File("displaced")) }
 
 // Moves has when each node last showed a new block.
 func (p Place) Moves() File { return p.data().File("moves") }

@@ -8,10 +8,8 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/logcopy"
-	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/safety"
@@ -19,9 +17,6 @@ import (
 
 // storedRestoreTimeout bounds a confirmation's wait for the store.
 const storedRestoreTimeout = 3 * time.Second
-
-// haltPace is the pause before a halt that failed is tried again.
-const haltPace = 250 * time.Millisecond
 
 // GiveUpOthers must succeed before a restored cluster is confirmed. It refuses while the archive, or a former voter that
 // has given its recollection, holds an act or a notice that the cluster lacks, unless that loss has one of some codes.
@@ -77,22 +72,4 @@ func mayGiveUp(state *safety.State, others []raftlog.Saved, codes []string, toKe
 	}
 	return rpc.Refused("%sTo keep that, stop every validator, and %s. To lose it, add%s, "+
 		"and repeat the acts that you need before you resume", list, toKeep, flags)
-}
-
-// HaltOnLoss halts every chain, once for each copy, if the store proves to hold what the log lacks.
-// Every voter has then started on an old disk, with no memory of more, while the store was silent.
-func (c *LogCopy) HaltOnLoss(ctx context.Context, access *quorum.Access) {
-	for done := 0; c.Writer != nil; {
-		lost, err := c.Writer.Lost.Await(ctx, func(names []string) bool { return len(names) > done })
-		if err != nil {
-			return
-		}
-		reason := fmt.Sprintf("every voter's log has gone back in time, and the archive's copy %s holds acts or notices "+
-			"that it lacks; stop every validator, and run `belay recover`, which lists them", lost[done])
-		if _, err := access.Change(ctx, &safety.Halt{Key: "lost-" + lost[done], Act: quorum.Act("belay", reason)}); err == nil {
-			done++
-		} else if !sleep.For(ctx, haltPace) {
-			return
-		}
-	}
 }

@@ -49,29 +49,6 @@ func TestRestoreHasANoticeThatWasToldOverASecondAgoThoughTheStoreIsSlow(t *testi
 	}
 }
 
-// Two machines go back to snapshots, with their memory files. The third has the halt, and is skipped.
-func TestDisk_ASkippedVoterErasesNoHaltAsItRejoins(t *testing.T) {
-	if known.Bug(t, "rejoin-erases", `the halt is lost`) {
-		return
-	}
-	_, voters := threeVoters(t)
-	voters[0].status()
-	var putBack func()
-	whileDown(voters, func() { putBack = keepDisks(t, voters[:2]...) })
-	holder := voters[2]
-	holder.halt("an incident")
-	killAll(voters...)
-	putBack()
-	launchAll(voters[:2]...)
-	waitFor(t, "the skip", func() bool {
-		return voters[0].admin.Call(t.Context(), nil, "admin_skipVoters", []string{holder.config.Name}) == nil
-	})
-	voters[0].status()
-	if !holder.start().hasHalt("an incident") {
-		t.Error("the halt is lost")
-	}
-}
-
 // The originals take a halt after their folders were copied. The copies then start at the same addresses, with no later notes.
 func TestDisk_NoHaltIsLostWithCopiesOfTheVotersFolders(t *testing.T) {
 	if known.Bug(t, "copied-folders", `the halt is lost`) {

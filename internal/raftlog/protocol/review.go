@@ -14,10 +14,16 @@ import (
 //
 // Voters stop as soon as they hear of a restore's history. So a restored voter has its log reviewed once before that
 // too, and says nothing until then. A cluster that has gone on without the restore is thus left alone.
+//
+// A voter that was skipped, or whose disk turns up later, had no part in the review. It keeps its log as it rejoins,
+// for the machine to compare then.
 // See spec/displaced_log.pml.
 
 // reviewTimeouts is the pause before a review that could not be finished is asked for again.
 const reviewTimeouts = 2
+
+// fewElections is far fewer than the terms between two bootstraps.
+const fewElections = 64
 
 // Mark is the last operator's act, and the finality, that a validator has shown. The engine only brings it to a [Review].
 type Mark struct {
@@ -119,4 +125,9 @@ func (e *Engine) maySpeak() bool {
 		}
 	}
 	return e.wait.log == nil || e.passesReview(reports)
+}
+
+// agreedTo reports whether this voter's disk is known to have granted the bootstrap in which another runs.
+func (e *Engine) agreedTo(s *Status) bool {
+	return s.Term >= e.state.Promise && s.Term-e.state.Promise < fewElections
 }

@@ -1,0 +1,127 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/notes"
+	"github.com/meridian-network/belay/internal/quorum"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// Voters on old disks start as usual while nothing shows that they have gone back. The store, or a voter that was
+// away, may show it later. The cluster then halts every chain, and an operator decides.
+
+// haltPace is the pause before a halt that failed is tried again.
+const haltPace = 250 * time.Millisecond
+
+// haltForLoss begins a halt only once for each name.
+func haltForLoss(ctx context.Context, access *quorum.Access, name, reason string) error {
+	_, err := access.Change(ctx, &safety.Halt{Key: "lost-" + name, Act: quorum.Act("belay", reason)})
+	return err
+}
+
+// HaltOnLoss halts for each copy in the store that proves to hold what the log lacks.
+func (c *LogCopy) HaltOnLoss(ctx context.Context, access *quorum.Access) {
+	for done := 0; c.Writer != nil; {
+		lost, err := c.Writer.Lost.Await(ctx, func(names []string) bool { return len(names) > done })
+		if err != nil {
+			return
+		}
+		reason := fmt.Sprintf("every voter's log has gone back in time, and the archive's copy %s holds acts or notices "+
+			"that it lacks; stop every validator, and run `belay recover`, which lists them", lost[done])
+		if haltForLoss(ctx, access, lost[done], reason) == nil {
+			done++
+		} else if !sleep.For(ctx, haltPace) {
+			return
+		}
+	}
+}
+
+// ReviewDisplaced does the same for each log that this voter has replaced as it rejoined, until ctx ends.
+func (c *LogCopy) ReviewDisplaced(ctx context.Context, access *quorum.Access) {
+	for {
+		backups, changed := c.agreed.Displaced()
+		for _, backup := range backups {
+			theirs, err := c.stateIn(backup)
+			if err != nil {
+				c.logger.Warn("cannot compare a log that this voter once had with the cluster's", "file", backup, "error", err)
+				continue
+			}
+			for c.reviewDisplaced(ctx, access, backup, theirs) != nil {
+				if !sleep.For(ctx, haltPace) {
+					return
+				}
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *LogCopy) stateIn(backup notes.File) (*safety.State, error) {
+	log, err := c.agreed.ReadDisplaced(backup)
+	if err != nil {
+		return nil, err
+	}
+	return replay(log.Contents())
+}
+
+// reviewDisplaced removes a backup, given its state, unless that shows a loss.
+func (c *LogCopy) reviewDisplaced(
+	ctx context.Context, access *quorum.Access, backup notes.File, theirs *safety.State,
+) error {
+	ours, err := access.Read(ctx)
+	if err != nil {
+		return err
+	}
+	lost := lacks(ours.State, theirs)
+	if len(lost) == 0 || hasGivenUp(ours.State, theirs) {
+		backup.Remove()
+		return nil
+	}
+	reason := fmt.Sprintf("the cluster has started from old disks, and the log that %s had holds acts or notices that "+
+		"it lacks; repeat those, which that voter has logged, or stop every validator and restore %s there", c.name, backup)
+	if err := haltForLoss(ctx, access, filepath.Base(string(backup)), reason); err != nil {
+		return err
+	}
+	c.logger.Error("the cluster lacks what this voter's log once held", "backup", backup, "lost", lost.String())
+	for _, halt := range theirs.HaltsInForce() {
+		if err := beginAgain(ctx, access, halt); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasGivenUp reports whether an operator has put one state in the place of another, by a founding or a later restore.
+func hasGivenUp(state, other *safety.State) bool {
+	isHeir := state.Confirmation() == nil && state.NoticeBase() > other.NoticeBase()
+	return isHeir || state.Network().Key != other.Network().Key
+}
+
+// beginAgain puts a lost halt back, under a new number. It leaves out one whose chain was lost too.
+func beginAgain(ctx context.Context, access *quorum.Access, lost api.Halt) error {
+	ours, err := access.Read(ctx)
+	if err != nil {
+		return err
+	}
+	record := &safety.Halt{
+		Key: lost.Key, ChainID: lost.ChainID, Route: api.Route{From: lost.From, To: lost.To},
+		Act:   safety.Act{By: lost.By, Reason: lost.Reason, UnixMilli: uint64(max(0, lost.At.UnixMilli()))},
+		After: uint64(len(ours.Halts())),
+	}
+	isHeld := slices.ContainsFunc(ours.Halts(), func(h api.Halt) bool { return h.Key == lost.Key && h.At.Equal(lost.At) })
+	if _, refusal := ours.Apply(record); refusal == nil && !isHeld {
+		_, err = access.Change(ctx, record)
+	}
+	return err
+}
