@@ -122,7 +122,7 @@ func (s *stage) restore() *record.Record {
 	first := s.cluster.Voters[0]
 	r := s.startOver("the cluster is restored", func() {
 		s.must(first.EmptyDisk())
-		s.must(first.Command("restore", first.Backup(), "--yes"))
+		s.must(first.Command("restore", first.Backup(), "--yes", "--copy", "none"))
 		s.giveUpLaterLogs()
 	})
 	if s.err != nil {

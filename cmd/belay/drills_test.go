@@ -91,7 +91,7 @@ func (d drill) backupAndRestore(t *testing.T) {
 	outcome{exitFailed, "holds a log"}.of(t, c.at("v0", "restore", file)...)
 	c.loseDisk("v0")
 	c.awaitHalts("v1", "saved", "too late")
-	outcome{exitFailed, "the cluster is serving"}.of(t, c.at("v0", "restore", file)...)
+	outcome{exitFailed, "the cluster is serving"}.of(t, c.at("v0", "restore", file, "--copy", "none")...)
 
 	c.kill("v1")
 	outcome{exitFailed, "cannot confirm"}.of(t, c.at("v2", "backup", file)...)
@@ -99,7 +99,8 @@ func (d drill) backupAndRestore(t *testing.T) {
 	c.loseDisk("v1") // v2 keeps a later log, which must not come back.
 	must(t, os.WriteFile(file+".cut", whole[:len(whole)-1], 0o600))
 	outcome{exitFailed, "not a whole backup"}.of(t, c.at("v0", "restore", file+".cut")...)
-	outcome{0, "comes up HALTED"}.of(t, c.at("v0", "restore", file)...)
+	outcome{exitFailed, "add --copy none"}.of(t, c.at("v0", "restore", file)...)
+	outcome{0, "comes up HALTED"}.of(t, c.at("v0", "restore", file, "--copy", "none")...)
 	c.start(c.voters...)
 	outcome{exitRetry, "v2 holds what the log of v0 lacks"}.eventuallyOf(t, c.at("v0", "status")...)
 	c.kill(c.voters...)

@@ -121,5 +121,5 @@ func TestWhatACommandSaysIsWrittenOutlastsALossOfPower(t *testing.T) {
 	validator.wait()
 	durably(t, root, "recover", "--confirm", load(t, path).Cluster, "--config", path)
 	moveData(path, "other", "new", "folders")
-	durably(t, root, "restore", backup, "--config", path)
+	durably(t, root, "restore", backup, "--copy", "none", "--config", path)
 }

@@ -8,7 +8,8 @@ import (
 )
 
 const noTakeover = `The voters that were given up may still be running, and no takeover can stop them: settlement was
-skipped, or the saved log is of a drill or an earlier release, or its voters had another admin secret.
+skipped, or the saved log is of a drill or an earlier release, or this voter's takeover secret
+is not theirs, or has been withdrawn.
 Make sure that they have stopped, and then give --voters-stopped to "belay chains confirm".`
 
 const postTakeover = `The voters that were given up may still be running. To stop them, post this takeover on settlement,

@@ -3,6 +3,7 @@ package logcopy
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,6 +22,8 @@ type Found struct {
 	Lacks uint64
 	// Restore is the notice base of the cluster that wrote it.
 	Restore uint64
+	// Unsigned says that it goes so far only by parts that [Store.Signer] has not signed.
+	Unsigned bool
 }
 
 // Name is what an operator calls the copy.
@@ -145,9 +148,22 @@ func (f *folder) replacedBy(ctx context.Context, l listing, restore uint64) (end
 	return ends, nil
 }
 
-// assemble reads the latest sound whole log of a series, and adds tails while one fits.
+// assemble goes by the signed parts of a series, unless the others reach further.
 func (f *folder) assemble(ctx context.Context, s series) (Found, error) {
-	whole, err := f.firstSound(ctx, s.wholes())
+	signed, err := f.assembleSigned(ctx, s, f.store.Signer)
+	if fallsShort := isUnreadable(err) || (err == nil && signed.Lacks > 0); !fallsShort || f.store.Signer == nil {
+		return signed, err
+	}
+	all, err := f.assembleSigned(ctx, s, nil)
+	if all.Unsigned = true; err == nil && signed.Copy != nil && signed.Index >= all.Index {
+		return signed, nil
+	}
+	return all, err
+}
+
+// assembleSigned reads the latest sound whole log of a series, and adds tails while one fits. With no signer, any part will do.
+func (f *folder) assembleSigned(ctx context.Context, s series, signer ed25519.PublicKey) (Found, error) {
+	whole, err := f.firstSound(ctx, s.wholes(), signer)
 	if err != nil {
 		return Found{}, err
 	} else if whole == nil {
@@ -156,22 +172,23 @@ func (f *folder) assemble(ctx context.Context, s series) (Found, error) {
 	for {
 		end := whole.Copy.Index
 		unfit := func(p part) bool { return p.isWhole() || p.after > end || p.last <= end }
-		tail, err := f.firstSound(ctx, slices.DeleteFunc(slices.Clone(s), unfit))
+		tail, err := f.firstSound(ctx, slices.DeleteFunc(slices.Clone(s), unfit), signer)
 		if tail == nil {
-			return Found{whole.Copy, time.Unix(int64(whole.UnixSeconds), 0), s[0].last - end, s[0].restore}, err
+			written := time.Unix(int64(whole.UnixSeconds), 0)
+			return Found{Copy: whole.Copy, Written: written, Lacks: s[0].last - end, Restore: s[0].restore}, err
 		}
 		whole.Copy.Extend(tail.Copy)
 		whole.UnixSeconds = tail.UnixSeconds
 	}
 }
 
-// firstSound returns the first of some parts that is not damaged, or nil.
-func (f *folder) firstSound(ctx context.Context, parts []part) (*stored, error) {
+// firstSound returns the first of some parts that is not damaged, and has the signature if one is wanted, or nil.
+func (f *folder) firstSound(ctx context.Context, parts []part, signer ed25519.PublicKey) (*stored, error) {
 	for _, p := range parts {
 		var found stored
-		if err := f.read(ctx, p.String(), &found); err == nil {
+		if err := f.read(ctx, p.String(), &found); err == nil && (signer == nil || found.isSignedBy(signer)) {
 			return &found, nil
-		} else if !errors.Is(err, errDamaged) {
+		} else if err != nil && !errors.Is(err, errDamaged) {
 			return nil, err
 		}
 	}
@@ -184,7 +201,7 @@ func (f *folder) recordsBeyond(ctx context.Context, s series, end uint64) (recor
 		if p.isWhole() || p.last <= end {
 			continue
 		}
-		if tail, err := f.firstSound(ctx, []part{p}); err != nil {
+		if tail, err := f.firstSound(ctx, []part{p}, nil); err != nil {
 			return nil, err
 		} else if tail != nil {
 			records, end = append(records, tail.Copy.Records[max(end, p.after)-p.after:]...), p.last

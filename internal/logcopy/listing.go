@@ -23,6 +23,7 @@ func (p part) isWhole() bool { return p.after == 0 }
 type stored struct {
 	Copy        *raftlog.Copy
 	UnixSeconds uint64
+	Signature   []byte `rlp:"optional"`
 }
 
 // series has the parts of one history, from the one that ends latest. It is never empty.

@@ -32,7 +32,7 @@ var (
 
 // byRecords takes each record for an act.
 var byRecords = Judge{
-	Holds:     func(log, other *raftlog.Copy) bool { return len(log.Records) >= len(other.Records) },
+	Holds: func(log, other *raftlog.Copy) bool { return len(log.Records) >= len(other.Records) },
 	Reflects: func(log *raftlog.Copy, records [][]byte) bool {
 		return slices.ContainsFunc(log.Records, func(r []byte) bool { return bytes.Equal(r, records[len(records)-1]) })
 	},

@@ -91,7 +91,7 @@ func (s *Store) Beyond(ctx context.Context, key [32]byte, restore uint64, log *r
 		case s[0].restore != restore:
 			heir = s
 		default:
-			if newest, err := f.firstSound(ctx, s); err != nil {
+			if newest, err := f.firstSound(ctx, s, nil); err != nil {
 				return "", err
 			} else if newest != nil && newest.Copy.History.Follows(log.History) {
 				return s.name(), nil

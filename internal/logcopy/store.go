@@ -18,6 +18,7 @@ import (
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"errors"
@@ -49,6 +50,7 @@ const (
 	listTimeout = 10 * time.Minute
 	// A read or a listing that fails is sent again, until retryTime after it was first sent.
 	retryTime, retryPace = 5 * time.Second, 250 * time.Millisecond
+	silentAfter          = 2 * requestTimeout
 	// maxListed is about what three voters write in a week.
 	maxListed = 4 << 20
 )
@@ -57,6 +59,9 @@ var errDamaged = errors.New("the object is damaged")
 
 // Store is one cluster's part of an object store.
 type Store struct {
+	// Signer, unless nil, is the key by which to judge [Found.Unsigned].
+	Signer ed25519.PublicKey
+
 	bucket *bucket.Bucket
 	root   string
 	judge  Judge
@@ -70,11 +75,19 @@ func Open(archive *config.Archive, cluster string, judge Judge) (*Store, error) 
 	if err != nil {
 		return nil, fmt.Errorf("opening the archive: %w", err)
 	}
-	return &Store{b, "agreed-log/" + cluster, judge, listTimeout}, nil
+	return &Store{bucket: b, root: "agreed-log/" + cluster, judge: judge, listTimeout: listTimeout}, nil
 }
 
 // Close closes the connections that are not in use.
 func (s *Store) Close() { s.bucket.Close() }
+
+// Reach fails if the store leaves the smallest of reads unanswered. A listing cannot show that, as it may rightly take long.
+func (s *Store) Reach(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, silentAfter, fmt.Errorf("the store has not answered in %v", silentAfter))
+	defer cancel()
+	_, _ = s.bucket.Get(ctx, s.root+"/nothing") // A refusal is left to the requests that follow, which try again.
+	return context.Cause(ctx)
+}
 
 func (s *Store) put(ctx context.Context, name string, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(len(data)/minBytesPerSecond)*time.Second)

@@ -64,7 +64,8 @@ func (w *Writer) hasStored(index uint64) bool {
 		return true
 	}
 	need, tails, whole := extent{history: owner.History, index: index}, w.unbroken.Load(), w.whole.Load()
-	return !w.inDoubt() && (whole.covers(need) || (whole.covers(tails.first) && tails.last.covers(need)))
+	isCovered := whole.covers(need) || (whole.covers(tails.first) && tails.last.covers(need))
+	return isCovered && !w.inDoubt() && !w.lacksASignature()
 }
 
 func (w *Writer) storeIsDown() bool {

@@ -34,7 +34,7 @@ type renewal struct {
 func (w *Writer) keepWhole(ctx context.Context) {
 	for ctx.Err() == nil {
 		wanted, called := w.wanted.Watch()
-		if w.whole.Load().covers(wanted) && !w.doubtHoldsAReply() {
+		if w.whole.Load().covers(wanted) && !w.doubtHoldsAReply() && !w.lacksASignature() {
 			sleep.Unless(ctx, tailPace, called) // An audit may find that the whole log is gone.
 		} else {
 			w.persist(ctx, "could not renew the whole copy of the agreed log in the archive", &w.renewed, w.copyWhole)
@@ -80,6 +80,12 @@ func (w *Writer) backOff(ctx context.Context, began time.Time, pause time.Durati
 	}
 }
 
+// lacksASignature reports whether the last whole log is from before an upgrade let this voter sign.
+func (w *Writer) lacksASignature() bool {
+	owner := w.owner()
+	return owner != nil && owner.Signer != nil && w.wholeIsUnsigned.Load()
+}
+
 func (e extent) covers(other extent) bool {
 	return e.history == other.history && e.index >= other.index
 }
@@ -94,12 +100,13 @@ func (w *Writer) copyWhole(ctx context.Context) error {
 		return errRejoining
 	}
 	name := part{owner.Restore, whole.History.Name, 0, whole.Index}
-	if err := w.store.folderOf(owner.Key).writePart(ctx, name, whole); err != nil {
+	if err := w.writePart(ctx, owner, name, whole); err != nil {
 		return err
 	}
 	w.untidy.Store(&renewal{owner, whole})
 	w.whole.Store(extent{whole.History.Name, whole.Index, whole.Bytes()})
 	w.renewedAt.Store(began)
+	w.wholeIsUnsigned.Store(owner.Signer == nil)
 	return nil
 }
 

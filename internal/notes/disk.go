@@ -8,7 +8,7 @@ import (
 	"github.com/meridian-network/belay/internal/base/durable"
 )
 
-// Only this file touches the disk. The simulation replaces each of its functions.
+// Only this file and birth_linux.go touch the disk. The simulation replaces each of their functions.
 
 func (f File) open() (io.ReadCloser, error) { return os.Open(string(f)) }
 

@@ -6,6 +6,9 @@
 //	belay.yaml.memory.counts     how far the notices have gone
 //	belay.yaml.memory.acts       how far the operators' acts have gone
 //	belay.yaml.memory.chains     the chains that were added, with their anchors
+//	belay.yaml.memory.takeovers  the takeovers that restores have made here
+//	belay.yaml.memory.origin     when that file itself was made, which tells a copy from its original
+//	data/log/origin              the same for the log
 //	belay.yaml.memory.archive/   the digests of the archive's objects
 //	data/index/archive/          the same again
 //	data/displaced/              backups of logs that were replaced, and may hold what the cluster lacks
@@ -53,6 +56,9 @@ func (p Place) OldCounts() File { return File(p.Log + ".counts") }
 
 // Chains has the chains that were added.
 func (p Place) Chains() File { return p.Memory() + ".chains" }
+
+// Takeovers has those that restores have made on this machine.
+func (p Place) Takeovers() File { return p.Memory() + ".takeovers" }
 
 // Displaced has backups, and no JSON.
 func (p Place) Displaced() Folder { return Folder(p.data().File("displaced")) }

@@ -4,6 +4,6 @@
 //	log_copy.go, restarted.go                    its copy in the archive, and the count of its notices
 //	loss.go, start.go, give_up.go, late_loss.go  what one log lacks of another: at a start, a confirmation, and later
 //	restore.go, restore_copy.go, saved_log.go    the commands restore and recover
-//	takeover.go, takeover_wait.go                stopping the voters that were given up
+//	takeover.go, takeover_wait.go, withdrawal.go stopping the voters that were given up
 //	lost_chains.go, lost_digests.go              the chains and the archive's digests that came after the saved log
 package recovery

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"crypto/ed25519"
 	"log/slog"
 	"time"
 
@@ -18,8 +19,9 @@ import (
 type LogCopy struct {
 	// Writer is nil without an archive.
 	Writer *logcopy.Writer
-	// Replica must be set before Writer runs.
+	// Replica must be set before Writer runs, and so must Signer, which is [Takeover.Key].
 	Replica *cluster.Replica
+	Signer  ed25519.PrivateKey
 
 	name   string
 	logger *slog.Logger
@@ -36,10 +38,14 @@ func (c *LogCopy) copyOwner() *logcopy.Owner {
 	if !isCurrent || !snapshot.HasVoter(c.name) || snapshot.Drill() {
 		return nil
 	}
-	return &logcopy.Owner{
+	owner := &logcopy.Owner{
 		Key: snapshot.Network().Key, Restore: snapshot.NoticeBase(), History: snapshot.Generation,
 		Provisional: snapshot.Provisional(),
 	}
+	if snapshot.Rules() >= safety.Rules3 { // Earlier releases read no signed part.
+		owner.Signer = c.Signer
+	}
+	return owner
 }
 
 // hurryCopy has a notice, a halt or an operator's act copied at once.

@@ -101,12 +101,13 @@ func lacksOf(state *safety.State, other *raftlog.Copy) (loss, error) {
 }
 
 // reflects reports whether a state has the acts and halts that some records asked for, and the notices that they seal.
-// A record that was refused looks like one that was lost.
+// A record that was refused looks like one that was lost, unless the state has its change anyway.
 func reflects(state *safety.State, records [][]byte) bool {
 	for _, data := range records {
 		record, _ := safety.Decode(data) // An entry may hold none.
 		if dated, is := record.(*safety.Dated); is {
-			if record = dated.Record; dated.Call != nil && isNews(state, &safety.NoteCall{Call: *dated.Call}) {
+			record = dated.Record
+			if dated.Call != nil && isNews(state, record) && isNews(state, &safety.NoteCall{Call: *dated.Call}) {
 				return false
 			}
 		}

@@ -45,6 +45,8 @@ type Restoration struct {
 	// Approve is given the posted branches that the chains have left. They are voided if it returns nil, and otherwise nothing changes.
 	Approve func([]provision.Left) error
 
+	// recovers is set if the saved log is the voter's own, and no backup.
+	recovers bool
 	// sole is [safety.Restored.Sole]. It is known once the log has been chosen.
 	sole bool
 }
@@ -56,11 +58,13 @@ func (r Restoration) FromBackup(ctx context.Context, backup io.Reader) error {
 
 // FromVoter goes on from one voter's log after most voters are lost.
 func (r Restoration) FromVoter(ctx context.Context) (raftlog.Loss, error) {
+	r.recovers = true
 	return raftlog.Recover(ctx, r.fromLatestCopy(), r.amend(ctx, recoverMethod, "recovered from a lost majority"))
 }
 
 // PlanRecovery says what [Restoration.FromVoter] may lose, and changes nothing.
 func (r Restoration) PlanRecovery(ctx context.Context) (raftlog.Loss, error) {
+	r.recovers = true
 	return raftlog.PlanRecovery(ctx, r.fromLatestCopy())
 }
 

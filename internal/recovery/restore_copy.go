@@ -20,13 +20,18 @@ const orNoCopy = "--copy " + NoCopy + " goes on without a copy, and loses what o
 var errNoCopies = errors.New("it has no copy of this cluster's log; check that `archive` is as the voters had it")
 
 // fromLatestCopy returns a configuration by which the restoration goes on from the latest copy of the log.
+//
+// Only the operator can know that no archive was set up after a backup. A recovery has its voter's own configuration.
 func (r *Restoration) fromLatestCopy() raftlog.Config {
 	cfg := LogConfig(r.Config)
 	cfg.IsDrill = r.Drill
 	cfg.Latest = func(ctx context.Context, own *raftlog.Copy) (*raftlog.Copy, error) {
 		switch {
-		case r.Copy == NoCopy, r.Copy == "" && r.Config.Archive == nil && (!own.IsArchived || r.Drill):
+		case r.Copy == NoCopy, r.Copy == "" && r.Config.Archive == nil && (r.recovers || r.Drill):
 			return own, nil
+		case r.Copy == "" && r.Config.Archive == nil && !own.IsArchived:
+			return nil, errors.New("this configuration has no archive. If the cluster has had one since this backup, " +
+				"that holds a later log: give the configuration that `archive`. If it has not, add --copy " + NoCopy)
 		case r.Copy == "" && r.Config.Archive == nil:
 			return nil, fmt.Errorf("the backup's cluster copied its log to an archive, and this configuration has none; "+
 				"give it the `archive` that the voters had\n%s", orNoCopy)
@@ -53,7 +58,13 @@ func (r *Restoration) latestCopy(ctx context.Context, own *raftlog.Copy, state *
 		return nil, err
 	}
 	defer store.Close()
-	r.Logger.Info("looking in the archive for a later copy of the log; a store that is silent gets a minute")
+	if key := state.HeededKey(); state.Rules() >= safety.Rules3 && key != (safety.PublicKey{}) {
+		store.Signer = key[:]
+	}
+	r.Logger.Info("looking in the archive for a later copy of the log")
+	if err := store.Reach(ctx); err != nil {
+		return nil, err
+	}
 	if r.Copy != "" {
 		named, err := store.Named(ctx, state.Network().Key, r.Copy)
 		if err != nil {
@@ -79,9 +90,14 @@ func (r *Restoration) choose(
 	} else if err != nil {
 		return nil, err
 	}
-	// A drill has a prefix of its own, and de916af3 copied no log.
-	if len(all) == 0 && !r.Drill && state.Rules() > safety.Rules1 {
+	// A drill has a prefix of its own, and a voter of de916af3 has copied no log.
+	if len(all) == 0 && !r.Drill && (!r.recovers || state.Rules() > safety.Rules1) {
 		return nil, errNoCopies
+	}
+	if k := slices.IndexFunc(all, func(c logcopy.Found) bool { return mayBeForged(c, own) }); k >= 0 {
+		return nil, fmt.Errorf("the copy %s is not all signed with the takeover secret of the backup or disk. "+
+			"A voter has lacked that, or it has been replaced, or else somebody with a backup has forged the copy. "+
+			"To trust one, name it:%s", all[k].Name(), offer(all))
 	}
 	if k := slices.IndexFunc(all, func(c logcopy.Found) bool { return losesEntries(c, own) }); k >= 0 {
 		return nil, fmt.Errorf("the last %d entries of the copy %s are lost, as an object is missing or damaged; "+
@@ -102,6 +118,12 @@ func (r *Restoration) choose(
 	return r.take(latest), nil
 }
 
+// mayBeForged reports whether a copy may be later than own, and lacks a signature.
+func mayBeForged(c logcopy.Found, own *raftlog.Copy) bool {
+	order, ordered := own.Compare(c.Copy)
+	return c.Unsigned && (!ordered || order < 0)
+}
+
 // losesEntries reports whether a copy has entries that cannot be read, and that own does not have either.
 func losesEntries(c logcopy.Found, own *raftlog.Copy) bool {
 	order, ordered := own.Compare(&raftlog.Copy{History: c.History, Index: c.Index + c.Lacks})
@@ -120,7 +142,7 @@ func latestAmong(
 	}
 	stored := rivals[0]
 	order, ordered := own.Compare(stored.Copy)
-	if order > 0 {
+	if order > 0 || stored.Unsigned { // An unsigned one is no later: see [mayBeForged].
 		return logcopy.Found{Copy: own}, nil
 	}
 	// Another restore has replaced only what the archive held. If own has more, the two may have run side by side.

@@ -10,10 +10,12 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
 
-	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/notes"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
@@ -37,12 +39,17 @@ func takeoverCode(state *safety.State, key ed25519.PrivateKey) hexutil.Bytes {
 	if data == nil {
 		return nil
 	}
+	return emitting(state.TakeoverTopic(), data)
+}
+
+// emitting returns the data of a transaction, with no recipient, that emits one log.
+func emitting(topic common.Hash, data []byte) hexutil.Bytes {
 	const stop, codecopy, push1, push32, log1 = 0x00, 0x39, 0x60, 0x7f, 0xa1
 	const codeBytes = 46 // The data follows the code.
 	size := byte(len(data))
 	return slices.Concat(
 		[]byte{push1, size, push1, codeBytes, push1, 0, codecopy},
-		[]byte{push32}, state.TakeoverTopic().Bytes(), []byte{push1, size, push1, 0, log1, stop},
+		[]byte{push32}, topic.Bytes(), []byte{push1, size, push1, 0, log1, stop},
 		data,
 	)
 }
@@ -56,25 +63,75 @@ func (r Restoration) withTakeover(ctx context.Context, state *safety.State) (*sa
 	if secret, err = TakeoverSecret(r.Config, secret); err != nil {
 		return nil, err
 	}
-	var head *api.Block
-	if settlement := r.Config.Network.Settlement; !slices.Contains(r.Skipped, settlement.ID) {
-		nodes := ethrpc.New(settlement.Chain, r.Logger)
-		defer nodes.Close()
-		header, err := nodes.Concurred(ctx, (*ethrpc.Node).Head)
-		if err != nil {
-			return nil, fmt.Errorf("asking settlement for its head: %w", err)
-		}
-		head = new(header.Block())
+	var settlement *ethrpc.Chain
+	if chain := r.Config.Network.Settlement.Chain; !slices.Contains(r.Skipped, chain.ID) {
+		settlement = ethrpc.New(chain, r.Logger)
+		defer settlement.Close()
 	}
 	key := TakeoverKeyOf(secret)
-	state = state.WithTakeover(safety.PublicKeyOf(key), head, r.Drill)
-	if r.ForgetSecrets {
-		state = state.WithNewKey(safety.PublicKeyOf(key))
+	public := safety.PublicKeyOf(key)
+	if settlement == nil {
+		state = state.WithTakeover(public, nil, r.Drill).WithEarlierTakeovers(r.madeHere(state).Takeovers)
+	} else if state, err = r.withTakeoverAtHead(ctx, settlement, state, public); err != nil {
+		return nil, err
 	}
+	if r.ForgetSecrets && public != state.HeededKey() {
+		if !r.Drill {
+			if err := mayForget(ctx, settlement, state); err != nil {
+				return nil, err
+			}
+		}
+		state = state.WithNewKey(public)
+	}
+	r.noteTakeover(state)
 	if r.Takeover != nil {
 		r.Takeover(takeoverCode(state, key))
 	}
 	return state, nil
+}
+
+func (r Restoration) withTakeoverAtHead(
+	ctx context.Context, settlement *ethrpc.Chain, state *safety.State, key safety.PublicKey,
+) (*safety.State, error) {
+	head, err := settlement.Concurred(ctx, (*ethrpc.Node).Head)
+	if err != nil {
+		return nil, fmt.Errorf("asking settlement for its head: %w", err)
+	}
+	signed := state.WithTakeover(key, new(head.Block()), r.Drill)
+	if _, postable := signed.OwnTakeover(); !postable || r.Drill {
+		return signed, nil
+	}
+	_, final, _ := state.SettlementHeads()
+	if withdrawn, err := isWithdrawn(ctx, settlement, state, final.Number, head); !withdrawn {
+		return signed, err
+	}
+	return state.WithTakeover(safety.PublicKey{}, new(head.Block()), false), nil
+}
+
+// maxNotedTakeovers bounds a [takeoversNote].
+const maxNotedTakeovers = 64
+
+// takeoversNote has those that were made on one machine. A restore there is later, whatever settlement would say.
+type takeoversNote struct {
+	// Network tells a cluster from one that was founded in its place.
+	Network   common.Hash
+	Takeovers []safety.Takeover
+}
+
+func (r Restoration) madeHere(state *safety.State) takeoversNote {
+	network := crypto.Keccak256Hash(state.TakeoverTopic().Bytes())
+	if note := notes.Recall[takeoversNote](notes.Of(r.Config).Takeovers()); note.Network == network {
+		return note
+	}
+	return takeoversNote{Network: network}
+}
+
+func (r Restoration) noteTakeover(state *safety.State) {
+	if own, postable := state.OwnTakeover(); postable && !own.Drill {
+		note := r.madeHere(state)
+		note.Takeovers = append(note.Takeovers[max(0, len(note.Takeovers)+1-maxNotedTakeovers):], own)
+		_ = notes.Of(r.Config).Takeovers().Replace(note) // The restore warns of memory files that cannot be written.
+	}
 }
 
 // OfferKey puts a voter's key in the agreed log, so that readers can check a takeover too.

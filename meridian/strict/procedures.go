@@ -55,7 +55,8 @@ func (o *operator) restore(backup string, how restoration) {
 	time.Sleep(how.outage)
 	o.goBack(backup, cursor, func() {
 		defer back()
-		o.command(ruleCommands, o.seats[0], append([]string{"restore", filepath.Join(o.dir, backup), "--yes"}, how.flags...)...)
+		restore := []string{"restore", filepath.Join(o.dir, backup), "--yes", "--copy", "none"}
+		o.command(ruleCommands, o.seats[0], append(restore, how.flags...)...)
 	}, how.beforeConfirm)
 }
 

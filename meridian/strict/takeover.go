@@ -36,7 +36,7 @@ func (o *operator) restoreElsewhere(backup string, heir int) *types.Log {
 	})
 	var code []byte
 	o.insist(ruleCommands, "belay restore prints a takeover", func() error {
-		restore := []string{"restore", filepath.Join(o.dir, backup), "--yes", "--config", o.file(heir)}
+		restore := []string{"restore", filepath.Join(o.dir, backup), "--yes", "--copy", "none", "--config", o.file(heir)}
 		said, err := o.runTyping("", restore)
 		printed := regexp.MustCompile(`--create (0x[0-9a-f]+)`).FindStringSubmatch(said)
 		if printed == nil {

@@ -34,7 +34,7 @@ func TestAPrintedTakeoverStopsTheOldCluster(t *testing.T) {
 	for _, old := range n.serving {
 		old.stop()
 	}
-	said := sure(run(n.program("belay", "restore", backup, "--config", path+"0")))
+	said := sure(run(n.program("belay", "restore", backup, "--copy", "none", "--config", path+"0")))
 	for i := range cfg.Voters {
 		start(t, n.program("belay", "serve", "--config", n.config(i)))
 		start(t, n.program("belay", "serve", "--config", fmt.Sprint(path, i)))

@@ -31,6 +31,7 @@ func (w *world) chooseWayBack() *machine {
 // goBack runs the command once.
 func (w *world) goBack(r recovery.Restoration) error {
 	if !w.restoration.recovers {
+		r.Copy = recovery.NoCopy // No simulated cluster has an archive.
 		return r.FromBackup(context.Background(), bytes.NewReader(w.restoration.from.data))
 	}
 	_, err := r.FromVoter(context.Background())

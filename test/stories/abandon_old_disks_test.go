@@ -52,7 +52,7 @@ func withOldDisk(t *testing.T, before, after func(*node)) (v *node, consumer *bl
 	refusesAll(v.endpoints[n.A])
 	must(t, os.RemoveAll(v.config.DataDir))
 	must(t, os.CopyFS(v.config.DataDir, os.DirFS(old)))
-	must(t, os.RemoveAll(v.configPath+".memory.acts")) // With that it would know of the loss, and not start.
+	v.hideItsReturn() // Otherwise it would know of the loss, and not start.
 	return v, n.B.Head().ChildAt(source.Time, consume(source.Message(0)))
 }
 

@@ -85,7 +85,7 @@ func TestArchive_ANoteOfDigestsServesWhenEveryVoterStartsOnAnOldDisk(t *testing.
 	must(t, os.CopyFS(v.config.DataDir, os.DirFS(old)))
 	// With either of these it would know of the loss, and not start.
 	must(t, os.RemoveAll(filepath.Join(store.Folder(), "agreed-log")))
-	must(t, os.RemoveAll(v.configPath+".memory.acts"))
+	v.hideItsReturn()
 	defer n.keepProducing(n.S, 300*time.Millisecond)()
 	v.start().shows("cross-unsafe", n.C.Add(hello))
 	waitFor(t, "an abandon", func() bool { return v.abandon(n.A) == nil })

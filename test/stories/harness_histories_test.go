@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/notes"
 	"github.com/meridian-network/belay/test/losses"
 	"github.com/meridian-network/belay/test/s3test"
 )
@@ -114,4 +115,10 @@ func startGivingUpLaterLogs(voters ...*node) {
 		}
 	}
 	start(voters...)
+}
+
+// hideItsReturn has a folder that was copied and put back look as it would in a snapshot of the whole machine.
+func (v *node) hideItsReturn() {
+	must(v.t, os.RemoveAll(v.configPath+".memory.acts"))
+	notes.Place{Log: v.config.LogDir()}.LogOrigin().Remove()
 }

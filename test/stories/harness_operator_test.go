@@ -106,7 +106,7 @@ func keepDisks(t *testing.T, nodes ...*node) (putBack func()) {
 		putFoldersBack()
 		for _, v := range nodes {
 			must(t, os.RemoveAll(v.configPath+".memory.counts"))
-			must(t, os.RemoveAll(v.configPath+".memory.acts"))
+			v.hideItsReturn()
 		}
 	}
 }

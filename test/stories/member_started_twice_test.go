@@ -51,6 +51,7 @@ func TestMember_MostVotersThatWereStartedAgainElsewhereConfirmNothingWhenTheyWak
 	}
 	for k, second := range seconds {
 		must(t, os.CopyFS(second.config.DataDir, os.DirFS(firsts[k].config.DataDir)))
+		second.hideItsReturn()
 	}
 	all := append(seconds, third)
 	for _, v := range all {

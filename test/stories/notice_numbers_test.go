@@ -43,7 +43,7 @@ func TestNotice_OneVotersCountShowsThatNoticesWereLost(t *testing.T) {
 		for _, other := range voters {
 			must(t, os.WriteFile(other.configPath+".memory.counts", map[*node][]byte{v: counts}[other], 0o600))
 			if remembersTheRecovery := other == v && round > 0; !remembersTheRecovery {
-				must(t, os.RemoveAll(other.configPath+".memory.acts"))
+				other.hideItsReturn()
 			}
 		}
 		recoverAsAsked(voters...)

@@ -1,29 +1,17 @@
 package stories
 
 import (
+	"errors"
 	"net/http"
-	"path/filepath"
+	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/test/known"
 )
-
-func TestRestoreAsksForAnArchiveThatWasSetUpAfterItsBackup(t *testing.T) {
-	if known.Bug(t, "archive-unknown", `the halt is lost`) {
-		return
-	}
-	n, old := alone(t)
-	v, backup := n.elsewhere(), filepath.Join(t.TempDir(), "backup")
-	old.saveBackup(backup)
-	whileDown([]*node{old}, func() { withStore(old) })
-	old.halt("only in the archive")
-	old.stop()
-	if _, err := v.tryRestore(backup, ""); err == nil && !v.start().hasHalt("only in the archive") {
-		t.Error("the halt is lost")
-	}
-}
 
 func TestRestoreHasANoticeThatWasToldOverASecondAgoThoughTheStoreIsSlow(t *testing.T) {
 	if known.Bug(t, "slow-copy", `the notice is lost`) {
@@ -49,9 +37,9 @@ func TestRestoreHasANoticeThatWasToldOverASecondAgoThoughTheStoreIsSlow(t *testi
 	}
 }
 
-// The originals take a halt after their folders were copied. The copies then start at the same addresses, with no later notes.
-func TestDisk_NoHaltIsLostWithCopiesOfTheVotersFolders(t *testing.T) {
-	if known.Bug(t, "copied-folders", `the halt is lost`) {
+// The voters take a halt after a snapshot of their machines, which then all go back to it.
+func TestDisk_NoHaltIsLostWithSnapshotsOfTheVotersMachines(t *testing.T) {
+	if known.Bug(t, "cloned-machines", `the halt is lost`) {
 		return
 	}
 	_, voters := threeVoters(t)
@@ -61,4 +49,31 @@ func TestDisk_NoHaltIsLostWithCopiesOfTheVotersFolders(t *testing.T) {
 	if start(voters...); !voters[0].hasHalt("an incident") {
 		t.Error("the halt is lost")
 	}
+}
+
+func TestRestoreWithNoArchiveKeepsWhatCameAfterItsBackup(t *testing.T) {
+	if known.Bug(t, "no-archive", `the halt is lost`) {
+		return
+	}
+	_, v := alone(t)
+	restore := v.backUp()
+	v.halt("an incident")
+	if restore(); !v.hasHalt("an incident") {
+		t.Error("the halt is lost")
+	}
+}
+
+// The voter has no takeover secret of its own, as after an upgrade. A former operator has a backup and the first admin secret.
+func TestTakeover_AnAdminSecretThatWasRotatedStopsNoCluster(t *testing.T) {
+	if known.Bug(t, "first-admin-secret", `has taken over`) {
+		return
+	}
+	n, v := alone(t)
+	final, backup := v.finalizeAndBackUp()
+	must(t, os.WriteFile(v.config.JWTSecretFile, []byte(strings.Repeat("77", 32)), 0o600))
+	waitFor(t, "the first secret to be refused", func() bool {
+		_, err := v.admin.Admins(t.Context())
+		return errors.Is(err, client.ErrUnauthorized)
+	})
+	v.outlives(final, takeoverIn(t, n.elsewhere().takeOverUnseen(backup, v)))
 }

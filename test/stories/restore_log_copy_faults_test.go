@@ -34,6 +34,9 @@ func (v *node) haltAndStop(key string, store *s3test.Server, earlier ...string) 
 
 func (v *node) mustRestore(backup, copyName string) {
 	v.t.Helper()
+	if v.config.Archive == nil && copyName == "" {
+		copyName = recovery.NoCopy
+	}
 	if said, err := v.tryRestore(backup, copyName); err != nil {
 		v.t.Fatalf("%v: %s", err, said)
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/recovery"
 	"github.com/meridian-network/belay/test/s3test"
 )
@@ -234,4 +235,45 @@ func TestRestore_NoHaltOrRouteIsAcknowledgedForOneRefusedWrite(t *testing.T) {
 			wantCode(t, err, api.CodeRetry)
 		}
 	}
+}
+
+func TestRestoreAsksForAnArchiveThatWasSetUpAfterItsBackup(t *testing.T) {
+	n, old := alone(t)
+	v, backup := n.elsewhere(), filepath.Join(t.TempDir(), "backup")
+	old.saveBackup(backup)
+	whileDown([]*node{old}, func() { withStore(old) })
+	old.halt("only in the archive")
+	old.stop()
+	if _, err := v.tryRestore(backup, ""); err == nil && !v.start().hasHalt("only in the archive") {
+		t.Error("the halt is lost")
+	}
+}
+
+func TestRestoreSoonSaysThatTheStoreIsSilent(t *testing.T) {
+	var silent atomic.Bool
+	v, backup := backedUpBehindGateway(t, func(_ http.ResponseWriter, r *http.Request) bool {
+		if silent.Load() && r.Method == http.MethodGet {
+			<-r.Context().Done()
+		}
+		return silent.Load()
+	})
+	v.kill()
+	silent.Store(true)
+	if said, err := v.tryRestore(backup, ""); err == nil || !strings.Contains(said, "has not answered in 10s") {
+		t.Errorf("it ends with %v, having said: %s", err, said)
+	}
+}
+
+// Somebody has a backup and the store's credentials, but no secret of the voters.
+func TestRestoreAsksBeforeItTakesACopyThatNoVoterSigned(t *testing.T) {
+	v, _, backup := backedUpWithStore(t)
+	v.stop()
+	forger, secret := v.elsewhere(), config.Secret(strings.Repeat("77", 32))
+	must(t, os.WriteFile(forger.config.JWTSecretFile, []byte(secret), 0o600))
+	forger.config.Archive, forger.admin = v.config.Archive, forger.adminWith(secret)
+	forger.mustRestore(backup, "")
+	forger.start().confirm()
+	forger.halt("forged")
+	forger.stop()
+	v.restoreAsksFor(backup, "is not all signed")
 }

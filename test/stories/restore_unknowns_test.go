@@ -17,7 +17,9 @@ func TestRestoreRefusesBesideAServingClusterAtOtherAddressesUnlessItIsADrill(t *
 	n, old := alone(t)
 	v, backup := n.elsewhere(), filepath.Join(t.TempDir(), "backup")
 	old.saveBackup(backup)
-	v.restoreAsksFor(backup, "the cluster is serving")
+	if said, err := v.tryRestore(backup, "none"); err == nil || !strings.Contains(said, "the cluster is serving") {
+		t.Fatalf("the restore ends with %v, having said: %s", err, said)
+	}
 	v.takeOver(backup, drillVariable+"=1")
 }
 

@@ -79,7 +79,12 @@ func TestUpgradeRestoresAReleasesBackupAndReadsItsArchive(t *testing.T) {
 		for _, v := range c.nodes {
 			must(t, os.RemoveAll(v.config.DataDir))
 		}
-		c.nodes[1].restoreFrom(c.backup())
+		if strings.HasSuffix(t.Name(), "de916af3") { // It copied no log, and a wrong prefix would look the same.
+			c.nodes[1].restoreAsksFor(c.backup(), "it has no copy")
+			c.nodes[1].restoreCopy(c.backup(), "none")
+		} else {
+			c.nodes[1].restoreFrom(c.backup())
+		}
 		start(c.nodes...)
 		c.goesOn(c.nodes[2])
 	})

@@ -44,6 +44,7 @@ func (f File) Sync() {
 }
 
 func (f File) Remove()           { _ = f.replace(nil) }
+func (File) birthNanos() int64   { return 0 }
 func (Folder) Make() error       { return nil }
 func (f Folder) names() []string { return sched.Host[disk]().ListNotes(string(f)) }
 func (Folder) isWritable() bool  { return true }
