@@ -26,3 +26,12 @@ func (e *Engine) advice() string {
 	}
 	return start + ". If they are lost for good, stop this voter and run `belay recover`, which loses what only they held"
 }
+
+// adviceOnDisks is empty unless another voter's disk is full.
+func (e *Engine) adviceOnDisks() string {
+	full := e.fullVoters()
+	if len(full) == 0 {
+		return ""
+	}
+	return ". The disk of " + strings.Join(full, " and ") + " is full, read-only or failing: mend that first"
+}

@@ -116,3 +116,32 @@ func TestABootstrapFromAFullDiskServesNothingUntilMostVotersHaveStoredIt(t *test
 	v[1].diskFull = false
 	w.awaitServing(v[1:]...)
 }
+
+func TestCleanRestartIsServedAgainThoughTheFullVoterIsHeardLate(t *testing.T) {
+	t.Parallel()
+	w, _ := serving(t, 3, 0)
+	leader, rest := w.leader()
+	full, restarted := rest[0], rest[1]
+	full.diskFull = true
+	w.result(leader.append("before"))
+	restarted.stop()
+	w.run(time.Second)
+	w.cutBetween(full, restarted)
+	start(restarted)
+	w.run(time.Second)
+	clear(w.cut)
+	w.result(leader.append("a halt"))
+}
+
+func TestAVoterThatCannotRejoinNamesTheFullDisk(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 3, 0)
+	v[0].diskFull = true
+	w.result(v[1].append("before"))
+	kill(v[1])
+	start(v[1])
+	w.run(5 * time.Second)
+	if problem := v[1].engine.View().Problem; !strings.Contains(problem, "The disk of v0 is full") {
+		w.fail("v1 says %q", problem)
+	}
+}
