@@ -20,6 +20,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/notes"
 	"github.com/meridian-network/belay/internal/peer"
 )
 
@@ -283,10 +284,11 @@ func (n *node) saveCheckpoint(size int) {
 	must(n.t, n.SaveCheckpoint(index, data))
 }
 
-// copyDisk copies a stopped validator's folder.
+// copyDisk copies a stopped validator's folder. As with a snapshot, nothing shows that it is a copy.
 func copyDisk(t testing.TB, dir string) string {
 	copied := filepath.Join(t.TempDir(), "copy")
 	must(t, os.CopyFS(copied, os.DirFS(dir)))
+	notes.Place{Log: copied}.LogOrigin().Remove()
 	return copied
 }
 

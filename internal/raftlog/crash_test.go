@@ -28,7 +28,7 @@ func TestCrashWhileSavingACheckpoint(t *testing.T) {
 			l.append(voter, "b")
 			late.start()
 			l.audit(all...)
-			if files, _ := fs.Glob(os.DirFS(voter.Dir), "*"); !slices.Equal(files, []string{"log", "reserve", "state"}) {
+			if files, _ := fs.Glob(os.DirFS(voter.Dir), "*"); !slices.Equal(files, []string{"log", "origin", "reserve", "state"}) {
 				t.Errorf("the voter keeps %v", files)
 			}
 		})

@@ -12,4 +12,4 @@
 
 **Cost.** Without `--voters-stopped`, a confirmation and a halt's reply wait for settlement's finality, in place of 50 s.
 
-**Left open.** A replaced secret, and copied folders. Neither cure was tried: a mark on settlement at each change of key, and a folder's identity beside its address.
+**Cured later:** [a replaced secret](replaced-secret.md), and [copied folders](copied-folders.md).

@@ -15,8 +15,9 @@ The position of each fork was considered instead. Released formats have no room 
 
 **Cost.** A restore beside later logs waits until they are moved away. A confirmation may need `--give-up`. After a start of the whole cluster, each voter reads the earlier copy from the store once.
 
-**Left open.** A voter that rejoins a running cluster still replaces its log unread. That log holds more only if the voter was skipped, or if its disk turns up after a start on old disks.
-A voter of an earlier release cannot show its log.
+A voter that rejoins a running cluster [was cured later](rejoin-erases.md).
+
+**Left open.** A voter of an earlier release cannot show its log.
 
 **A story that failed now and then.** In `TestRestore_ARecoveryThatWasOvertakenLosesNoLaterHalt` the recovered voter could start before the old ones had elected a leader.
 They had acknowledged nothing, so it rightly took their place. The story now waits until they have agreed a block.

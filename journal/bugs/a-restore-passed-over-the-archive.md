@@ -13,4 +13,4 @@ To ask at every restore with no archive was considered. It would have broken the
 
 **Cost.** A restore into a new archive needs `--copy none`. One fails after 5 s if the store is down, and after a minute if it hangs.
 
-**Left open.** A backup from before the archive does not know of it.
+**Cured later:** [a backup from before the archive](archive-unknown.md).

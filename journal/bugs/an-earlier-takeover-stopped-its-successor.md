@@ -12,4 +12,4 @@
 
 **Cost.** A restored cluster reads settlement's open blocks before it catches up.
 
-**Left open.** A restore that skips settlement names no head, so nothing shows that it is the later.
+**Left open.** [A restore that skips settlement](skipped-settlement.md) names no head, so nothing shows that it is the later.

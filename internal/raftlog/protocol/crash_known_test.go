@@ -45,3 +45,56 @@ func TestCleanRestartIsServedAgainThoughADiskFillsAtThatMoment(t *testing.T) {
 	start(rest[0])
 	w.awaitServing(leader, rest[0])
 }
+
+// To v2 and to v1's second process, this looks just like TestAVoterThatCrashesBesideADeadOneIsServedAgain.
+func TestARunningVoterCannotVouchForOneThatCrashed(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 3, 0)
+	w.cutBetween(v[0], v[1])
+	w.cutBetween(v[0], v[2])
+	w.result(v[1].append("a halt"))
+	w.run(time.Minute)
+	old := v[1].disk.copy()
+	clear(w.cut)
+	w.cutBetween(v[2], v[0])
+	w.cutBetween(v[2], v[1])
+	w.result(v[1].append("held by v0 and v1"))
+	kill(v[0], v[1])
+	clear(w.cut)
+	v[1].disk = old
+	start(v[1])
+	w.wantWaiting(v[1])
+	start(v[0])
+	w.wantAll(v...)
+}
+
+// loseTheLeaderInASlowRejoin returns the other two voters.
+func loseTheLeaderInASlowRejoin(t *testing.T) (w *world, lost *validator, rest []*validator) {
+	w, _ = serving(t, 3, 0)
+	lost, rest = w.leader()
+	kill(rest[0])
+	rest[0].linkDelay = 80 * ms
+	start(rest[0])
+	w.await("it is admitted", func() bool { return rest[0].engine.View().Storing })
+	kill(lost)
+	return w, lost, rest
+}
+
+func TestAVoterThatIsRejoiningAsAnotherDiesIsServedAgain(t *testing.T) {
+	if known.Bug(t, "second-crash", `gave up waiting until all serve`) {
+		return
+	}
+	w, _, rest := loseTheLeaderInASlowRejoin(t)
+	w.awaitServing(rest...)
+}
+
+func TestASkipEndsTheWaitOfAVoterThatWasRejoining(t *testing.T) {
+	t.Parallel()
+	w, lost, rest := loseTheLeaderInASlowRejoin(t)
+	w.run(5 * time.Second)
+	if err := rest[1].skip(lost.name); err != nil {
+		w.fail("%v", err)
+	}
+	w.awaitServing(rest...)
+	w.wantAll(rest...)
+}

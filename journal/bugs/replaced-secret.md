@@ -1,0 +1,29 @@
+# A takeover that a replaced secret signed stopped nobody
+
+**Who found it.** A model that was reviewing the design.
+
+**How it showed.** One restore replaced the takeover secret. A later one had an older backup and the old secret. It waited out its takeover and acknowledged a halt, while the first cluster said valid.
+
+**Cause.** A change of secret left no trace that both could read.
+
+**Cure.** `--forget-old-secrets` goes ahead only once a log on settlement, the old secret's withdrawal, is final. Each restore looks for one, and then offers no takeover.
+Its topic is a hash of the cluster's key, so no stranger can make one.
+
+It was considered to have the cluster halt, and not stop, at a forgotten secret's takeover. A thief could then halt it at every block, which the flag is there to end.
+
+**Test.** `TestTakeover_NoHaltIsAcknowledgedOnOneThatAReplacedSecretSigned`.
+
+**Cost.** Replacing the secret takes a transaction and settlement's finality. A restore that has a takeover reads settlement a second time, from 256 blocks before its saved log's finalized one.
+Whoever has a backup can post a withdrawal, and later restores then need `--voters-stopped`.
+
+## A backup with no key (open: keyless-backup)
+
+The heir of a backup of de916af3 takes the restoring voter's secret. It cannot withdraw the key that the lost cluster came to have, as it does not know it, nor whether it differs.
+Every such restore could post its own key and wait for finality. That was not built: it would hold up each of them for a quarter of an hour, and a restore while settlement is down for ever.
+
+## The first admin secret (open: first-admin-secret)
+
+A cluster from de916af3 keeps its first admin secret as its takeover secret. In one world its operator restores a backup with that secret, and the takeover must stop the old voters.
+In the other a former operator has the same two files, and posts the same bytes. The cluster cannot tell them apart until it is told to forget the secret, which is the remedy.
+
+A fresh secret at the upgrade would part the two. But it would be only on the voters' disks, which a disaster takes, and 659892ff has already agreed the old one.
