@@ -3,6 +3,8 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"time"
@@ -20,9 +22,19 @@ import (
 // haltPace is the pause before a halt that failed is tried again.
 const haltPace = 250 * time.Millisecond
 
-// haltForLoss begins a halt only once for each name.
+// haltForLoss begins a halt, once for each name. A halt stops no notice, and a client may hold the number of a lost one.
+// So the numbers leap first, as they would have if the loss had been known at the start.
 func haltForLoss(ctx context.Context, access *quorum.Access, name, reason string) error {
-	_, err := access.Change(ctx, &safety.Halt{Key: "lost-" + name, Act: quorum.Act("belay", reason)})
+	halt := &safety.Halt{Key: "lost-" + name, Act: quorum.Act("belay", reason)}
+	snapshot, err := access.Read(ctx)
+	if err != nil || !isNews(snapshot.State, halt) {
+		return err
+	}
+	lost := safety.NoticeRun{From: snapshot.NoticeRun().From, Latest: math.MaxUint64}
+	if err := access.Propose(ctx, safety.NewRestarted(rand.Uint64(), []safety.NoticeRun{lost})); err != nil {
+		return err
+	}
+	_, err = access.Change(ctx, halt)
 	return err
 }
 

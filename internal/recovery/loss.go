@@ -119,7 +119,8 @@ func reflects(state *safety.State, records [][]byte) bool {
 		case *safety.Seal:
 			notices, full := noticesOf(state)
 			madeRoom := full && record.Notice < notices[0].number
-			if !madeRoom && !slices.ContainsFunc(notices, func(f fact) bool { return f.number == record.Notice }) {
+			isKept := slices.ContainsFunc(notices, func(f fact) bool { return f.number == record.Notice })
+			if isLeap := record.Notice == state.NoticeRun().From; !madeRoom && !isKept && !isLeap {
 				return false
 			}
 		}

@@ -141,3 +141,16 @@ func TestDisk_VotersThatRememberAHigherFinalizedHeadWaitForARecovery(t *testing.
 	defer n.keepProducing(n.S, 300*time.Millisecond)()
 	v.neverShowsLess(a1)
 }
+
+func TestDisk_NoticesLeapOnceTheStoreShowsALoss(t *testing.T) {
+	v, store, _ := backedUpWithStore(t)
+	goBack := snapshotOf(t, keepDisks, v)
+	cursor := v.cascadeOnB()
+	v.haltAndStop("an incident", store)
+	goBack()
+	store.Kill()
+	v.start().status()
+	store.Restart()
+	waitFor(t, "a halt for the loss", func() bool { return len(v.status().Halts) > 0 })
+	v.wantNoGap(cursor, v.cascadeOnB())
+}

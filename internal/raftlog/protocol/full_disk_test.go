@@ -145,3 +145,19 @@ func TestAVoterThatCannotRejoinNamesTheFullDisk(t *testing.T) {
 		w.fail("v1 says %q", problem)
 	}
 }
+
+func TestAllVotersStartThoughOneCanWriteNothing(t *testing.T) {
+	t.Parallel()
+	for readOnly := range 3 {
+		w, v := serving(t, 3, 0)
+		w.result(v[0].append("a halt"))
+		w.run(time.Second)
+		kill(v...)
+		v[readOnly].diskFull = true
+		start(v...)
+		rest := []*validator{v[(readOnly+1)%3], v[(readOnly+2)%3]}
+		w.awaitServing(rest...)
+		w.result(rest[0].append("another"))
+		w.wantAll(rest...)
+	}
+}
