@@ -7,8 +7,12 @@
 //	belay.yaml.memory.acts       how far the operators' acts have gone
 //	belay.yaml.memory.chains     the chains that were added, with their anchors
 //	belay.yaml.memory.admins     the admin credentials that each voter lists or has dropped, as fingerprints
+//	belay.yaml.memory.takeovers  the takeovers that restores have made here
+//	belay.yaml.memory.origin     when that file itself was made, which tells a copy from its original
+//	data/log/origin              the same for the log
 //	belay.yaml.memory.archive/   the digests of the archive's objects
 //	data/index/archive/          the same again
+//	data/displaced/              backups of logs that were replaced, and may hold what the cluster lacks
 //	data/moves                   when each node last showed a new block
 //	data/last-known              the last state that a quorum confirmed, for people to see while there is none
 //	data/log.counts              release de916af3's second copy of the counts, which is only read
@@ -56,6 +60,12 @@ func (p Place) Chains() File { return p.Memory() + ".chains" }
 
 // Admins has the admin credentials that each voter lists or has dropped.
 func (p Place) Admins() File { return p.Memory() + ".admins" }
+
+// Takeovers has those that restores have made on this machine.
+func (p Place) Takeovers() File { return p.Memory() + ".takeovers" }
+
+// Displaced has backups, and no JSON.
+func (p Place) Displaced() Folder { return Folder(p.data().File("displaced")) }
 
 // Moves has when each node last showed a new block.
 func (p Place) Moves() File { return p.data().File("moves") }
