@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/coder/websocket"
 	"github.com/go-json-experiment/json"
 
 	"github.com/meridian-network/belay/api/urlkeys"
@@ -58,7 +59,8 @@ func (r *refusal) tooOften() bool {
 }
 
 func (r *refusal) tooLarge() bool {
-	return r.status == http.StatusRequestEntityTooLarge || saysTooLarge.MatchString(r.Message)
+	closed := r.Code == int(websocket.StatusMessageTooBig)
+	return r.status == http.StatusRequestEntityTooLarge || closed || saysTooLarge.MatchString(r.Message)
 }
 
 // Answered reports whether an error came from a reply, rather than from the lack of one.
