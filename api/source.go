@@ -34,6 +34,8 @@ type NodeStatus struct {
 	Head *Block `json:"head"`
 	// LagBlocks is how far that is below the chain's agreed head.
 	LagBlocks hexutil.Uint64 `json:"lagBlocks"`
+	// Replacement is set while the chain owes a rebuild, if the node has another block in the place of its first.
+	Replacement *Block `json:"replacement,omitempty"`
 }
 
 // NodeState sums up a node.

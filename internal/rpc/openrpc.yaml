@@ -810,6 +810,7 @@ components:
           state: { enum: [healthy, behind, frozen, unreachable, dissenting] }
           head: { $ref: "#/components/schemas/Block" }
           lagBlocks: { $ref: "#/components/schemas/Quantity" }
+          replacement: { description: "While the chain owes a rebuild, the node's other block in the place of `firstReplaced`.", $ref: "#/components/schemas/Block" }
     Agent:
       description: A chain's agent, as the answering validator sees it. Absent if it has none.
       type: object

@@ -36,7 +36,7 @@ export type Source = {
   chainID: bigint
   silent: boolean
   agree: bigint
-  nodes?: { name: string; sequencer?: boolean; state: string; head: Block | null; lagBlocks: bigint }[]
+  nodes?: { name: string; sequencer?: boolean; state: string; head: Block | null; lagBlocks: bigint; replacement?: Block }[]
   problems?: { kind: string; detail?: string; block?: Block }[]
 }
 
