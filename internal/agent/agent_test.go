@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/coder/websocket"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 
@@ -25,7 +26,6 @@ import (
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/eventually"
-	"github.com/meridian-network/belay/test/known"
 	"github.com/meridian-network/belay/test/loopback"
 )
 
@@ -213,22 +213,31 @@ func TestAWebPageCannotCallTheAgent(t *testing.T) {
 	}
 }
 
-func TestDeeplyNestedRequestsAreRefused(t *testing.T) { wantNestingRefused(t, "http://") }
+var deeplyNested = strings.Repeat("[", 100) + strings.Repeat("]", 100)
 
-func TestDeeplyNestedMessagesAreRefused(t *testing.T) {
-	if known.BugAlone(t, "nesting-on-the-batchers-socket", `the request was decoded`) {
-		return
-	}
-	wantNestingRefused(t, "ws://")
-}
-
-func wantNestingRefused(t *testing.T, scheme string) {
-	batcher, err := rpc.Dial(scheme + start(t).host + ":9656")
+func TestDeeplyNestedRequestsAreRefused(t *testing.T) {
+	batcher, err := rpc.Dial("http://" + start(t).host + ":9656")
 	if err == nil {
 		defer batcher.Close()
-		err = batcher.Call(nil, "eth_chainId", json.RawMessage(strings.Repeat("[", 100)+strings.Repeat("]", 100)))
+		err = batcher.Call(nil, "eth_chainId", json.RawMessage(deeplyNested))
 	}
 	if refusal, refused := errors.AsType[rpc.Error](err); !refused || refusal.ErrorCode() != -32700 {
 		t.Errorf("the request was decoded, and got %v", err)
+	}
+}
+
+// The refusal of a message that is not decoded has no ID, so go-ethereum's client would not show it.
+func TestDeeplyNestedMessagesAreRefused(t *testing.T) {
+	socket, _, err := websocket.Dial(t.Context(), "ws://"+start(t).host+":9656", nil) //nolint:bodyclose // Dial does.
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.CloseNow()
+	for _, c := range []struct{ params, want string }{{deeplyNested, "-32700"}, {"[[", "-32700"}, {"", `"result":"0x385"`}} {
+		request := fmt.Appendf(nil, `{"jsonrpc": "2.0", "id": 1, "method": "eth_chainId", "params": [%s]}`, c.params)
+		sent := socket.Write(t.Context(), websocket.MessageText, request)
+		if _, reply, err := socket.Read(t.Context()); !strings.Contains(string(reply), c.want) {
+			t.Fatalf("%.10s got %s, and not %s: %v", c.params, reply, c.want, errors.Join(sent, err))
+		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -34,10 +35,11 @@ const (
 // Proxy serves a batcher. It has only the methods that a batcher needs, as any other might show a block that is held.
 type Proxy struct {
 	// soleSource is the operator's word, and bypassed is set once a posted block has shown it false.
-	soleSource bool
-	bypassed   atomic.Bool
-	logger     *slog.Logger
-	now        func() time.Time
+	soleSource   bool
+	bypassed     atomic.Bool
+	bypassedPath string
+	logger       *slog.Logger
+	now          func() time.Time
 	// headers and node are the same node. The first verifies what it reads, and the second passes replies on as they are.
 	headers      *ethrpc.Node
 	node, rollup *upstream.Client
@@ -61,8 +63,10 @@ func open(cfg *config.Agent, node *ethrpc.Node, logger *slog.Logger, now func() 
 	p = &Proxy{
 		soleSource: cfg.Batcher.SoleSource, logger: logger, now: now, headers: node, node: upstream.New(cfg.Node),
 		server: rpc.NewServer(), turn: make(chan struct{}, 1), ages: ages{hold: cfg.Batcher.Hold},
+		bypassedPath: filepath.Join(cfg.DataDir, bypassedFile),
 	}
 	p.last.Store(new(allowance))
+	p.loadBypassed()
 	p.server.SetBatchLimits(maxBatchCalls, upstream.MaxBytes)
 	err = errors.Join(p.server.RegisterName("eth", ethMethods{p}), p.server.RegisterName("miner", minerMethods{p}))
 	if cfg.RollupNode != "" {
@@ -89,7 +93,7 @@ func (p *Proxy) Close() {
 // ServeHTTP serves JSON-RPC, over HTTP or a WebSocket.
 func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.Header.Get("Upgrade") != "" {
-		p.server.WebsocketHandler(nil).ServeHTTP(w, r)
+		p.serveSocket(w, r)
 	} else {
 		p.server.ServeHTTP(w, r)
 	}
@@ -108,30 +112,6 @@ func (p *Proxy) Observe(ctx context.Context) {
 func (p *Proxy) Withhold(number, timestamp uint64) (unsent bool) {
 	p.released.limit(number - 1)
 	return p.word().Excludes(number, timestamp, p.now())
-}
-
-// word returns nil unless the batcher has only the blocks that the proxy has released.
-func (p *Proxy) word() *agentlink.Released {
-	bound := p.released.bound() // It is read first, as it rises only after bypassed is set.
-	if !p.soleSource || p.bypassed.Load() {
-		return nil
-	}
-	return bound
-}
-
-// notePosted must be called before a posted block counts as released, which would hide from validators that it never was.
-func (p *Proxy) notePosted(ctx context.Context, number uint64) error {
-	word := p.word()
-	if word == nil || number <= word.Height {
-		return nil
-	}
-	return p.inTurn(ctx, func(ctx context.Context) error {
-		header, err := p.headers.HeaderAt(ctx, number)
-		if err == nil && word.Excludes(number, header.Time, p.now()) && !p.bypassed.Swap(true) {
-			p.logger.Error(troubleBypassed, "block", number)
-		}
-		return err
-	})
 }
 
 // StopWithholding leaves only their age to hold blocks back.
@@ -154,8 +134,9 @@ func (p *Proxy) Report(status *agentlink.Status) {
 
 const (
 	troubleOpened   = "no new block lasts for batcher.hold, so the batcher gets them all at once"
-	troubleBypassed = "a block was posted that it never released, so its sole_source is false"
-	troubleUnsaved  = "the height that the batcher has had cannot be saved"
+	troubleBypassed = "a block was posted that it never released, so its sole_source is false. " +
+		"Turn that off; or mend the batcher, delete the agent's file " + bypassedFile + ", and restart it"
+	troubleUnsaved = "the height that the batcher has had cannot be saved"
 )
 
 // allowed reads the node's head, and returns what the batcher may have of that branch.

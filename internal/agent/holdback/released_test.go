@@ -109,3 +109,18 @@ func TestABlockThatIsBeingReplacedIsWithheldWhateverItsAge(t *testing.T) {
 		t.Error("a block that the batcher has had counts as unsent")
 	}
 }
+
+func TestARestartDoesNotEndTheDistrustOfAFalseSoleSource(t *testing.T) {
+	r := newRig(t)
+	r.safe.Store(r.build(2)[1]) // The batcher has turned to another URL, and calls no more.
+	r.wantUnsent(false, r.build(1)...)
+	r.stop()
+	r.start()
+	if r.wantUnsent(false, r.build(2)[1]); len(r.status().Troubles) != 1 {
+		t.Errorf("the troubles are %q", r.status().Troubles)
+	}
+	r.stop()
+	r.must(os.Remove(filepath.Join(r.config.DataDir, "bypassed")))
+	r.start()
+	r.wantUnsent(true, r.build(2)[1])
+}

@@ -53,14 +53,8 @@ func (m rollupMethods) SyncStatus(ctx context.Context) (syncStatus, error) {
 		return nil, err
 	}
 	// No node has an unsafe head below a safe one.
-	for _, field := range []string{"safe_l2", "local_safe_l2"} {
-		safe := status.reference(field)
-		if err := p.notePosted(ctx, safe.Number); err != nil {
-			return nil, err
-		}
-		if !safe.isZero() && safe.Number >= newest.Number {
-			newest = safe
-		}
+	if posted := status.posted(); !posted.isZero() && posted.Number >= newest.Number {
+		newest = posted
 	}
 	if newest.isZero() {
 		return nil, errNoReference
@@ -81,6 +75,9 @@ func (p *Proxy) readSyncStatus(ctx context.Context) (status syncStatus, err erro
 	if json.Unmarshal(reply, &status) != nil || status == nil {
 		return nil, errNoSyncStatus
 	}
+	if err := p.notePosted(ctx, status.posted().Number); err != nil {
+		return nil, err
+	}
 	return status, p.inTurn(ctx, func(context.Context) error {
 		p.references.add(status.reference("unsafe_l2"), p.last.Load().height)
 		return nil
@@ -96,6 +93,15 @@ func (s syncStatus) reference(field string) reference {
 		return reference{}
 	}
 	return reference{id, s[field]}
+}
+
+// posted returns the higher of the two safe heads.
+func (s syncStatus) posted() reference {
+	safe, local := s.reference("safe_l2"), s.reference("local_safe_l2")
+	if !local.isZero() && local.Number >= safe.Number {
+		return local
+	}
+	return safe
 }
 
 // reference is op-node's description of a block. It has more than a header does, such as the block's origin on
