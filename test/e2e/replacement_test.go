@@ -14,11 +14,14 @@ import (
 )
 
 // buildsReplacement replaces the node's first block, as an agent would.
-func (g *geth) buildsReplacement(first api.Block) (*engine.Payload, error) {
+func (g *geth) buildsReplacement(first api.Block, changes ...func(*engine.Recipe)) (*engine.Payload, error) {
 	ctx, access := g.t.Context(), &config.AgentEngine{URL: g.engineURL(), JWTSecretFile: g.secretFile, PlainGeth: true}
 	node := sure(engine.Open(&config.Agent{Node: g.httpURL(), Engine: access}))
 	defer node.Close()
 	recipe := sure(node.Replacement(ctx, sure(node.ByHash(ctx, first.Hash)), sure(node.ByHash(ctx, g.genesis.Hash))))
+	for _, change := range changes {
+		change(&recipe)
+	}
 	anywhere := func(context.Context) (engine.Expected, error) {
 		return engine.Expected{Block: g.genesis, OrAbove: true}, nil
 	}
@@ -46,6 +49,21 @@ func TestAllAgentsBuildTheSameReplacement(t *testing.T) {
 	}
 	if len(built) > 1 {
 		t.Errorf("the replacements differ: %v", built)
+	}
+}
+
+// That release's recipe has no gas limit, so its node takes a step towards its own setting.
+func TestAnAgentBuildsTheSameReplacementAsOneOf659892ff(t *testing.T) {
+	upgraded, old := startGeth(t, 901, loopback.Host(t), "eth"), startGeth(t, 901, loopback.Host(t), "eth")
+	for _, g := range []*geth{upgraded, old} {
+		g.command = append(g.command, "--miner.gaslimit", "100000000")
+		g.saveState()
+	}
+	upgraded.replicas = []*geth{old}
+	first := upgraded.seal(1).Block
+	ours := sure(upgraded.buildsReplacement(first)).Block
+	if theirs := sure(old.buildsReplacement(first, func(r *engine.Recipe) { r.GasLimit = 0 })).Block; ours != theirs {
+		t.Errorf("the replacements differ: %v and %v", ours, theirs)
 	}
 }
 

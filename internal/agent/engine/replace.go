@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/meridian-network/belay/api"
 )
@@ -46,13 +47,19 @@ func (n *Node) Replacement(ctx context.Context, replaced, on *Header) (Recipe, e
 	recipe.Attributes.set("parentBeaconBlockRoot", replaced.ParentBeaconBlockRoot)
 	if n.geth != nil {
 		recipe.ExtraData = replaced.Hash[:] // So the hash is new, even if the block was empty already.
-		recipe.GasLimit = on.GasLimit       // The replaced block's may be too far from this parent's.
+		recipe.GasLimit = nearestGasLimit(replaced.GasLimit, on)
 		return recipe, nil
 	}
 	if replaced.ParentHash != on.Hash {
 		return Recipe{}, fmt.Errorf("%w, as only derivation can bring the chain back to %v", ErrIrreplaceable, on.Block())
 	}
 	return recipe, n.addOPStackAttributes(ctx, recipe.Attributes, replaced)
+}
+
+// nearestGasLimit returns the wanted limit, or the nearest that a child of a block may have.
+func nearestGasLimit(wanted hexutil.Uint64, parent *Header) hexutil.Uint64 {
+	step := parent.GasLimit/hexutil.Uint64(params.GasLimitBoundDivisor) - 1
+	return min(max(wanted, parent.GasLimit-step), parent.GasLimit+step)
 }
 
 // Transactions returns all of a block's transactions, encoded.
