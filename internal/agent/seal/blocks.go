@@ -26,7 +26,7 @@ func (g *Guard) noteForkchoice(c call, issued int64, result json.RawMessage) {
 	if begun.PayloadStatus.Status != "VALID" {
 		return
 	}
-	g.chosen = datedHead{recipe.Choice.Head, issued}
+	g.chosen = datedHead{recipe.Choice.Head, g.clock.atLeast(issued)}
 	g.parents.Remove(g.chosen.hash)
 	if g.chosen.hash != g.head.hash {
 		g.sawABlock.Store(true)

@@ -39,6 +39,20 @@ func issuedAt(r *http.Request) int64 {
 	return claims.IssuedAt.Unix()
 }
 
+// sequencerClock tells the time by the tokens that the node has accepted. A sequencer may use one for a minute.
+type sequencerClock struct {
+	issued    int64
+	firstSeen time.Time
+}
+
+// atLeast returns a Unix time that the sequencer's clock has reached, given the time of its latest token.
+func (c *sequencerClock) atLeast(issued int64) int64 {
+	if issued != c.issued || c.firstSeen.IsZero() {
+		*c = sequencerClock{issued, time.Now()}
+	}
+	return issued + int64(time.Since(c.firstSeen)/time.Second)
+}
+
 // passForkchoice has next serve a call of engine_forkchoiceUpdated, unless that is overtaken, or its block unfit.
 func (g *Guard) passForkchoice(w http.ResponseWriter, r *http.Request, c call, next http.Handler) {
 	var choice engine.Forkchoice
@@ -87,7 +101,7 @@ func (g *Guard) refuseIfOvertaken(ctx context.Context, chosen common.Hash, issue
 		return nil
 	}
 	header, err := g.node.ByHash(ctx, chosen)
-	if header != nil && header.ParentHash != head.Hash { // A node that lacks the block only begins to sync.
+	if err == nil && (header == nil || header.ParentHash != head.Hash) { // A node that lacks the block syncs to it.
 		return errOvertaken
 	}
 	return err

@@ -66,8 +66,9 @@ type Guard struct {
 	// parents has the parent of each block that was fetched, and is not yet the head.
 	parents *lru.Cache[common.Hash, api.Block]
 	// head is the last that the node has shown, and chosen the last that it has accepted from the sequencer, whose
-	// own clock dates it. Both are used only within [engine.Node.Alone].
+	// own clock dates it. All three are used only within [engine.Node.Alone].
 	head, chosen datedHead
+	clock        sequencerClock
 	// sawABlock is set once the sequencer has published a block through this process.
 	sawABlock atomic.Bool
 

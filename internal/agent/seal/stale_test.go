@@ -2,9 +2,11 @@ package seal
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/golang-jwt/jwt/v5"
 
@@ -86,6 +88,39 @@ func TestASequencerWithAnOldTokenBuildsAndReorganizes(t *testing.T) {
 		must(t, r.chooseAsOf(made, head))
 		r.wantHead(head)
 	}
+}
+
+// A node that lacks the block gets it from its peers, and then makes it the head.
+func TestAnOvertakenForkchoiceStartsNoSync(t *testing.T) {
+	r, made := newRig(t, time.Hour), time.Now()
+	r.sealDirectly(r.execution.Head().Block())
+	var syncs atomic.Bool
+	r.execution.Intercept(func(c optest.Call, next optest.Handler) (any, error) {
+		if c.Method != "engine_forkchoiceUpdatedV3" {
+			return next(c)
+		}
+		syncs.Store(true)
+		return map[string]any{"payloadStatus": map[string]string{"status": "SYNCING"}}, nil
+	})
+	lacked := api.Block{Hash: common.Hash{7}}
+	if _ = r.chooseAsOf(made, lacked); syncs.Load() {
+		t.Error("a call from before the head has the node sync to another")
+	}
+	eventually.Succeeds(t, func() error { return r.chooseAsOf(time.Now(), lacked) })
+}
+
+func TestATokenThatIsUsedAgainUndoesNoLaterBlock(t *testing.T) {
+	r, made := newRig(t, time.Hour), time.Now()
+	genesis := r.execution.Head().Block()
+	old, sound := r.sealDirectly(genesis), r.sealDirectly(genesis)
+	r.execution.FallBack(0)
+	must(t, r.chooseAsOf(made, genesis))
+	time.Sleep(time.Second) // The call for old is held up on its way, and the sequencer gives it up.
+	must(t, r.chooseAsOf(made, sound))
+	_ = r.chooseAsOf(made, old)
+	r.wantHead(sound)
+	must(t, r.chooseAsOf(time.Now(), old))
+	r.wantHead(old)
 }
 
 func TestABlockThatWasBegunOnAReplacedOneIsNotPublished(t *testing.T) {
