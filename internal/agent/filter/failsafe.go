@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/rpc"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/base/latest"
@@ -22,8 +24,9 @@ const (
 	// raisedFor is how long the failsafe stays up once a poll has seen it. That poll may be an operator's, so the time
 	// spans two of op-reth's, which come each second.
 	raisedFor = 2500 * time.Millisecond
-	// No pool acknowledges a reply. But one that gets none waits for 2 s, so its next poll comes after over lateAfter,
-	// and that time then begins anew. A pool that merely polls slowly is excused after maxLatePolls.
+	// No pool acknowledges a reply. But one that gets none leaves that connection, and may first wait for 2 s. So that
+	// time begins anew at each poll until one comes on a connection that was told, and at any after over lateAfter.
+	// A pool that merely polls slowly, or always connects anew, is excused after maxLatePolls.
 	lateAfter, maxLatePolls = 1500 * time.Millisecond, 30
 	// maxPollWait bounds a poll's wait for Belay. A poll that fails leaves the pool with its last value.
 	maxPollWait = time.Second
@@ -64,6 +67,9 @@ type failsafe struct {
 	// renewals is how many more late polls may prolong the raise. It is zero once the pool has been seen to keep pace.
 	renewals int
 	polledAt time.Time
+	// told has the connections of this raise's polls. heard is set once one of them has brought another.
+	told  []string
+	heard bool
 	// wasLost is whether the last poll found Belay lost.
 	wasLost bool
 	// unpolledSince, unless zero, is the first admission since the last poll.
@@ -124,7 +130,7 @@ func (f *failsafe) poll(ctx context.Context) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	lost := f.lost()
-	f.prolong(arrived, f.owed || (lost && !f.wasLost))
+	f.prolong(arrived, rpc.PeerInfoFromContext(ctx).RemoteAddr, f.owed || (lost && !f.wasLost))
 	unvouched := unreviewed != nil && (f.inHand || len(f.admitted) > 0)
 	raised := f.owed || lost || unvouched || f.halted.Load() || time.Now().Before(f.raisedUntil)
 	f.owed, f.wasLost, f.unpolledSince = false, lost, time.Time{}
@@ -133,14 +139,16 @@ func (f *failsafe) poll(ctx context.Context) bool {
 }
 
 // prolong sets how long the failsafe stays up, given a poll, and whether that is the first to see a raise.
-func (f *failsafe) prolong(arrived time.Time, first bool) {
+func (f *failsafe) prolong(arrived time.Time, connection string, first bool) {
 	late := arrived.Sub(f.polledAt) > f.lateAfter
-	f.polledAt = arrived
+	f.polledAt, f.heard = arrived, f.heard || slices.Contains(f.told, connection)
 	switch now := time.Now(); {
 	case first:
 		f.raisedUntil, f.renewals = now.Add(f.raisedFor), maxLatePolls
-	case late && f.renewals > 0:
+		f.told, f.heard = []string{connection}, false
+	case (late || !f.heard) && f.renewals > 0:
 		f.raisedUntil, f.renewals = now.Add(f.raisedFor), f.renewals-1
+		f.told = append(f.told, connection)
 	case !now.Before(f.raisedUntil):
 		f.renewals = 0
 	}

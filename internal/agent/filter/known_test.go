@@ -1,11 +1,12 @@
 package filter
 
 import (
-	"net/http"
-	"net/http/httptest"
-	"strings"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
 	"testing"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/known"
 )
 
@@ -14,12 +15,23 @@ func TestTheFailsafeOutlastsRepliesThatAreLost(t *testing.T) {
 		return
 	}
 	r := newRig(t)
-	r.admit()
-	r.belay.With(func(s *script) { s.Notify(fall(source, 10)) })
-	poll := httptest.NewRequest(http.MethodPost, "/",
-		strings.NewReader(`{"jsonrpc": "2.0", "id": 1, "method": "admin_getFailsafeEnabled"}`))
-	poll.Header.Set("Content-Type", "application/json")
-	if r.filter.ServeHTTP(httptest.NewRecorder(), poll); !r.raised() {
-		t.Error("the pool never sees the failsafe")
+	filter, err := url.Parse(r.url)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.wantEvictedAfterLostReplies(httputil.NewSingleHostReverseProxy(filter))
+}
+
+func TestAPoolThatCannotHearItsAgentObeysAHalt(t *testing.T) {
+	if known.Bug(t, "filter-alone", `the next block consumes`) {
+		return
+	}
+	r := newRig(t)
+	var down atomic.Bool
+	pool := r.lossyPool(r.filter, &down)
+	down.Store(true)
+	r.belay.With(func(s *script) { s.Gate.Halts = []api.Halt{{Number: 1}} })
+	if pool.Poll(); len(pool.Pending()) > 0 {
+		t.Error("the next block consumes a message after the halt")
 	}
 }

@@ -2,7 +2,10 @@ package filter
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,9 +31,7 @@ func TestTheFailsafeOutlastsPollsThatTimeOut(t *testing.T) {
 	f := r.filter.failsafe
 	f.raisedFor, f.lateAfter = 150*time.Minute, 90*time.Minute // An hour stands for a second.
 	pollAfter := func(d time.Duration) bool {
-		f.mu.Lock()
-		f.raisedUntil, f.polledAt = f.raisedUntil.Add(-d), f.polledAt.Add(-d)
-		f.mu.Unlock()
+		f.age(d)
 		return r.raised()
 	}
 	r.belay.With(func(s *script) { s.Notify(fall(source, 10)) })
@@ -52,4 +53,49 @@ func TestOnlyARealHaltRefusesAnEmptyCheck(t *testing.T) {
 			return codeOf(r.filter.check(t.Context(), nil, "cross-unsafe", descriptor{Timestamp: new(hexutil.Uint64(1))})) == code
 		})
 	}
+}
+
+// lossyPool returns a pool that holds a message. While losing is set, its connection ends in place of each reply.
+func (r *rig) lossyPool(filter http.Handler, losing *atomic.Bool) *optest.Pool {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if losing.Load() {
+			filter.ServeHTTP(httptest.NewRecorder(), request)
+			panic(http.ErrAbortHandler)
+		}
+		filter.ServeHTTP(w, request)
+	}))
+	r.t.Cleanup(server.Close)
+	r.pool = optest.NewPool(r.t, server.URL)
+	r.admit()
+	return r.pool
+}
+
+// wantEvictedAfterLostReplies withdraws a message, and has the pool poll once a second. Five replies are lost.
+func (r *rig) wantEvictedAfterLostReplies(filter http.Handler) {
+	var losing atomic.Bool
+	pool, f := r.lossyPool(filter, &losing), r.filter.failsafe
+	f.raisedFor, f.lateAfter = 150*time.Minute, 90*time.Minute // An hour stands for a second.
+	r.belay.With(func(s *script) { s.Notify(fall(source, 10)) })
+	var raised bool
+	for poll := range 12 {
+		losing.Store(poll < 5)
+		f.age(time.Hour)
+		raised = pool.Poll()
+	}
+	if len(pool.Pending()) > 0 {
+		r.t.Error("the pool never sees the failsafe")
+	} else if raised {
+		r.t.Error("the failsafe stays up for a pool that has heard it")
+	}
+}
+
+func TestTheFailsafeOutlastsConnectionsThatBreak(t *testing.T) {
+	r := newRig(t)
+	r.wantEvictedAfterLostReplies(r.filter)
+}
+
+func (f *failsafe) age(by time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.raisedUntil, f.polledAt = f.raisedUntil.Add(-by), f.polledAt.Add(-by)
 }
