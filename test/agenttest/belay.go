@@ -9,6 +9,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/optest"
 )
 
@@ -27,6 +28,8 @@ type Script struct {
 	Gate    api.Gate
 	Answer  api.Answer
 	Notices []api.Notice
+	// Nodes are those of chain 901, in the status.
+	Nodes []api.NodeStatus
 	// Blocks has reports by the hash or the number, in hex.
 	Blocks   map[string]api.BlockReport
 	Checks   []api.Check
@@ -70,6 +73,10 @@ func (b *Belay) handle(c optest.Call) (any, error) {
 		gate := s.Gate
 		gate.Notice, gate.SourcesNotice, gate.Halts = notice, notice, append([]api.Halt{}, gate.Halts...)
 		return gate, nil
+	case "belay_status":
+		chain := api.ChainStatus{ChainID: message.ChainIDFromUint64(901), Rebuild: s.Gate.Rebuild}
+		chain.Nodes = s.Nodes
+		return map[string]any{"chains": []api.ChainStatus{chain}}, nil
 	case "belay_check":
 		s.Checks, s.Answer.Notice = append(s.Checks, optest.Param[api.Check](c, 0)), notice
 		return s.Answer, nil

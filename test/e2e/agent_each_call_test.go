@@ -24,7 +24,7 @@ import (
 // In each round the agent is stopped in a new place of a rebuild, and an operator takes the chain on without it.
 func TestAnAgentThatIsStoppedBeforeAnyCallUndoesNoSoundBlock(t *testing.T) {
 	t.Parallel()
-	for name, signal := range map[string]syscall.Signal{"paused": syscall.SIGSTOP, "killed": syscall.SIGKILL} {
+	for name, signal := range stops {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, rounds := newStoppable(t, signal), 0
@@ -35,6 +35,14 @@ func TestAnAgentThatIsStoppedBeforeAnyCallUndoesNoSoundBlock(t *testing.T) {
 				t.Error("that is too few for a whole rebuild")
 			}
 		})
+	}
+}
+
+var stops = map[string]syscall.Signal{"paused": syscall.SIGSTOP, "killed": syscall.SIGKILL}
+
+func stopWith(signal syscall.Signal, agent *os.Process) {
+	if agent.Signal(signal) == nil && signal == syscall.SIGSTOP {
+		_, _ = syscall.Wait4(agent.Pid, nil, syscall.WUNTRACED, nil) // Its threads stop one by one.
 	}
 }
 
@@ -77,7 +85,7 @@ func newStoppable(t *testing.T, signal syscall.Signal) *stoppable {
 	s.sequencer.SetActive(true)
 	s.batcher = optest.NewBatcher(t, s.sequencer.URL, n.two.httpURL())
 	node, conductor := engineAPI(), optest.Serve(t, func(c optest.Call) (any, error) {
-		if c.Method != "conductor_paused" {
+		if c.Method == "conductor_pause" || c.Method == "conductor_resume" {
 			s.paused.Store(c.Method == "conductor_pause")
 		}
 		return s.paused.Load(), nil
@@ -112,10 +120,7 @@ func (s *stoppable) count(c optest.Call, next optest.Handler) (any, error) {
 	place := fmt.Sprintf("%s(%s) after %s", c.Method, tag, s.lastChange)
 	if s.lastChange != "" && !s.tried[place] && !s.stopped.Load() {
 		s.tried[place], s.place = true, place
-		agent := s.agent.Load()
-		if agent.Signal(s.signal) == nil && s.signal == syscall.SIGSTOP {
-			_, _ = syscall.Wait4(agent.Pid, nil, syscall.WUNTRACED, nil) // Its threads stop one by one.
-		}
+		stopWith(s.signal, s.agent.Load())
 		s.stopped.Store(true)
 	}
 	if changes.MatchString(c.Method) {

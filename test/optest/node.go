@@ -88,6 +88,13 @@ func (n *Node) SetLeader(leads bool) {
 	n.deposed = !leads
 }
 
+// Leads reports whether the node's conductor leads.
+func (n *Node) Leads() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !n.deposed
+}
+
 // FreezeHeadL1 makes head_l1 stand still, while derivation goes on.
 func (n *Node) FreezeHeadL1() {
 	n.mu.Lock()

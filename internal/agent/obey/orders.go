@@ -28,7 +28,7 @@ const (
 type order struct {
 	FirstReplaced api.Block `json:"firstReplaced"`
 	RebuildOn     api.Block `json:"rebuildOn"`
-	// Agreed, unless zero, is the replacement that the chain's other nodes have already. No other will do.
+	// Agreed, unless zero, is the replacement that other nodes of the chain have already. No other will do.
 	Agreed common.Hash `json:"agreed,omitzero"`
 }
 
@@ -123,6 +123,26 @@ func (o *orders) missed(ctx context.Context, fall order) (*order, error) {
 	}
 	fall.Agreed = agreed.Block.Hash
 	return &fall, nil
+}
+
+// replacementElsewhere returns the block that another of the chain's nodes has in the place of one that is owed.
+// A marked sequencer's node is the first that Belay lists.
+func (o *orders) replacementElsewhere(ctx context.Context, owed api.Block) (common.Hash, error) {
+	status, err := o.belay.Status(ctx)
+	if err != nil {
+		return common.Hash{}, fmt.Errorf("asking Belay: %w", err)
+	}
+	for _, chain := range status.Chains {
+		if chain.ChainID != o.chain || chain.Rebuild == nil || chain.Rebuild.FirstReplaced != owed {
+			continue
+		}
+		for _, node := range chain.Nodes {
+			if node.Replacement != nil {
+				return node.Replacement.Hash, nil
+			}
+		}
+	}
+	return common.Hash{}, errors.New("its batch may be on its way, so Belay must first see the sequencer's node replace it")
 }
 
 func (o *orders) readUpTo(ctx context.Context, newest uint64) error {

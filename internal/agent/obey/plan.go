@@ -28,6 +28,8 @@ type plan struct {
 	Conductors []string `json:"conductors,omitempty"`
 	Sequencer  bool     `json:"sequencer,omitempty"`
 	Batcher    bool     `json:"batcher,omitempty"`
+	// Leader is the conductor that led as the first was paused, and so the one of the agent's own sequencer.
+	Leader raftServer `json:"leader,omitzero"`
 	// BatcherUnsure is set if a call to stop the batcher has had no reply. An operator may have stopped it before.
 	BatcherUnsure bool `json:"batcherUnsure,omitempty"`
 	// Order and Recipe are set once the agent begins to move the head, as the node may then forget the old blocks.

@@ -79,12 +79,19 @@ type batchWait struct {
 	landedBy *uint64
 }
 
+// stopsBatcher is false beside a replica. Of several sequencers, only the agent of the active one stops the batcher.
+func (o *Obeyer) stopsBatcher() bool {
+	besideStandby := len(o.conductors) > 0 && !o.plan.Sequencer
+	return o.batcher != nil && !besideStandby
+}
+
+// follows is true of an agent that cannot know whether a batch is on its way. It leaves that to the sequencer's.
+func (o *Obeyer) follows() bool { return o.rollup != nil && !o.config.Inbox && !o.stopsBatcher() }
+
 // awaitBatches is for a block that the batcher may have had. It returns nil once the safe head shows whether that
 // block is posted.
 func (o *Obeyer) awaitBatches(ctx context.Context) error {
-	// Of several sequencers, only the agent of the active one stops the batcher.
-	besideStandby := len(o.conductors) > 0 && !o.plan.Sequencer
-	stopsBatcher := o.batcher != nil && !besideStandby
+	stopsBatcher := o.stopsBatcher()
 	if stopsBatcher && o.wait.stoppedAt.IsZero() {
 		if _, err := o.stopBatcher(ctx); err != nil {
 			return err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"strings"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/agent/engine"
-	"github.com/meridian-network/belay/internal/agent/upstream"
 )
 
 // This file stops and starts the chain's programs. Each function may be called again after any failure.
@@ -54,56 +52,6 @@ func (o *Obeyer) stopSequencer(ctx context.Context, unsent bool) error {
 	}
 	o.logger.Info("stopping the sequencer")
 	return o.rollup.Ask(ctx, nil, "admin_stopSequencer")
-}
-
-// pauseConductors keeps them from taking the stop for a failure. A minority that fails can elect nobody, and is left.
-func (o *Obeyer) pauseConductors(ctx context.Context) error {
-	var failures []error
-	for _, conductor := range o.conductors {
-		if err := o.pause(ctx, conductor); err != nil {
-			failures = append(failures, err)
-		}
-	}
-	err := errors.Join(failures...)
-	if err != nil && o.isMajority(len(o.conductors)-len(failures)) {
-		o.logger.Warn("going on without a conductor", "error", err)
-		return nil
-	}
-	return err
-}
-
-func (o *Obeyer) isMajority(conductors int) bool { return 2*conductors > len(o.conductors) }
-
-// pause leaves alone a conductor that an operator has paused.
-func (o *Obeyer) pause(ctx context.Context, conductor *upstream.Client) error {
-	var paused bool
-	if err := conductor.Ask(ctx, &paused, "conductor_paused"); paused || err != nil {
-		return err
-	}
-	if name := conductor.Name(); !slices.Contains(o.plan.Conductors, name) {
-		if err := o.amend(func(p *plan) { p.Conductors = append(p.Conductors, name) }); err != nil {
-			return err
-		}
-	}
-	return conductor.Ask(ctx, nil, "conductor_pause")
-}
-
-// conductorsHaveResumed reports whether most of those that answer are not paused. They then choose the sequencer.
-func (o *Obeyer) conductorsHaveResumed(ctx context.Context) (bool, error) {
-	var failures error
-	saying := map[bool]int{}
-	for _, conductor := range o.conductors {
-		var paused bool
-		if err := conductor.Ask(ctx, &paused, "conductor_paused"); err != nil {
-			failures = errors.Join(failures, err)
-		} else if saying[paused]++; o.isMajority(saying[paused]) {
-			break
-		}
-	}
-	if len(saying) == 0 {
-		return false, failures
-	}
-	return saying[false] >= saying[true], nil
 }
 
 // says reports whether a program refused a call with some words. op-batcher has no other way to tell if it runs.
@@ -199,7 +147,11 @@ func (o *Obeyer) startUnlessResumed(ctx context.Context) error {
 		return err
 	}
 	if err := o.rollup.Ask(ctx, nil, "admin_startSequencer", status.Unsafe.Hash); err != nil {
-		return err
+		if overtaken, failure := o.regainLead(ctx, api.Block(status.Unsafe)); !overtaken {
+			return errors.Join(err, failure)
+		}
+		o.logger.Info("another sequencer has gone on, so this one stays stopped")
+		return nil
 	}
 	o.logger.Info("started the sequencer", "on", api.Block(status.Unsafe))
 	return nil
@@ -219,43 +171,4 @@ func (o *Obeyer) startBatcher(ctx context.Context) error {
 		o.logger.Warn("the batcher will post the new branch in its own time", "error", err)
 	}
 	return o.amend(func(p *plan) { p.Batcher = false })
-}
-
-// resumeConductors first waits for a new branch to pass the old one. A conductor's record of the head only rises,
-// and it stops a sequencer that is below that. But if the head has long stood still, this sequencer will not pass it.
-func (o *Obeyer) resumeConductors(ctx context.Context, replaced bool) error {
-	if len(o.plan.Conductors) == 0 {
-		return nil
-	}
-	if replaced {
-		head, err := o.node.Head(ctx)
-		if err != nil {
-			return err
-		}
-		if head.Number != o.risenTo {
-			o.risenTo, o.rising = head.Number, patience{}
-		}
-		if head.Number <= o.plan.OldHead && !o.rising.spent() {
-			return fmt.Errorf("the conductors stay paused until the chain has passed block %d", o.plan.OldHead)
-		}
-	}
-	var err error
-	for _, name := range o.plan.Conductors {
-		err = errors.Join(err, o.resume(ctx, name))
-	}
-	return err
-}
-
-// resume takes a conductor out of the plan, so that an operator can pause it while another is yet to answer.
-func (o *Obeyer) resume(ctx context.Context, name string) error {
-	for _, conductor := range o.conductors {
-		if conductor.Name() != name {
-			continue
-		}
-		if err := conductor.Ask(ctx, nil, "conductor_resume"); err != nil {
-			return err
-		}
-	}
-	rest := slices.DeleteFunc(slices.Clone(o.plan.Conductors), func(other string) bool { return other == name })
-	return o.amend(func(p *plan) { p.Conductors = rest })
 }

@@ -42,6 +42,11 @@ func (o *Obeyer) carryOut(ctx context.Context, order order) error {
 			return err
 		}
 	}
+	if !unsent && o.follows() && order.Agreed == (common.Hash{}) {
+		if order.Agreed, err = o.orders.replacementElsewhere(ctx, order.FirstReplaced); err != nil {
+			return err
+		}
+	}
 	if err := o.refuseIfPosted(ctx, order); err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func TestAnAgentThatIsHeldUpLeavesAChainThatHasGoneOn(t *testing.T) {
 			// This conductor makes no health checks, at which it would give up on a sequencer that has gone back.
 			var paused atomic.Bool
 			conductor := optest.Serve(t, func(c optest.Call) (any, error) {
-				if c.Method != "conductor_paused" {
+				if c.Method == "conductor_pause" || c.Method == "conductor_resume" {
 					paused.Store(c.Method == "conductor_pause")
 				}
 				return paused.Load(), nil
@@ -79,6 +79,26 @@ func TestAnOrderThatEndsInMidRebuildMovesNoHead(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			during(r.execution.Server, "engine_newPayloadV4", func() { end(r) })
+			r.passes()
+			r.wantRunningOn(r.oldHead.Block())
+		})
+	}
+}
+
+// go-ethereum goes back to the parent to build. A reset would have op-node forget the branch that is now to stay.
+func TestAReplacementThatIsGivenUpOnTheParentLosesNoBlock(t *testing.T) {
+	for name, end := range map[string]func(*rig){
+		"the block is posted": func(r *rig) { must(r.t, r.rollup.Derive(r.invalid.Block())) },
+		"the block stands again": func(r *rig) {
+			r.belay.With(func(s *agenttest.Script) {
+				live := api.BlockReport{Standing: api.Live, Block: r.invalid.Block(), ParentHash: r.sound.Hash}
+				s.Gate.Rebuild, s.Blocks[r.invalid.Hash.Hex()], s.Blocks["0x2"] = nil, live, live
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			during(r.execution.Server, "engine_newPayloadV4", func() { end(r); r.execution.FallBack(1) })
 			r.passes()
 			r.wantRunningOn(r.oldHead.Block())
 		})
