@@ -6,8 +6,10 @@
 
 **The cause.** go-ethereum takes no gas limit in a block's attributes, and moves towards its own setting. After a start it ignores a forkchoice to an older block until it has had one to its own head.
 
-**The cure.** The agent gives the empty block its parent's gas limit, and hashes it again with go-ethereum's library. If the node stays put, the agent names its head first, on a fresh look like any other forkchoice.
+**The cure.** The agent gives the empty block the replaced block's gas limit, or the nearest that its parent allows, and hashes it again with go-ethereum's library. If the node stays put, the agent names its head first, on a fresh look like any other forkchoice.
 
-**Tests.** `TestAllAgentsBuildTheSameReplacement` and `TestARebuildOutlastsARestartOfTheNode`, on go-ethereum.
+The first cure took the parent's limit. A third model showed that an agent of 659892ff then built another block, even with equal flags, while the limit was moving. The replaced block's limit is the very step that such an agent takes.
 
-**Cost.** An agent of 659892ff builds another block while its node's gas limit is moving, so a chain's agents are upgraded together. The plan has a new optional member.
+**Tests.** `TestAllAgentsBuildTheSameReplacement`, `TestAnAgentBuildsTheSameReplacementAsOneOf659892ff` and `TestARebuildOutlastsARestartOfTheNode`, on go-ethereum.
+
+**Cost.** An agent of 659892ff still builds another block if its node's `--miner.gaslimit` differs from the sequencer's. The plan has a new optional member.

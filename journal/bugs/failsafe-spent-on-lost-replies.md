@@ -6,8 +6,8 @@
 
 **The cause.** The 2.5 s ran from the first poll, heard or not. The gate's `settlement-unread` was taken for a halt. The method's name was a constant.
 
-**The cure.** A pool that gets no reply polls late, so a late poll begins the raise anew. A later request on the same connection was weighed as proof of delivery, and dropped: a proxy reuses its connection whatever becomes of the reply. Polls that fail at once look just like sound ones, so that case stays open.
+**The cure.** A pool that gets no reply polls late, so a late poll begins the raise anew. A pool whose poll fails at once leaves that connection, so each poll begins it anew until one connection has brought two. That sign was dropped at first, as a proxy reuses its connection whatever becomes of the reply. It is right with no such proxy, and [the rest](limits-of-the-agent.md) stays open.
 
-**Tests.** `TestTheFailsafeOutlastsPollsThatTimeOut`, `TestOnlyARealHaltRefusesAnEmptyCheck` and `TestAnotherFilterGetsThePoolsOwnMethod`.
+**Tests.** `TestTheFailsafeOutlastsPollsThatTimeOut`, `TestTheFailsafeOutlastsConnectionsThatBreak`, `TestOnlyARealHaltRefusesAnEmptyCheck` and `TestAnotherFilterGetsThePoolsOwnMethod`.
 
-**Cost.** A pool that polls less often than every 1.5 s has the failsafe on for 31 polls at each raise.
+**Cost.** A pool that polls less often than every 1.5 s, or connects anew each time, has the failsafe on for 31 polls at each raise.

@@ -13,4 +13,4 @@ The check stream is binary, has no nesting, and charges each frame before it dec
 
 **Cost.** One more pass over each node's reply, and over each request that is not a plain check. It was not measured.
 
-**Not covered.** The WebSocket of the agent's proxy for the batcher.
+**The agent.** The WebSocket of its proxy for the batcher was left out at first, as go-ethereum's handler has no place for a check. The agent now reads each message itself, up to 5 MB as over HTTP, and sends no pings. `TestDeeplyNestedMessagesAreRefused` shows it.
