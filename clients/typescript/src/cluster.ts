@@ -94,6 +94,8 @@ export class Cluster {
     if (urls.length === 0 || !urls.every((url) => /^https?:\/\/./.test(url))) {
       throw new Error('belay: give each validator as http://host:port or https://host:port')
     }
+    // `fetch` would refuse such a URL at each call, with an error that shows it whole.
+    if (urls.some((url) => /^https?:\/\/[^/?#]*@/.test(url))) throw new Error('belay: give a key as the option `key`, and not in a URL')
     this.validators = urls.map((_, i) => ({ url: urls.at((preferred + i) % urls.length)!, distrustedUntilMs: 0, lastTookMs: 100 }))
     this.headers = key ? { Authorization: `Bearer ${key}` } : {}
     this.timeoutMs = timeoutMs

@@ -64,3 +64,10 @@ test('a client with one URL connects anew when its validator is unsure', bounded
   while (!(await belay.getStatus().catch(() => undefined))) await sleep(50, undefined, { signal: t.signal })
   assert.ok(ports.length > 2)
 })
+
+test('a key in a URL is refused at once, and is not shown', () => {
+  assert.throws(
+    () => createBelayClient(['https://:s3cr3t@127.0.0.1:1']),
+    (error: Error) => error.message.includes('`key`') && !error.message.includes('s3cr3t'),
+  )
+})
