@@ -11,3 +11,8 @@
 **Tests.** `TestAnAgentThatIsHeldUpUndoesNoSoundBlock` and `TestAnAgentThatIsStoppedBeforeAnyCallUndoesNoSoundBlock` on go-ethereum, `TestAnAgentThatIsHeldUpLeavesAChainThatHasGoneOn`, `TestAnOrderThatEndsInMidRebuildMovesNoHead`, `TestASavedOrderIsFinishedOnlyIfItStillHolds` and `TestAnAgentThatIsHeldUpAsItEmptiesABlockMovesNoHead`.
 
 **Cost.** Up to seven more reads for each forkchoice. A rebuild that was cut short waits for Belay. No head moves while the node takes over half a second for a header, or the whole look over 3 s. [Some windows are left](../../docs/agent.md#calls-that-come-late).
+
+## Seed 101 of the finder's chaos
+
+Once, on 659892ff, a chain ended on a block that its sequencer had dropped as its agent woke, and lost a sound one. The seed does not fix the timing, and six more runs of that release were clean.
+`TestAnAgentThatIsStoppedBesideAFreeSequencerUndoesNoSoundBlock` plays that history: the sequencer drops the block to rebuild on while the agent is paused. 659892ff then builds its replacement on the dropped block, and loses the sound one, at the first place tried. So the report fits this bug, and the cure holds at every call.

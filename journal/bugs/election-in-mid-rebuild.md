@@ -12,3 +12,9 @@ To have the new leader's agent start its own was dropped: it cannot tell the fir
 **Tests.** `TestARebuildOutlastsAnElectionOfTheConductors` and `TestTheLeadStaysWithASequencerThatAnOperatorHasStarted`. The finder's case passes on go-ethereum and real validators, once its fake conductors have the two new calls.
 
 **Cost.** One more call to each conductor, and a new optional member in the plan. No real conductor was run. A sequencer that an operator has started, and that has made no block yet, can lose the lead. [Two other hangs](limits-of-the-agent.md) remain.
+
+## Two smaller faults
+
+Another model saw them by reading. A conductor that had missed the pause, beside one that had since died, made a tie, which counted as a resume, so no sequencer was started. Those that the agent has paused now decide a tie.
+Conductors behind one host and port had one name in the plan, so the agent resumed one that an operator had paused. Such names now have the conductor's place in the list.
+`TestAConductorThatMissedThePauseIsNoSignOfAResume` and `TestConductorsBehindOneProxyAreToldApart` show them.

@@ -35,41 +35,54 @@ func (o *Obeyer) pauseConductors(ctx context.Context) error {
 
 func (o *Obeyer) isMajority(conductors int) bool { return 2*conductors > len(o.conductors) }
 
+// nameOf gives the plan's name for a conductor. Several may share a host and port, and a URL's path may be secret.
+func (o *Obeyer) nameOf(conductor *upstream.Client) string {
+	isNamesake := func(other *upstream.Client) bool { return other != conductor && other.Name() == conductor.Name() }
+	if !slices.ContainsFunc(o.conductors, isNamesake) {
+		return conductor.Name()
+	}
+	return fmt.Sprint(conductor.Name(), "#", slices.Index(o.conductors, conductor))
+}
+
 // pause leaves alone a conductor that an operator has paused.
 func (o *Obeyer) pause(ctx context.Context, conductor *upstream.Client) error {
 	var paused bool
 	if err := conductor.Ask(ctx, &paused, "conductor_paused"); paused || err != nil {
 		return err
 	}
-	if name := conductor.Name(); !slices.Contains(o.plan.Conductors, name) {
+	if name := o.nameOf(conductor); !slices.Contains(o.plan.Conductors, name) {
 		var leader raftServer
 		if err := conductor.Ask(ctx, &leader, "conductor_leaderWithID"); err != nil { // That need not stop a rebuild.
 			o.logger.Warn("an election during this rebuild may need an operator", "error", err)
 		}
-		err := o.amend(func(p *plan) { p.Conductors, p.Leader = append(p.Conductors, name), cmp.Or(p.Leader, leader) })
-		if err != nil {
-			return err
-		}
+		o.amend(func(p *plan) { p.Conductors, p.Leader = append(p.Conductors, name), cmp.Or(p.Leader, leader) })
 	}
 	return conductor.Ask(ctx, nil, "conductor_pause")
 }
 
 // conductorsHaveResumed reports whether most of those that answer are not paused. They then choose the sequencer.
+// Those that the agent has paused decide a tie, as any other may only have missed the pause.
 func (o *Obeyer) conductorsHaveResumed(ctx context.Context) (bool, error) {
 	var failures error
-	saying := map[bool]int{}
+	saying, oursSay := map[bool]int{}, map[bool]bool{}
 	for _, conductor := range o.conductors {
 		var paused bool
 		if err := conductor.Ask(ctx, &paused, "conductor_paused"); err != nil {
 			failures = errors.Join(failures, err)
-		} else if saying[paused]++; o.isMajority(saying[paused]) {
+			continue
+		}
+		oursSay[paused] = oursSay[paused] || slices.Contains(o.plan.Conductors, o.nameOf(conductor))
+		if saying[paused]++; o.isMajority(saying[paused]) {
 			break
 		}
 	}
-	if len(saying) == 0 {
-		return false, failures
+	switch {
+	case len(saying) == 0 || ctx.Err() != nil:
+		return false, cmp.Or(failures, ctx.Err())
+	case saying[false] == saying[true]:
+		return oursSay[false] || !oursSay[true], nil
 	}
-	return saying[false] >= saying[true], nil
+	return saying[false] > saying[true], nil
 }
 
 // askAny puts a call to one conductor after another, until one takes it.
@@ -134,7 +147,7 @@ func (o *Obeyer) resumeConductors(ctx context.Context, replaced bool) error {
 // resume takes a conductor out of the plan, so that an operator can pause it while another is yet to answer.
 func (o *Obeyer) resume(ctx context.Context, name string) error {
 	for _, conductor := range o.conductors {
-		if conductor.Name() != name {
+		if o.nameOf(conductor) != name && conductor.Name() != name { // 659892ff saved only the second.
 			continue
 		}
 		if err := conductor.Ask(ctx, nil, "conductor_resume"); err != nil {
@@ -142,7 +155,8 @@ func (o *Obeyer) resume(ctx context.Context, name string) error {
 		}
 	}
 	rest := slices.DeleteFunc(slices.Clone(o.plan.Conductors), func(other string) bool { return other == name })
-	return o.amend(func(p *plan) { p.Conductors = rest })
+	o.amend(func(p *plan) { p.Conductors = rest })
+	return nil
 }
 
 // whyNotRisen always fails.

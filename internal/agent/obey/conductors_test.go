@@ -1,6 +1,9 @@
 package obey
 
 import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/meridian-network/belay/api"
@@ -55,4 +58,35 @@ func TestTheStatusSaysHowToStartASequencerThatHasStoppedAgain(t *testing.T) {
 	r.rollup.SetActive(true)
 	r.settle()
 	r.wantRunningOn(r.replacement())
+}
+
+func TestAConductorThatMissedThePauseIsNoSignOfAResume(t *testing.T) {
+	late := optest.Serve(t, func(optest.Call) (any, error) { return false, nil })
+	late.Intercept(optest.Down)
+	r := newRig(t, func(r *rig) { r.config.Obey.Conductors = append(r.config.Obey.Conductors, late.URL) })
+	r.heldUpBy("waiting for the rollup node to reset")
+	late.Intercept(nil)
+	r.conductors[1].Intercept(optest.Down)
+	if r.passes(); !r.rollup.Active() {
+		t.Error("nobody sequences")
+	}
+}
+
+func TestConductorsBehindOneProxyAreToldApart(t *testing.T) {
+	r := newRig(t, func(r *rig) {
+		paths := http.NewServeMux()
+		proxy := httptest.NewServer(paths)
+		t.Cleanup(proxy.Close)
+		for i, conductor := range r.conductors {
+			path := fmt.Sprint("/", i)
+			paths.Handle(path, http.RedirectHandler(conductor.URL, http.StatusTemporaryRedirect))
+			r.config.Obey.Conductors[i] = proxy.URL + path
+		}
+	})
+	must(t, optest.Dial(t, r.conductors[1].URL).Call(nil, "conductor_pause"))
+	r.settle()
+	first, _ := r.conductors[0].Look()
+	if second, _ := r.conductors[1].Look(); first || !second {
+		t.Errorf("the agent's pause lasts: %t; the operator's: %t", first, second)
+	}
 }

@@ -84,3 +84,14 @@ func TestAReplicaTakesOnlyTheSequencersReplacement(t *testing.T) {
 		return strings.Contains(fmt.Sprint(err), "which the node must import")
 	})
 }
+
+func TestANoticeBetweenTwoLeadersSkipsNoWaitForBatches(t *testing.T) {
+	r := newRig(t, patientWithBatches)
+	r.rollup.SetActive(false)
+	if r.passes(); r.execution.Head().Hash != r.oldHead.Hash {
+		t.Fatal("the block was replaced, though no agent has stopped the batcher")
+	}
+	r.rollup.SetActive(true)
+	r.heldUpBy("what the batcher has sent")
+	r.wantBatcherStopped()
+}

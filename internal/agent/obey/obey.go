@@ -22,6 +22,7 @@ import (
 	"github.com/meridian-network/belay/internal/agent/upstream"
 	"github.com/meridian-network/belay/internal/agentlink"
 	"github.com/meridian-network/belay/internal/base/latest"
+	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
 )
 
@@ -30,6 +31,8 @@ const (
 	idlePace, busyPace = time.Second, 100 * time.Millisecond
 	// troubleAfter is how long passes must fail, or one must last, before an operator is told.
 	troubleAfter = 3 * time.Second
+	// conductorTimeout is short, as the batcher runs on while a silent conductor is waited for.
+	conductorTimeout = 5 * time.Second
 	// handBackAfter is how long the other programs wait for the sequencer, once it may run.
 	handBackAfter = 5 * time.Minute
 )
@@ -68,6 +71,10 @@ type Obeyer struct {
 
 	rebuilds atomic.Uint64
 	failure  atomic.Pointer[failure]
+	// unsaved is why the last save of the plan failed, or nil.
+	unsaved latest.Value[error]
+	// interrupt, unless nil, ends what the present pass does for earlier orders.
+	interrupt latest.Value[context.CancelFunc]
 	// passBegan is nil between passes.
 	passBegan atomic.Pointer[time.Time]
 }
@@ -87,7 +94,7 @@ func Open(
 		rollup: upstream.New(cfg.RollupNode), batcher: upstream.New(cfg.Obey.Batcher), holdback: holdback,
 	}
 	for _, url := range cfg.Obey.Conductors {
-		o.conductors = append(o.conductors, upstream.New(url))
+		o.conductors = append(o.conductors, upstream.New(url).Within(conductorTimeout))
 	}
 	o.file, o.plan, err = openPlan(cfg.DataDir)
 	if first := o.plan.Owed.FirstReplaced.Number; first > 0 && holdback != nil {
@@ -103,9 +110,9 @@ func (o *Obeyer) Run(ctx context.Context) {
 	prompt := latest.NewPrompt()
 	var prompting sync.WaitGroup
 	defer prompting.Wait()
-	prompting.Go(func() { o.orders.promptWhenOwed(ctx, prompt) })
+	prompting.Go(func() { o.promptWhenOwed(ctx, prompt) })
 	for ctx.Err() == nil {
-		if err := o.pass(ctx); ctx.Err() == nil {
+		if err := o.pass(ctx); ctx.Err() == nil && !errors.Is(err, context.Canceled) {
 			o.note(err)
 		}
 		pace := idlePace
@@ -120,6 +127,21 @@ func (o *Obeyer) Run(ctx context.Context) {
 	}
 }
 
+// promptWhenOwed lets no new order wait for a program that hangs as the last rebuild is finished.
+func (o *Obeyer) promptWhenOwed(ctx context.Context, prompt latest.Prompt) {
+	var last api.Rebuild
+	heed := func(owed api.Rebuild) {
+		if interrupt := o.interrupt.Load(); interrupt != nil && owed != last {
+			interrupt()
+		}
+		last = owed
+		prompt.Send()
+	}
+	for alive := true; alive; alive = sleep.For(ctx, idlePace) {
+		_ = o.orders.belay.FollowRebuilds(ctx, o.orders.chain, heed) // A pass reports the same error.
+	}
+}
+
 func (o *Obeyer) close() {
 	o.file.close()
 	for _, program := range append([]*upstream.Client{o.rollup, o.batcher}, o.conductors...) {
@@ -131,13 +153,19 @@ func (o *Obeyer) close() {
 func (o *Obeyer) pass(ctx context.Context) error {
 	o.passBegan.Store(new(time.Now()))
 	defer o.passBegan.Store(nil)
-	if errors.Is(o.leftFor, errLost) { // The node may have got it again.
+	finishing, interrupt := context.WithCancel(ctx)
+	defer interrupt()
+	o.interrupt.Store(interrupt)
+	if o.unsaved.Load() != nil {
+		o.save()
+	}
+	if o.mayTryAgain(ctx) {
 		o.left, o.leftFor = api.Block{}, nil
 	}
 	order, unknown := o.orders.current(ctx, o.underWay)
 	o.orderIsLeft = order != nil && order.FirstReplaced == o.left
 	if order == nil {
-		return errors.Join(o.finish(ctx), unknown) // Once the node has left the block, that needs no validator.
+		return errors.Join(o.finish(finishing), unknown) // Once the node has left the block, that needs no validator.
 	}
 	if !o.orderIsLeft {
 		o.restarting, o.rising = patience{}, patience{}
@@ -148,9 +176,22 @@ func (o *Obeyer) pass(ctx context.Context) error {
 		}
 	}
 	if o.orderIsLeft = order.FirstReplaced == o.left; o.orderIsLeft {
-		return errors.Join(o.leftFor, o.finish(ctx))
+		return errors.Join(o.leftFor, o.finish(finishing))
 	}
-	return o.finish(ctx)
+	return o.finish(finishing)
+}
+
+// mayTryAgain reports whether the reason for leaving a block may have ended.
+func (o *Obeyer) mayTryAgain(ctx context.Context) bool {
+	if !o.orderIsLeft || !errors.Is(o.leftFor, errPosted) {
+		return errors.Is(o.leftFor, errLost) // The node may have got it again.
+	}
+	if o.rollup != nil { // Settlement may drop a batch, but a reset only hides it.
+		if status, err := o.syncStatus(ctx); err != nil || !status.caughtUp() {
+			return false
+		}
+	}
+	return o.refuseIfPosted(ctx, order{FirstReplaced: o.left}) == nil
 }
 
 // underWay reports whether the chain is stopped for a block that is yet to be replaced, or for one above it.
@@ -186,6 +227,9 @@ func (o *Obeyer) note(err error) {
 // Report adds this part to the agent's status. It never waits.
 func (o *Obeyer) Report(status *agentlink.Status) {
 	status.Parts.Obey = &api.AgentObey{DryRun: o.config.DryRun, Rebuilds: hexutil.Uint64(o.rebuilds.Load())}
+	if err := o.unsaved.Load(); err != nil {
+		status.Troubles = append(status.Troubles, fmt.Sprintf("%s: %.300v", troubleUnsaved, err))
+	}
 	if failed := o.failure.Load(); failed != nil && time.Since(failed.since) >= troubleAfter {
 		status.Troubles = append(status.Troubles, fmt.Sprintf("obeying is held up: %.300v", failed.err))
 	} else if began := o.passBegan.Load(); began != nil && time.Since(*began) >= troubleAfter {

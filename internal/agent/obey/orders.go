@@ -12,8 +12,6 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/agent/engine"
-	"github.com/meridian-network/belay/internal/base/latest"
-	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -46,12 +44,6 @@ type orders struct {
 	read  uint64
 	// gate is the one that the last order came from.
 	gate api.Gate
-}
-
-func (o *orders) promptWhenOwed(ctx context.Context, prompt latest.Prompt) {
-	for alive := true; alive; alive = sleep.For(ctx, idlePace) {
-		_ = o.belay.FollowRebuilds(ctx, o.chain, func(api.Rebuild) { prompt.Send() }) // A pass reports the same error.
-	}
 }
 
 // current returns nil if the node is on no block that it must leave. A node that has merely fallen back to the

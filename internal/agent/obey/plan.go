@@ -90,18 +90,26 @@ func (f *planFile) read() (plan, error) {
 
 func (f *planFile) close() { f.folder.Close() }
 
-// amend changes the plan, once the change is on disk.
-func (o *Obeyer) amend(change func(*plan)) error {
-	next := o.plan
-	change(&next)
-	if reflect.DeepEqual(next, o.plan) {
-		return nil
+// amend changes the plan, and saves it. A disk that fails stops no rebuild, or the invalid block would be posted.
+// A crash then leaves the programs stopped for an operator.
+func (o *Obeyer) amend(change func(*plan)) {
+	before := o.plan
+	if change(&o.plan); !reflect.DeepEqual(before, o.plan) {
+		o.save()
 	}
-	err := durable.Replace(o.file.path, func(draft *os.File) error {
-		return json.NewEncoder(draft).Encode(savedPlan{planFormat, next})
-	})
-	if err == nil {
-		o.plan = next
-	}
-	return err
 }
+
+func (o *Obeyer) save() {
+	err := durable.Replace(o.file.path, func(draft *os.File) error {
+		return json.NewEncoder(draft).Encode(savedPlan{planFormat, o.plan})
+	})
+	if err != nil && reflect.DeepEqual(o.plan, plan{}) {
+		_ = os.Remove(o.file.path) // That needs no room. The next process must not finish this rebuild again.
+	}
+	if err != nil && o.unsaved.Load() == nil {
+		o.logger.Error(troubleUnsaved, "error", err)
+	}
+	o.unsaved.Store(err)
+}
+
+const troubleUnsaved = "the progress of a rebuild cannot be saved"

@@ -54,6 +54,8 @@ func (o *Obeyer) safeTag(ctx context.Context) (safe api.Block, err error) {
 	return safe, err
 }
 
+var errPosted = fmt.Errorf("%w, as it is posted", engine.ErrIrreplaceable)
+
 // refuseIfPosted fails if the node or its rollup node calls the order's block safe.
 func (o *Obeyer) refuseIfPosted(ctx context.Context, order order) error {
 	if o.config.Inbox {
@@ -67,7 +69,7 @@ func (o *Obeyer) refuseIfPosted(ctx context.Context, order order) error {
 		posted = max(posted, status.Safe.Number, status.LocalSafe.Number)
 	}
 	if posted >= order.FirstReplaced.Number {
-		return fmt.Errorf("%w, as it is posted", engine.ErrIrreplaceable)
+		return errPosted
 	}
 	return err
 }

@@ -47,9 +47,7 @@ func (o *Obeyer) stopSequencer(ctx context.Context, unsent bool) error {
 	if active, err := o.sequencing(ctx); !active {
 		return err
 	}
-	if err := o.amend(func(p *plan) { p.Sequencer = true }); err != nil {
-		return err
-	}
+	o.amend(func(p *plan) { p.Sequencer = true })
 	o.logger.Info("stopping the sequencer")
 	return o.rollup.Ask(ctx, nil, "admin_stopSequencer")
 }
@@ -63,19 +61,19 @@ func says(err error, words string) bool {
 // stopBatcher takes a stop for the agent's own only if the batcher says that it was running.
 func (o *Obeyer) stopBatcher(ctx context.Context) (wasRunning bool, err error) {
 	wasUnsure := o.plan.BatcherUnsure
-	if err := o.amend(func(p *plan) { p.BatcherUnsure = !p.Batcher }); err != nil {
-		return false, err
-	}
+	o.amend(func(p *plan) { p.BatcherUnsure = !p.Batcher })
 	o.logger.Info("stopping the batcher, if it runs")
 	if err = o.batcher.Ask(ctx, nil, "admin_stopBatcher"); err == nil {
-		return true, o.amend(func(p *plan) { p.Batcher, p.BatcherUnsure = true, false })
+		o.amend(func(p *plan) { p.Batcher, p.BatcherUnsure = true, false })
+		return true, nil
 	}
 	stoppedNothing := func(p *plan) { p.BatcherUnsure = wasUnsure }
 	if says(err, "not running") {
-		return false, o.amend(stoppedNothing)
+		o.amend(stoppedNothing)
+		return false, nil
 	}
 	if failed, is := errors.AsType[*net.OpError](err); is && failed.Op == "dial" {
-		return true, errors.Join(err, o.amend(stoppedNothing))
+		o.amend(stoppedNothing)
 	}
 	return true, err
 }
@@ -89,7 +87,8 @@ func (o *Obeyer) settleBatcher(ctx context.Context) error {
 				"If it should run, call admin_startBatcher: %w", err)
 		}
 	}
-	return o.amend(func(p *plan) { p.BatcherUnsure = false })
+	o.amend(func(p *plan) { p.BatcherUnsure = false })
+	return nil
 }
 
 // resetRollupNode returns nil once the rollup node's unsafe head is on the new branch, if there is one.
@@ -135,7 +134,8 @@ func (o *Obeyer) startSequencer(ctx context.Context) error {
 			return err
 		}
 	}
-	return o.amend(func(p *plan) { p.Sequencer = false })
+	o.amend(func(p *plan) { p.Sequencer = false })
+	return nil
 }
 
 func (o *Obeyer) startUnlessResumed(ctx context.Context) error {
@@ -170,5 +170,6 @@ func (o *Obeyer) startBatcher(ctx context.Context) error {
 	if err := o.batcher.Ask(ctx, nil, "admin_flushBatcher"); err != nil {
 		o.logger.Warn("the batcher will post the new branch in its own time", "error", err)
 	}
-	return o.amend(func(p *plan) { p.Batcher = false })
+	o.amend(func(p *plan) { p.Batcher = false })
+	return nil
 }

@@ -46,9 +46,7 @@ func (o *Obeyer) finish(ctx context.Context) error {
 	case !o.restarting.spent():
 		return err
 	case len(o.plan.Conductors) > 0: // They will choose a sequencer, so the agent must not start a second.
-		if err := o.amend(func(p *plan) { p.Sequencer = false }); err != nil {
-			return err
-		}
+		o.amend(func(p *plan) { p.Sequencer = false })
 	}
 	if o.holdback != nil {
 		o.holdback.StopWithholding()
@@ -56,9 +54,7 @@ func (o *Obeyer) finish(ctx context.Context) error {
 	if err := errors.Join(err, o.startBatcher(ctx), o.resumeConductors(ctx, o.plan.Left && err == nil)); err != nil {
 		return err
 	}
-	if err := o.amend(func(p *plan) { *p = plan{BatcherUnsure: p.BatcherUnsure} }); err != nil {
-		return err
-	}
+	o.amend(func(p *plan) { *p = plan{BatcherUnsure: p.BatcherUnsure} })
 	return o.settleBatcher(ctx)
 }
 
@@ -72,7 +68,8 @@ func (o *Obeyer) lookAtOwed(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return o.amend(func(p *plan) { p.Left = found != owed && found != (api.Block{}) })
+	o.amend(func(p *plan) { p.Left = found != owed && found != (api.Block{}) })
+	return nil
 }
 
 // mayRelease returns nil if the owed block is replaced, or is not the agent's to replace, or stands again.

@@ -203,3 +203,24 @@ func TestADeeperOrderEndsTheWaitForANodeThatIsBehind(t *testing.T) {
 		r.wantRunningOn(r.replacement())
 	}
 }
+
+func TestABlockWhoseBatchIsDroppedIsReplacedAfterAll(t *testing.T) {
+	r := newRig(t)
+	r.rollup.VerifyLate()
+	must(t, r.rollup.Derive(r.invalid.Block()))
+	r.heldUpBy("as it is posted")
+
+	t.Log("a reset only hides the batch")
+	must(t, optest.Dial(t, r.rollup.URL).Call(nil, "admin_resetDerivationPipeline"))
+	r.passes()
+	if _, stops := r.batcher.State(); stops > 0 {
+		t.Error("the batcher was stopped for a posted block")
+	}
+
+	must(t, r.rollup.Derive(r.sound.Block()))
+	if r.passes(); r.execution.Head().Hash == r.oldHead.Hash {
+		t.Fatal("the block stays, though it is no longer posted")
+	}
+	r.settle()
+	r.wantRunningOn(r.replacement())
+}

@@ -1,7 +1,6 @@
 package obey
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,9 +26,7 @@ func (o *Obeyer) carryOut(ctx context.Context, order order) error {
 		o.rebuilds.Add(1)
 		return nil
 	}
-	if err := o.amend(func(p *plan) { p.Owed, p.Left = order, false }); err != nil {
-		return err
-	}
+	o.amend(func(p *plan) { p.Owed, p.Left = order, false })
 	unsent := o.holdback != nil && o.holdback.Withhold(order.FirstReplaced.Number, uint64(replaced.Timestamp))
 	if err := o.stopSequencer(ctx, unsent); err != nil {
 		return err
@@ -50,9 +47,7 @@ func (o *Obeyer) carryOut(ctx context.Context, order order) error {
 	if err := o.refuseIfPosted(ctx, order); err != nil {
 		return err
 	}
-	if err := o.amend(func(p *plan) { p.Order, p.Recipe = order, &recipe }); err != nil {
-		return err
-	}
+	o.amend(func(p *plan) { p.Order, p.Recipe = order, &recipe })
 	return o.replace(ctx)
 }
 
@@ -61,7 +56,8 @@ func (o *Obeyer) noteOldHead(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return o.amend(func(p *plan) { p.OldHead = max(p.OldHead, head.Number) })
+	o.amend(func(p *plan) { p.OldHead = max(p.OldHead, head.Number) })
+	return nil
 }
 
 var errLost = fmt.Errorf("%w, as the node has lost it", engine.ErrIrreplaceable)
@@ -96,7 +92,7 @@ func (o *Obeyer) prepare(ctx context.Context, order order) (replaced *engine.Hea
 func (o *Obeyer) replace(ctx context.Context) error {
 	err := o.moveHead(ctx)
 	if errors.Is(err, engine.ErrIrreplaceable) {
-		return cmp.Or(o.amend(func(p *plan) { p.Recipe = nil }), err)
+		o.amend(func(p *plan) { p.Recipe = nil })
 	}
 	return err
 }

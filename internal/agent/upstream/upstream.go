@@ -27,6 +27,7 @@ const (
 type Client struct {
 	url     string
 	options []rpc.ClientOption
+	timeout time.Duration
 	client  atomic.Pointer[rpc.Client]
 }
 
@@ -35,7 +36,13 @@ func New(url string, options ...rpc.ClientOption) *Client {
 	if url == "" {
 		return nil
 	}
-	return &Client{url: url, options: append(options, rpc.WithWebsocketMessageSizeLimit(MaxBytes))}
+	return &Client{url: url, timeout: Timeout, options: append(options, rpc.WithWebsocketMessageSizeLimit(MaxBytes))}
+}
+
+// Within gives a new client another bound than [Timeout], and returns it.
+func (u *Client) Within(timeout time.Duration) *Client {
+	u.timeout = timeout
+	return u
 }
 
 // Name is the program's host and port. It has none of the URL's secrets.
@@ -43,7 +50,7 @@ func (u *Client) Name() string { return config.NodeName(u.url) }
 
 // Call returns the program's own error, as an [rpc.Error], or else one that says why it gave no reply.
 func (u *Client) Call(ctx context.Context, result any, method string, params ...any) error {
-	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	ctx, cancel := context.WithTimeout(ctx, u.timeout)
 	defer cancel()
 	client, err := u.connect(ctx)
 	if err == nil {
@@ -51,6 +58,10 @@ func (u *Client) Call(ctx context.Context, result any, method string, params ...
 	}
 	if err == nil {
 		return nil
+	}
+	// A WebSocket may be half open, and calls that are made again keep go-ethereum from finding that out.
+	if client != nil && ctx.Err() != nil && u.client.CompareAndSwap(client, nil) {
+		time.AfterFunc(u.timeout, client.Close) // Other calls may yet get their replies.
 	}
 	keys := u.keys()
 	if own, itsOwn := errors.AsType[rpc.Error](err); itsOwn {
