@@ -12,8 +12,6 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/agent/engine"
-	"github.com/meridian-network/belay/internal/base/latest"
-	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -28,7 +26,7 @@ const (
 type order struct {
 	FirstReplaced api.Block `json:"firstReplaced"`
 	RebuildOn     api.Block `json:"rebuildOn"`
-	// Agreed, unless zero, is the replacement that the chain's other nodes have already. No other will do.
+	// Agreed, unless zero, is the replacement that other nodes of the chain have already. No other will do.
 	Agreed common.Hash `json:"agreed,omitzero"`
 }
 
@@ -46,12 +44,6 @@ type orders struct {
 	read  uint64
 	// gate is the one that the last order came from.
 	gate api.Gate
-}
-
-func (o *orders) promptWhenOwed(ctx context.Context, prompt latest.Prompt) {
-	for alive := true; alive; alive = sleep.For(ctx, idlePace) {
-		_ = o.belay.FollowRebuilds(ctx, o.chain, func(api.Rebuild) { prompt.Send() }) // A pass reports the same error.
-	}
 }
 
 // current returns nil if the node is on no block that it must leave. A node that has merely fallen back to the
@@ -123,6 +115,26 @@ func (o *orders) missed(ctx context.Context, fall order) (*order, error) {
 	}
 	fall.Agreed = agreed.Block.Hash
 	return &fall, nil
+}
+
+// replacementElsewhere returns the block that another of the chain's nodes has in the place of one that is owed.
+// A marked sequencer's node is the first that Belay lists.
+func (o *orders) replacementElsewhere(ctx context.Context, owed api.Block) (common.Hash, error) {
+	status, err := o.belay.Status(ctx)
+	if err != nil {
+		return common.Hash{}, fmt.Errorf("asking Belay: %w", err)
+	}
+	for _, chain := range status.Chains {
+		if chain.ChainID != o.chain || chain.Rebuild == nil || chain.Rebuild.FirstReplaced != owed {
+			continue
+		}
+		for _, node := range chain.Nodes {
+			if node.Replacement != nil {
+				return node.Replacement.Hash, nil
+			}
+		}
+	}
+	return common.Hash{}, errors.New("its batch may be on its way, so Belay must first see the sequencer's node replace it")
 }
 
 func (o *orders) readUpTo(ctx context.Context, newest uint64) error {
