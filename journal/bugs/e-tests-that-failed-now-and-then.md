@@ -64,8 +64,8 @@ It now runs one scene for every two cores. No scene, limit or seed has changed. 
 
 `TestDeclarationOfAnUnreadBlockWhoseLogReappearedFellsNothing` failed once in five. It replaced a block as soon as its receipts were asked for, which can be before the block is agreed. It now waits for that.
 
-`TestAccess_HaltsThatAreSentAtOnceKeepToTheCredentialsLimit` demanded exactly 128 halts, and once got 97 from a run that was longer than a change's time limit. It demands the limit again, as it did when it was marked.
+`TestAccess_HaltsThatAreSentAtOnceKeepToTheCredentialsLimit` demanded exactly 128 halts, and once got 97 from a run that was longer than a change's time limit. It now goes on one at a time until a halt is refused, and demands exactly 128.
 
 `TestRestore_ARecoveryThatWasOvertakenLosesNoLaterHalt` failed once: in both its cases a paused validator died with no word, just as the shell that had started the run ended. A signal from outside is the likely cause, and is not proved. It then passed 24 of 24.
 
-`TestSettlementsNodesAnswerBrieflyInTurn` failed once in three whole runs, with a notice after 8 s. It forbade any notice until the third node was back. But the block was never posted, and two nodes had answered within a second of each other, so the notice was true. It now forbids only a valid check meanwhile, and demands the notice as before. That the gate had its reading is inferred from the log, and this change has had no second reader.
+`TestSettlementsNodesAnswerBrieflyInTurn` failed once in three whole runs, with a notice after 8 s. It forbade any notice until the third node was back. But the block was never posted, and two nodes had answered within a second of each other, so the notice was true. It now forbids only a valid check meanwhile, and demands the notice as before. Its twin, `TestSettlement_NodesThatAnswerInTurnFellNoPostedBlock`, has the same faults and a posted block, and forbids any notice.

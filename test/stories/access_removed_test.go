@@ -13,6 +13,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/config"
 )
 
@@ -141,13 +142,20 @@ func TestAccess_HaltsThatAreSentAtOnceKeepToTheCredentialsLimit(t *testing.T) {
 		})
 	}
 	senders.Wait()
+	waitFor(t, "a halt to be refused", func() bool { // Calls that timed out have left room.
+		_, err := v.adminWith(onCallSecret).Halt(t.Context(), api.HaltRequest{Reason: "a story"})
+		for k := 0; err == nil && k < 128; k++ {
+			_, err = v.adminWith(onCallSecret).Halt(t.Context(), api.HaltRequest{Reason: "a story"})
+		}
+		return client.IsRefusal(err)
+	})
 	var halts []api.Halt
 	waitFor(t, "the list of halts", func() bool {
 		var err error
 		halts, err = v.client.Halts(t.Context())
 		return err == nil
 	})
-	if len(halts) == 0 || len(halts) > 128 { // Some of the calls may have timed out.
+	if len(halts) != 128 {
 		t.Errorf("%d halts are in force", len(halts))
 	}
 }

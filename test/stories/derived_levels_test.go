@@ -64,6 +64,43 @@ func TestDerivedChainsRiseThroughAllFourLevelsWithNoInbox(t *testing.T) {
 	v.told()
 }
 
+// finalizeByTags has settlement, and then the chains' own tags, finalize some blocks.
+func (n *network) finalizeByTags(blocks ...*block) {
+	n.S.Finalize(n.derive(blocks...))
+	for _, b := range blocks {
+		b.Chain.Finalize(b)
+	}
+}
+
+func TestDerived_AConsumerWithOnlyTagsRisesAndFallsWithItsSource(t *testing.T) {
+	n, v := alone(t, byTags)
+	a1, b1 := n.pair()
+	c1 := n.C.Add(hello)
+	n.finalizeByTags(b1, c1)
+	v.says(c1.Message(0), "valid finalized")
+	v.keeps("cross-unsafe", b1)
+	n.finalizeByTags(a1)
+	v.says(b1.Message(0), "valid finalized")
+
+	a2, b2 := n.pair()
+	v.shows("cross-unsafe", b2)
+	replace(a2)
+	v.told("rollback A2: A1 B1")
+}
+
+func TestDerived_ChainsWithOnlyTagsShowNoLowerFinalizedHeadAfterARestore(t *testing.T) {
+	n, v := alone(t, byTags)
+	restore := v.backUp()
+	n.finalizeByTags(n.A.Add())
+	a2, b1 := n.pair()
+	n.finalizeByTags(a2, b1)
+	v.shows("finalized", a2, b1)
+
+	restore()
+	v.confirm()
+	v.neverShowsLess(a2, b1)
+}
+
 func TestDerivedChainsIgnoreTheInbox(t *testing.T) {
 	n, v := alone(t, func(v *node) { v.follows(v.A).Derived = true })
 	a1, c1 := n.A.Add(hello), n.C.Add(hello)

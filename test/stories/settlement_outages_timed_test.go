@@ -214,27 +214,38 @@ func TestSettlement_AProbeOfADistantNodeIsNoOutage(t *testing.T) {
 	v.shows("cross-safe", b1)
 }
 
-// One of settlement's nodes is dead. Each of the others answers for 0.4 s in every 2.9 s, and never at the same time.
-func TestSettlementsNodesAnswerBrieflyInTurn(t *testing.T) {
-	n := newNetwork(t)
-	v := n.configure("validator-0")
-	nodes := n.threeNodes(n.S, v)
-	a1, b1 := n.pair()
-	v.start().shows("cross-unsafe", b1)
+// answerInTurn leaves the last of settlement's three nodes dead. Each of the others answers for 0.4 s in every 2.9 s,
+// and never at the same time. The channel tells of each round's end.
+func (n *network) answerInTurn(nodes []*chaintest.Endpoint) <-chan struct{} {
 	for _, e := range nodes {
 		dead(e)
 	}
-	defer n.keepProducing(n.S, time.Second)()
+	n.t.Cleanup(n.keepProducing(n.S, time.Second))
+	rounds := make(chan struct{})
 	go func() {
-		for sleep.For(t.Context(), 1700*time.Millisecond) {
+		for sleep.For(n.t.Context(), 1700*time.Millisecond) {
 			for _, e := range nodes[:2] {
 				e.Heal()
 				time.Sleep(400 * time.Millisecond)
 				dead(e)
 				time.Sleep(200 * time.Millisecond)
 			}
+			select {
+			case rounds <- struct{}{}:
+			default:
+			}
 		}
 	}()
+	return rounds
+}
+
+func TestSettlementsNodesAnswerBrieflyInTurn(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	nodes := n.threeNodes(n.S, v)
+	a1, b1 := n.pair()
+	v.start().shows("cross-unsafe", b1)
+	n.answerInTurn(nodes)
 	time.Sleep(3 * time.Second)
 	replace(a1)
 	// Two nodes do answer within a second of each other. That can make a reading, so the notice may come before the third is back.
@@ -242,6 +253,21 @@ func TestSettlementsNodesAnswerBrieflyInTurn(t *testing.T) {
 	v.neverSays(cascadeBound, "valid", b1.Message(0), api.LocalUnsafe)
 	nodes[2].Heal()
 	v.isInvalidBy(time.Now(), b1)
+}
+
+// Here A1 is posted just after two nodes have answered, so any notice would be false.
+func TestSettlement_NodesThatAnswerInTurnFellNoPostedBlock(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	nodes := n.threeNodes(n.S, v)
+	a1, b1 := n.pair()
+	v.start().shows("cross-unsafe", b1)
+	<-n.answerInTurn(nodes)
+	n.S.Add(post(a1), post(b1))
+	replace(a1)
+	v.outlasts(cascadeBound+2*time.Second, b1)
+	nodes[2].Heal()
+	v.shows("cross-safe", b1)
 }
 
 // Settlement's node hangs. The only voter runs for 0.9 s at a time, and is paused for 0.35 s in between.
