@@ -82,14 +82,13 @@ Test: `TestDisk_LogsThatNobodyHasCostNoLevelAndFellNoBlock`.
 
 ## Nodes that mislead
 
-In each case a sound block falls. [The premises](../docs/promises.md#premises) cover all four, and the twin world demands the notice within 10 s.
+In each case a notice would fell a sound block, and the twin world demands that notice within 10 s. That shows only that no system can be both right and prompt. It excuses no wrong answer where waiting would end the doubt.
 
 **Nodes stay on an invalid block, or go on through its branch, while a consumer of its log is published.** In one world the chain has not obeyed, and the consumer is invalid.
-In the other the chain has rebuilt with the same log, and the nodes froze or trail. Every reply is the same. With a block time Belay waits for them to move a second after the consumer came.
-Nodes that do so in the second world are moving over 1 s behind. With none, an idle chain would never give that sign, and a node that freezes counts as lying.
+In the other the chain has rebuilt with the same log, and the nodes froze or trail. Every reply is the same, so Belay waits for them to move, a second after the consumer came, to a block that is not old by its timestamp.
+[Some nodes](bugs/usual-age.md) still pass that test, and [some chains](bugs/no-block-time.md) are spared it. That is the open bug `trailing-node`.
 
-**No validator reaches settlement, and a chain leaves a block.** In one world it posted the block just before. Nothing that Belay can read differs, so the promise counts the block as unposted.
-A node whose first refusal takes over 3 s has until then sent just what a dead one would.
+**No validator reaches settlement, and a chain leaves a block.** In one world it posted the block just before. Nothing that Belay can read differs, so it waits until settlement is read. It used to count the block as unposted, which was a wrong answer.
 
 **Settlement's nodes go from the agreed head to a rival that Belay never saw.** In one world that is a reorganization. In the other a load balancer has turned to a stale node.
 A header does not say which of two siblings was dropped. Settlement's next block would, but it is 12 s away. One node that does this shows a branch which it knows to be dropped, and so lies.

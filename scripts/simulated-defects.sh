@@ -91,7 +91,7 @@ defect 'A chain is sent back without asking settlement' verdict/astray.go 'l.set
 defect 'Finality is not asked for again' verdict/rule_settlement.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))' 'about finality'
 
 # Wrong answers and stalls that an earlier version had, put back.
-defect 'A node that restarts behind shows a rollback' verdict/low_head.go $'low.rewound && r.hasLasted(low, agreed) && !r.onlyCastsDoubt(agreed) {\n\t\t\treturn low.to + 1, low.since.Add(lowHeadLasts)' $'low.to >= agreed.Posted && low.to < agreed.Top && r.hadShown(agreed, low.to+1) {\n\t\t\treturn low.to + 1, low.since' 'restarts behind'
+defect 'A node that restarts behind shows a rollback' verdict/low_head.go $'low.rewound && r.hasLasted(low, agreed) && !r.showsNoLowHead(agreed) {\n\t\t\treturn low.to + 1, low.since.Add(lowHeadLasts)' $'low.to >= agreed.Posted && low.to < agreed.Top && r.hadShown(agreed, low.to+1) {\n\t\t\treturn low.to + 1, low.since' 'restarts behind'
 defect 'A frozen node is heard' verdict/frozen.go 'return n.BlockTime > 0 && lasted >=' 'return false && lasted >=' 'nodes freeze|^rollback$'
 defect 'An abandon is one event' safety/abandon.go 't.chains[i].Abandoned != nil && t.upholdAbandon(i)' 't.chains[i].Abandoned != nil && t.before.chains[i].Abandoned == nil && t.upholdAbandon(i)' 'goes dark'
 defect 'An announcement does not ask settlement' verdict/announced.go 'l.unposted(&a.wait) && ' '' 'under a batch'

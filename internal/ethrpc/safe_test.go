@@ -32,10 +32,10 @@ func TestAnExecutionNodeGivesItsSafeTag(t *testing.T) {
 	c.Finalize(final)
 	c.MakeSafe(safe)
 	c.Add()
-	wantSafeHead(t, n, SafeHead{Posted: safe.Block, Verified: safe.Block, Finalized: final.Block})
+	wantSafeHead(t, n, SafeHead{Posted: safe.Block, Verified: safe.Block, Finalized: final.Block, UnvettedTime: final.Time})
 
 	c.MakeSafe(nil)
-	wantSafeHead(t, n, SafeHead{Finalized: final.Block})
+	wantSafeHead(t, n, SafeHead{Finalized: final.Block, UnvettedTime: final.Time})
 }
 
 func TestARollupNodeGivesItsSyncStatus(t *testing.T) {

@@ -17,7 +17,7 @@ type fallenScene struct {
 }
 
 func newFallenScene(t *testing.T, how func(*fallenScene)) *fallenScene {
-	s := &fallenScene{scene: newSceneOfThree(t, 4)}
+	s := &fallenScene{scene: newSceneOfThree(t, 4, undated)}
 	b := s.blocks
 	s.heads = map[string]*treeBlock{"1": b[1], "2": b[2], "4": b[4], "5": s.child(b[4], s.now), "3'": s.child(b[2], s.now), "4'": s.child(b[3], s.now)}
 	s.finding = Finding{Outcome: Absent, Reason: api.ReasonRolledBack, Lost: b[3].Block(), Unbuilt: 3}

@@ -133,7 +133,7 @@ func TestANodeThatContradictsFinalityDoesNotReachSettlement(t *testing.T) {
 }
 
 func TestAConsumerThatComesDuringAnOutageFallsOnceSettlementIsBack(t *testing.T) {
-	s := newStepScene(t, 0, 0)
+	s := newStepScene(t, 0, 0, undated)
 	suspicion, head := Suspicion{Since: s.now}, s.settlementHead
 	s.settlementHead = nil
 	if s.givesNothing(time.Minute, "during the outage"); s.stillRefutes(&suspicion) {

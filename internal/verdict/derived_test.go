@@ -16,8 +16,8 @@ type derivedScene struct {
 	safe *ethrpc.SafeHead
 }
 
-func newDerivedScene(t *testing.T) *derivedScene {
-	s := &derivedScene{stepScene: newStepScene(t, 0, 0)}
+func newDerivedScene(t *testing.T, options ...func(*scene)) *derivedScene {
+	s := &derivedScene{stepScene: newStepScene(t, 0, 0, options...)}
 	settlement, anchor := s.state.SettlementAt(0), s.blocks[0].Block()
 	s.state = new(safety.State)
 	s.restart()

@@ -141,7 +141,7 @@ func TestASequencersNodeThatHasLongBeenFrozenIsUnheardToo(t *testing.T) {
 
 func TestReplicasThatKeepAnInvalidBlockRefuteNothingOnceTheSequencerHasRebuilt(t *testing.T) {
 	for _, rebuilt := range []bool{false, true} {
-		s := newSceneOfThree(t, 2)
+		s := newSceneOfThree(t, 2, undated)
 		own, old := s.blocks[2], s.blocks[2]
 		if s.apply(&safety.Refutation{Block: old.Block(), Reason: api.ReasonMalformed}); rebuilt {
 			own = s.child(s.blocks[1], s.now)

@@ -107,7 +107,7 @@ func TestADerivedChainsInvalidBlockIsProofOnlyIfItCannotStandAfresh(t *testing.T
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newDerivedScene(t)
+			s := newDerivedScene(t, undated)
 			source, b := s.addSourceChain(), s.blocks[3].Block()
 			s.apply(&safety.Refutation{
 				Block: b, Reason: api.ReasonNoSuchLog, Source: s.state.Chain(1).ID(), Against: source.first.Block(),

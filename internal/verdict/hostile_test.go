@@ -8,8 +8,8 @@ import (
 )
 
 // newSceneOfThree has three nodes, of which two must agree. The first is the sequencer's.
-func newSceneOfThree(t *testing.T, length int) *scene {
-	s := newScene(t, length)
+func newSceneOfThree(t *testing.T, length int, options ...func(*scene)) *scene {
+	s := newScene(t, length, options...)
 	s.nodes = Nodes{Agree: 2, Sequencer: true, Readings: unread(3)}
 	s.eachShows(tick, s.blocks[length], s.blocks[length], s.blocks[length])
 	return s
@@ -261,7 +261,7 @@ func TestANodeIsRecordedAsHavingShownABlockThatItHasLeft(t *testing.T) {
 // The second node has frozen on the dropped branch, and the first just after it rewound. The third has the same log again.
 func TestOneRewoundNodeShowsNoLogAbsentWhileAnotherHasANewBlock(t *testing.T) {
 	for name, marked := range map[string]bool{"none is the sequencer's": false, "the sequencer's has long been low": true} {
-		s := newSceneOfThree(t, 2)
+		s := newSceneOfThree(t, 2, undated)
 		s.nodes.Sequencer = marked
 		s.apply(&safety.Fall{Settlement: s.state.Basis(0).Settlement, First: s.blocks[2].Block(), Newest: s.state.Newest()})
 		suspicion, third := Suspicion{Since: s.now}, s.child(s.blocks[1], s.now)

@@ -39,6 +39,9 @@ func (r *Reading) timeLowHeads(last *Reading, agreed Agreed) (lows []lowHead) {
 	if agreed.isSettlement() || !r.isLow(agreed) || to < agreed.Posted {
 		return nil
 	}
+	if r.onSibling(agreed) {
+		to = tip // The block of that height is only in doubt. Those above it have been low ever since.
+	}
 	gap := Age(last.Asked, r.Answered)
 	noRise := tip <= last.Tip.Number && agreed.newest == last.newest
 	watched := !r.Paused && gap-r.Answered.Sub(r.Asked) <= maxUnwatched
@@ -102,11 +105,16 @@ func (r *Reading) longLowFrom(agreed Agreed) uint64 {
 func (r *Reading) rewoundFrom(agreed Agreed) (first uint64, at time.Time) {
 	for _, low := range slices.Backward(r.lowHeads) {
 		low.since = later(low.since, r.doubted)
-		if low.rewound && r.hasLasted(low, agreed) && !r.onlyCastsDoubt(agreed) {
+		if low.rewound && r.hasLasted(low, agreed) && !r.showsNoLowHead(agreed) {
 			return low.to + 1, low.since.Add(lowHeadLasts)
 		}
 	}
 	return 0, at
+}
+
+// showsNoLowHead reports whether a node's head only casts doubt even on the blocks above it.
+func (r *Reading) showsNoLowHead(agreed Agreed) bool {
+	return r.onlyCastsDoubt(agreed) && !r.onSibling(agreed)
 }
 
 func (r *Reading) hasLasted(low lowHead, agreed Agreed) bool {

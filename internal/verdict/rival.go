@@ -110,7 +110,7 @@ func (l *look) hasLeft(r *Reading, b, rival api.Block) bool {
 	onlyFromBatch := !l.agreed.shown(b.Number)
 	mayBeFrozen := older || onlyFromBatch || !l.nodes.Stands(rival, late)
 	if mayBeFrozen && !held {
-		late = l.nodes.moving(late, l.replaced.Since.Add(MaxLag))
+		late = l.nodes.building(late, l.replaced.Since.Add(MaxLag))
 	}
 	return l.nodes.Heard(r, late)
 }

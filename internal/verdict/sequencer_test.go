@@ -62,3 +62,18 @@ func TestAPostedBlockIsNoProofWhileItsSourcesSequencerWasLastSeenBelowIt(t *test
 	source.head = s.child(source.first, s.now) // Another sequencer has taken over.
 	s.gives(2 * MaxLag)
 }
+
+// The sequencer goes back to block 2 by way of a sibling, and builds nothing. Its replicas keep block 3.
+func TestTheTimeOnASiblingCountsTowardsALowHead(t *testing.T) {
+	s := newSceneOfThree(t, 3)
+	top := s.blocks[3]
+	s.eachShows(lowHeadLasts-2*MaxLag, s.child(s.blocks[1], s.now), top, top)
+	for range (2*MaxLag)/tick + 2 {
+		s.poll(tick, s.blocks[2], top, top)
+	}
+	if held := s.nodes.sequencerMayHold(s.agreed(), s.now); held != 2 {
+		t.Errorf("after 8 s, the blocks up to %d support an answer", held)
+	}
+	s.eachShows(2*tick, s.blocks[2], top, top)
+	s.want(s.blocks[2], 1)
+}

@@ -10,8 +10,7 @@ import "time"
 
 // cameEarly reports whether a head is younger than any that a node can have shown a clock which kept running.
 func (a headAge) cameEarly(last headAge) bool {
-	bothDated := !a.lap.began.IsZero() && !last.lap.began.IsZero()
-	return bothDated && a.age < min(0, last.usual)-MaxLag-time.Second
+	return a.dated() && last.dated() && a.age < min(0, last.usual)-MaxLag-time.Second
 }
 
 // woke returns when Agree nodes last showed that the validator's clocks may have stood still, or zero.

@@ -14,41 +14,65 @@ import (
 // Example: both tags leap to A900, which was built at 12:00. Settlement's finalized block is from 11:45, and cannot
 // have A900's batch. The tags count for nothing until they move, even once settlement's finality has passed 12:00.
 
-// leap is a block to which a node's tags have leapt, and whether it can have been derived.
+// leap is a block to which a node's tags have leapt, with its timestamp.
 type leap struct {
-	to      api.Block
-	derived bool
+	to        api.Block
+	timestamp uint64
+	// at is when they did, until it has been judged.
+	at time.Time
+	// derived, unless zero, is the last such block that the node can have derived.
+	derived api.Block
+}
+
+// judge takes the leap for a sync only once settlement's nodes can no longer trail the rollup's.
+func (p *leap) judge(settlement *Nodes) {
+	finalTime := func(since time.Time) (uint64, bool) {
+		return settlement.highest(lastReplies, func(r *Reading) (uint64, bool) {
+			return r.FinalTime, r.FinalityAsked.After(since)
+		})
+	}
+	if p.at.IsZero() {
+		return
+	}
+	if final, _ := finalTime(time.Time{}); p.timestamp <= final {
+		p.derived, p.at = p.to, time.Time{}
+	} else if _, late := finalTime(p.at.Add(MaxLag)); late {
+		p.at = time.Time{}
+	}
 }
 
 // leaptAfter returns the reading's leapt after one more reply, whose safe head has been noted.
 func (r SafeReading) leaptAfter(head ethrpc.SafeHead, asked time.Time) time.Time {
+	wasSafe := head.Posted.Number // Each tag takes a request, so either may be the newer.
+	if asked.Sub(r.came) < MaxLag || r.came.Equal(r.Asked) {
+		wasSafe = min(wasSafe, r.before.Number)
+	}
 	switch {
 	case head.Finalized == r.Finalized:
 		return r.leapt
-	case head.UnvettedTime > 0 && head.Finalized == head.Posted && asked.Sub(r.came) < MaxLag:
+	case head.UnvettedTime > 0 && head.Finalized.Number > wasSafe:
 		return asked
 	}
 	return time.Time{}
 }
 
-// mayBeSynced reports whether a node's finalized head may be one that it has only synced to.
-func (l *look) mayBeSynced(r SafeReading) bool {
-	if r.Finalized.Number <= l.agreed.Posted {
-		return false
+// derivedFinal returns a node's finalized head, unless it may only have synced to that. Then it returns an earlier
+// one, or zero. One leap is judged at a time, as they may come faster than settlement is read.
+func (l *look) derivedFinal(r SafeReading) api.Block {
+	last := l.leaps[r.Node]
+	if r.Finalized.Number <= l.agreed.Posted || (r.leapt.IsZero() && last.to != r.Finalized) {
+		return r.Finalized
 	}
-	if known := l.leaps[r.Node]; known.to == r.Finalized || r.leapt.IsZero() {
-		return known.to == r.Finalized && !known.derived
+	if last.judge(l.settlement.Nodes); last.at.IsZero() && last.to != r.Finalized {
+		last.to, last.timestamp, last.at = r.Finalized, r.UnvettedTime, r.leapt
+		last.judge(l.settlement.Nodes)
 	}
-	finalTime, read := l.settlement.highest(lastReplies, func(of *Reading) (uint64, bool) {
-		return of.FinalTime, of.FinalityAsked.After(r.leapt.Add(MaxLag))
-	})
-	if !read {
-		l.Ask = append(l.Ask, r.leapt.Add(MaxLag))
-		return true
+	if !last.at.IsZero() {
+		l.Ask = append(l.Ask, last.at.Add(MaxLag))
 	}
 	if l.leaps == nil {
 		l.leaps = map[uint32]leap{}
 	}
-	l.leaps[r.Node] = leap{r.Finalized, r.UnvettedTime <= finalTime}
-	return !l.leaps[r.Node].derived
+	l.leaps[r.Node] = last
+	return last.derived
 }

@@ -50,3 +50,31 @@ func TestSyncedTagsPostNothingAfterARestart(t *testing.T) {
 	s.nodes.Safe.Readings[0] = SafeReading{}
 	s.settlesAt(api.CrossSafe, 0, "after a restart")
 }
+
+// The two tags take a request each, so a reply may have one from before the sync.
+func TestSyncedTagsPostNothingThoughOneIsReadFirst(t *testing.T) {
+	for _, torn := range [][2]int{{0, 2}, {2, 0}} {
+		s := newDerivedScene(t)
+		s.derives(s.blocks[torn[0]], nil)
+		s.finalizes(s.blocks[torn[1]])
+		s.passes(MaxLag / 4)
+		s.derives(s.blocks[2], nil)
+		s.finalizes(s.blocks[2])
+		s.settlesAt(api.CrossSafe, 0, "with no batch")
+	}
+}
+
+// Settlement is final at once, so every batch is a leap.
+func TestTagsThatKeepLeapingPostTheirBlocks(t *testing.T) {
+	s := newDerivedScene(t)
+	for range 30 {
+		s.finalTime = s.head.Time
+		s.head = s.child(s.head, s.now)
+		s.derives(s.head, nil)
+		s.finalizes(s.head)
+		s.passes(MaxLag / 5)
+	}
+	if s.state.Chain(0).Posted() == 0 {
+		t.Error("none is posted")
+	}
+}

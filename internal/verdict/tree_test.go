@@ -53,11 +53,15 @@ func (b *treeBlock) below(blocks int) *treeBlock {
 }
 
 // tree makes blocks with distinct hashes.
-type tree struct{ made uint64 }
+type tree struct {
+	made uint64
+	// behind is how far their timestamps trail the clock.
+	behind time.Duration
+}
 
 func (t *tree) child(parent *treeBlock, at time.Time) *treeBlock {
 	t.made++
-	b := &treeBlock{parent: parent, Header: ethrpc.Header{Time: uint64(at.Unix())}}
+	b := &treeBlock{parent: parent, Header: ethrpc.Header{Time: uint64(at.Add(-t.behind).Unix())}}
 	binary.BigEndian.PutUint64(b.Hash[:], t.made)
 	if parent != nil {
 		b.Number, b.Parent, b.Time = parent.Number+1, parent.Hash, max(b.Time, parent.Time)

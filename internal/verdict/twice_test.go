@@ -46,7 +46,7 @@ func TestWhereSeveralNodesMustConcurEveryNoticeWaitsUntilTheyDoSoTwice(t *testin
 
 func TestWhereSeveralNodesMustConcurARefutationWaitsUntilTheyDoSoTwice(t *testing.T) {
 	for _, source := range []string{"chain", "settlement"} {
-		s := newStepScene(t, 0, 0)
+		s := newStepScene(t, 0, 0, undated)
 		suspicion, c := Suspicion{Since: s.now}, s.state.Chain(0)
 		refutes := func() bool {
 			s.look()

@@ -6,7 +6,9 @@
 
 **The cause.** The core holds a rebuild owed only if the chain was seen on the block.
 
-**The cure.** The gate gives that rebuild too, until the chain has a new block, or its nodes are heard to lack the old one.
+**The cure.** The gate gives that rebuild too, until the chain has a new block.
+
+**A failed try.** The first cure also withheld it while the nodes lacked the block. A model that was testing the cure froze two replicas of three below it, and the order was hidden again.
 
 **Tests.** `TestNotice_TheGateOrdersTheRebuildOfABlockThatNoNodeHasShown`.
 

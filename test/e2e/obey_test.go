@@ -21,6 +21,7 @@ func TestAnAgentGoesBackToPostedBlocks(t *testing.T) {
 	n.reaches(api.CrossUnsafe, second.messages[0])
 	n.one.rewind(n.one.genesis)
 	rival := n.one.seal(n.now-1, send(n.two, "rival"))
+	n.one.seal(n.now) // Until it has a child, the rival may only be a way back to the first block.
 	n.notice(1)
 	n.reaches(api.CrossUnsafe, rival.messages[0])
 

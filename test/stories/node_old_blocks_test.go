@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -11,20 +12,25 @@ import (
 // A's only node stays on an invalid block while A rebuilds it with the same log. C then consumes that log.
 func TestNode_AFrozenOneFellsNoConsumerOfARebuiltLog(t *testing.T) {
 	open := known.Table{
-		"no_block_time": {Bug: "trailing-node", Failure: `sound C1 is invalid`},
+		"no_block_time_and_meaningless_timestamps": {Bug: "trailing-node", Failure: `sound C1 is invalid`},
 	}
-	eachCase(t, []string{"control", "no block time", "it thaws onto one old block"}, func(t *testing.T, how string) {
+	cases := []string{"control", "no block time", "no block time and meaningless timestamps", "it thaws onto one old block"}
+	eachCase(t, cases, func(t *testing.T, how string) {
 		if open.Bug(t) {
 			return
 		}
 		n, v := alone(t, func(v *node) {
-			if how != "no block time" {
+			if !strings.HasPrefix(how, "no block time") {
 				v.follows(v.A).BlockTime = 2 * time.Second
 			}
 		})
 		v.hears(n.A)
 		n.ticks(n.S)
-		b1 := addNow(n.B, hello)
+		add := addNow
+		if strings.HasSuffix(how, "meaningless timestamps") {
+			add = (*chain).Add
+		}
+		b1 := add(n.B, hello)
 		a1 := n.A.Add(hello, consume(b1.Message(0)))
 		v.shows("cross-unsafe", a1)
 		v.endpoints[n.A].Lag(a1)

@@ -271,20 +271,32 @@ func TestNotice_ARebuildThatCameWhileTheNodeWasBehindComesAgain(t *testing.T) {
 	}
 }
 
-// B's node is too slow for its head to count, so B1 is known only from its batch.
+// Two of B's three nodes do not give B2 as their head, so it is known only from its batch.
 func TestNotice_TheGateOrdersTheRebuildOfABlockThatNoNodeHasShown(t *testing.T) {
-	n, v := alone(t)
-	v.hears(n.B)
-	v.endpoints[n.B].Hold(chaintest.Heads)
-	v.meetsFault(n.B, 1)
-	a1, b1 := n.pair()
-	n.S.Add(post(b1))
-	v.says(b1.Message(0), "valid cross-unsafe")
-	replace(a1)
-	v.told("rollback A1: A0 B0")
-	v.owes(n.B, "B0")
+	eachCase(t, []string{"it is slow", "it is behind"}, func(t *testing.T, how string) {
+		n := newNetwork(t)
+		v := n.configure("validator-0")
+		faulty := n.threeNodes(n.B, v)[1:]
+		v.follows(n.B).Sequencer = ""
+		v.start().shows("cross-unsafe", n.B.Add())
+		for _, e := range faulty {
+			if e.Lag(n.B.Head()); how == "it is slow" {
+				e.Hold(chaintest.Heads)
+			}
+		}
+		a1, b2 := n.pair()
+		n.S.Add(post(b2.Parent, b2))
+		v.says(b2.Message(0), "valid cross-unsafe")
+		replace(a1)
+		v.told("rollback A1: A0 B1")
+		v.owes(n.B, "B1")
 
-	v.endpoints[n.B].Heal()
-	v.shows("cross-unsafe", replace(b1))
-	v.owes(n.B, "nothing")
+		rebuilt := replace(b2)
+		for _, e := range faulty {
+			e.Heal()
+			e.Lag(nil)
+		}
+		v.shows("cross-unsafe", rebuilt)
+		v.owes(n.B, "nothing")
+	})
 }

@@ -1,0 +1,15 @@
+# With no block time, a frozen node felled a sound consumer
+
+**Who found it.** A model that was reviewing the guesses which the promises excused.
+
+**How it showed.** A's node froze on an invalid block. A rebuilt it with the same log, and that log's consumer fell in about a second.
+
+**The cause.** Only a chain with a `block_time` had to give a sign of life.
+
+**The cure.** Any chain must move before it refutes a message, or before a rival that may be stale counts, if its timestamps are times of day.
+
+**What is left.** The exception for other timestamps has no better reason than that nearly every story's chains have such timestamps, and stand idle. Settlement with no `block_time` is still believed while it stands still. To ask it for a next block would stop every rollback on a network that mines on demand. Neither was tried.
+
+**Tests.** `TestNode_AFrozenOneFellsNoConsumerOfARebuiltLog`, `TestAChainWithNoBlockTimeRefutesNothingUntilItMoves`. Twelve unit tests had left the block time out so as to withhold other evidence alone. They now have no times of day either.
+
+**Cost.** A forgery that names an idle chain's unposted block is refuted only once that chain builds, or posts the block.
