@@ -179,3 +179,17 @@ func TestAKeysNameSteersNoTerminal(t *testing.T) {
 	outcome{0, `gw\u202e`}.eventuallyOf(t, "keys", "list", "--config", path)
 	outcome{exitFailed, "control character"}.of(t, "keys", "issue", "gw\x1b[2J\r", "--config", path)
 }
+
+func TestAVoidByNumberAndShortHashNeedsNoNode(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.a.Add()
+	n.a.genesis = n.a.Add() // It is the anchor, so only a node could have every final block.
+	path := n.shortFile(t)
+	replaceIn(t, path, "hash: "+n.a.genesis.Hash.Hex(), "number: 2, hash: "+n.a.genesis.Hash.Hex())
+	n.a.endpoint.Hold(chaintest.Everything)
+	background(t, "serve", "--config", path)
+	withheld := n.a.Add()
+	n.settlement.post(withheld)
+	outcome{0, "is void"}.eventuallyOf(t, "void", "901", withheld.Block.String(), "--yes", "--reason", "a drill", "--config", path)
+}

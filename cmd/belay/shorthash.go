@@ -43,13 +43,21 @@ func askBlock(ctx context.Context, c *client.Client, chain message.ChainID, text
 			return api.BlockReport{}, err
 		}
 		if k := slices.IndexFunc(candidates, func(b api.Block) bool { return hashBegins(b.Hash, short[2]) }); k >= 0 {
-			return c.BlockByHash(ctx, chain, candidates[k].Hash)
+			return askAbout(ctx, c, chain, candidates[k])
 		}
 		if notNumber != nil { // Otherwise it was a number of eight digits or more.
 			return api.BlockReport{ChainID: chain, Standing: api.Unknown}, nil
 		}
 	}
 	return c.BlockByNumber(ctx, chain, number)
+}
+
+// askAbout goes by the block's number if that still means it. A hash alone may need the chain's nodes.
+func askAbout(ctx context.Context, c *client.Client, chain message.ChainID, b api.Block) (api.BlockReport, error) {
+	if report, err := c.BlockByNumber(ctx, chain, b.Number); err == nil && report.Block == b {
+		return report, nil
+	}
+	return c.BlockByHash(ctx, chain, b.Hash)
 }
 
 // blocksMeant lists the blocks that have had a number. With no number, it lists those that recent notices name.

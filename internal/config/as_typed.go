@@ -35,6 +35,10 @@ func asText(node ast.Node) ast.Node {
 	switch node := node.(type) {
 	case *ast.IntegerNode, *ast.FloatNode:
 		return ast.String(node.GetToken())
+	case *ast.TagNode:
+		if text := asText(node.Value); text != node.Value {
+			return text
+		}
 	case *ast.LiteralNode:
 		if _, isNumber := parseNumber([]byte(node.Value.Value)); isNumber {
 			return node.Value
@@ -51,8 +55,10 @@ func parseNumber(text []byte) (_ *big.Rat, ok bool) {
 	return new(big.Rat).SetString(strings.ReplaceAll(string(bare(text)), "_", ""))
 }
 
+var infinity = regexp.MustCompile(`(?i)^[+.]?inf(inity)?$`)
+
 func decodeFraction(to *float64, text []byte) error {
-	if strings.EqualFold(string(bare(text)), ".inf") {
+	if infinity.Match(bare(text)) {
 		*to = math.Inf(1)
 		return nil
 	}

@@ -100,7 +100,7 @@ func TestNamesAndNumbersAreReadAsTheyWereTyped(t *testing.T) {
 }
 
 func TestAFractionMayBeLeftEmptyOrBeUnbounded(t *testing.T) {
-	for text, want := range map[string]float64{"": 0, "null": 0, ".5": 0.5, "1.250": 1.25, ".inf": math.Inf(1)} {
+	for text, want := range map[string]float64{"": 0, "null": 0, ".5": 0.5, "1.250": 1.25, ".inf": math.Inf(1), "Infinity": math.Inf(1), "!!float 2": 2} {
 		if c, err := Parse([]byte(shortest+"limits:\n  public_cores: "+text+"\n"), "/srv"); err != nil || c.Limits.PublicCores != want {
 			t.Errorf("%q is not read as %v: %v", text, want, err)
 		}

@@ -2,8 +2,6 @@ package operator
 
 import (
 	"context"
-	"encoding/json"
-	"net/http"
 	"slices"
 
 	"github.com/meridian-network/belay/api"
@@ -12,11 +10,6 @@ import (
 
 // AdminsPath gives a peer the admin credentials that a validator accepts, with fingerprints in place of secrets.
 const AdminsPath = "/admins"
-
-// ServeAdmins answers a peer at [AdminsPath].
-func (o *Operator) ServeAdmins(w http.ResponseWriter, _ *http.Request) {
-	_ = json.NewEncoder(w).Encode(o.Admins()) // The asker notices a short body.
-}
 
 // checkCredentials refuses a new voter that would let in somebody whom this one does not.
 // Its folder is made from the cluster's first files, whose secret may have been stolen and rotated since.

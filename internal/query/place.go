@@ -41,7 +41,7 @@ func confirmUnknown(ctx context.Context, nodes *ethrpc.Chain, hash common.Hash, 
 // confirmLackOn says retry unless enough nodes have some block, and lack a hash. One that is behind, or pruned, lacks final blocks too.
 func confirmLackOn(ctx context.Context, nodes *ethrpc.Chain, hash common.Hash, on api.Block) error {
 	var lacked bool
-	err := lookUpFor(ctx, func(ctx context.Context) (err error) {
+	err := lookUpFurther(ctx, func(ctx context.Context) (err error) {
 		lacked, err = nodes.LacksOn(ctx, hash, on)
 		return err
 	})
@@ -59,7 +59,7 @@ func unsaid(err error) error {
 }
 
 // finalInPlaceOf returns the final block with the hash of one that is only a batch's word, or else that one.
-// It says retry unless the index or the nodes have every final block since the anchor.
+// It says retry unless the index or the nodes have every final block. A pruned node keeps its genesis, so that shows nothing.
 func (e *Explainer) finalInPlaceOf(ctx context.Context, c safety.Chain, anchor api.Block, nodes *ethrpc.Chain, posted api.Block) (_ api.Block, found bool, err error) {
 	if posted.Hash == anchor.Hash {
 		return anchor, true, nil
@@ -68,7 +68,7 @@ func (e *Explainer) finalInPlaceOf(ctx context.Context, c safety.Chain, anchor a
 	lowestLacked, reached := finalized.Number, finalized.Number
 	for number, hash := range e.sources.Load().Index.Finals(c.ID(), finalized.Number) {
 		switch {
-		case number <= anchor.Number:
+		case number == 0:
 		case hash == (common.Hash{}):
 			lowestLacked = number
 		case hash == posted.Hash:
@@ -79,8 +79,8 @@ func (e *Explainer) finalInPlaceOf(ctx context.Context, c safety.Chain, anchor a
 		}
 		reached = number
 	}
-	if reached > anchor.Number+1 {
-		lowestLacked = anchor.Number + 1
+	if reached > 1 {
+		lowestLacked = 1
 	}
 	if lowestLacked < finalized.Number {
 		err = confirmLackFrom(ctx, nodes, posted.Hash, lowestLacked, finalized)
@@ -91,7 +91,7 @@ func (e *Explainer) finalInPlaceOf(ctx context.Context, c safety.Chain, anchor a
 // confirmLackFrom is [confirmLackOn], for both ends of the final blocks from some number up.
 func confirmLackFrom(ctx context.Context, nodes *ethrpc.Chain, hash common.Hash, number uint64, finalized api.Block) error {
 	var oldest api.Block
-	if err := lookUpFor(ctx, func(ctx context.Context) (err error) {
+	if err := lookUpFurther(ctx, func(ctx context.Context) (err error) {
 		oldest, err = nodes.AncestorOf(ctx, finalized, number)
 		return err
 	}); err != nil {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -57,17 +58,24 @@ func (s *search) run(ctx context.Context) (found located, err error) {
 		awaitRecord(ctx, func() bool { collecting = s.record.Collecting(s.chain, s.at); return collecting })
 		read = s.readUndone
 	}
-	err = lookUpFor(ctx, func(ctx context.Context) (err error) {
-		// Unless these reads wait for the ration, an eager client spends all of it on that first one.
+	var unread error
+	err = lookUpFurther(ctx, func(ctx context.Context) error {
+		found, unread = read(ctx)
+		return unread
+	})
+	found.named, found.collecting = named, collecting
+	return found, cmp.Or(lookupError(id, unread), err)
+}
+
+// lookUpFurther is [lookUpFor], for reads that follow a first. Unless they wait for the ration, an eager client spends all of it on that one.
+func lookUpFurther(ctx context.Context, read func(context.Context) error) error {
+	return lookUpFor(ctx, func(ctx context.Context) error {
 		for waited := time.Duration(0); ; waited += rationPause {
-			found, err = read(ctx)
-			if !errors.Is(err, ethrpc.ErrRationed) || waited >= rationPatience || !sleep.For(ctx, rationPause) {
-				return lookupError(id, err)
+			if err := read(ctx); !errors.Is(err, ethrpc.ErrRationed) || waited >= rationPatience || !sleep.For(ctx, rationPause) {
+				return err
 			}
 		}
 	})
-	found.named, found.collecting = named, collecting
-	return found, err
 }
 
 // readFrom reads the transaction's receipt from the nodes, given its block.

@@ -69,6 +69,9 @@ func (a *Access) Change(ctx context.Context, record safety.Record) (*cluster.Sna
 func (a *Access) Propose(ctx context.Context, record safety.Record) error {
 	ctx, cancel := context.WithTimeout(ctx, ChangeTimeout)
 	defer cancel()
+	if err := rpc.Reauthorize(ctx); err != nil {
+		return err
+	}
 	// A request may have lain here through a pause. Its sender has then given up, and may since have done the opposite elsewhere.
 	if rpc.CallerLeft(ctx) {
 		return ErrOutcomeUnknown

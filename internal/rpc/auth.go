@@ -76,7 +76,7 @@ func (s *Server) authenticate(r *http.Request) (caller, error) {
 		return caller{}, err
 	}
 	s.metrics.adminRequests.WithLabelValues(credential.Name).Inc()
-	proven := &proof{Credential: credential, address: r.RemoteAddr, signedAt: claims.IssuedAt.Time}
+	proven := &proof{Credential: credential, address: r.RemoteAddr, signedAt: claims.IssuedAt.Time, arrivedAt: time.Now()}
 	return caller{admin: cmp.Or(claims.Caller, r.RemoteAddr, "admin"), proof: proven}, nil
 }
 
@@ -84,8 +84,8 @@ func (s *Server) authenticate(r *http.Request) (caller, error) {
 type proof struct {
 	Credential
 	address string
-	// signedAt is the time in its token, by the caller's clock.
-	signedAt time.Time
+	// signedAt is the time in its token, by the caller's clock. arrivedAt is by this one.
+	signedAt, arrivedAt time.Time
 	// failsafes has, by its number, when each halt that it began as the failsafe was acknowledged.
 	failsafes sync.Map
 }

@@ -14,7 +14,7 @@ import (
 // failsafeReason marks the halts that the OP Stack's failsafe begins, and its resumes.
 const failsafeReason = "admin_setFailsafeEnabled"
 
-// failsafeKey is the form of such a halt's key: the time in its caller's token, and a random text.
+// failsafeKey is the form of such a halt's key: the time by its caller's clock, and a random text.
 const failsafeKey = "failsafe-%d-%s"
 
 // tokenTick is the unit in which a token tells the time.
@@ -39,12 +39,18 @@ func (s *Server) setFailsafe(ctx context.Context, enabled bool) (any, error) {
 	if !enabled {
 		return nil, s.clearFailsafe(ctx, from)
 	}
+	// The caller's clock has gone on since it opened a WebSocket, and may have ticked once more than that time shows.
+	var age, ticks time.Duration
+	if exchangeOf(ctx).caller.session != nil {
+		age = time.Since(from.arrivedAt)
+		ticks = age.Truncate(tokenTick) + tokenTick
+	}
 	// No halt that is in force will do, as its resume may be on its way.
-	number, err := s.halt(ctx, api.HaltRequest{Reason: failsafeReason, Key: fmt.Sprintf(failsafeKey, from.signedAt.Unix(), rand.Text())})
+	number, err := s.halt(ctx, api.HaltRequest{Reason: failsafeReason, Key: fmt.Sprintf(failsafeKey, from.signedAt.Add(ticks).Unix(), rand.Text())})
 	if err == nil {
 		from.failsafes.Store(number, time.Now())
 		// The halt is in force. Its reply waits, so that the caller's next token shows a later time than any earlier one.
-		sleep.For(ctx, tokenTick)
+		sleep.For(ctx, tokenTick+ticks-age)
 	}
 	return nil, err
 }

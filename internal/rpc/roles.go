@@ -44,6 +44,15 @@ func (s *Server) authorize(from *proof, what string) *api.Error {
 	return nil
 }
 
+// Reauthorize fails if a method's caller is an admin whose credential has been revoked at the other voters.
+func Reauthorize(ctx context.Context) error {
+	x, isCall := ctx.Value(exchangeKey{}).(*exchange)
+	if isCall && x.caller.proof != nil && x.server.IsRevoked != nil && x.server.IsRevoked(ctx, x.caller.proof.Describe()) {
+		return unauthorized("most voters have changed or removed the credential %s", x.caller.proof.Name)
+	}
+	return nil
+}
+
 // MayRead reports whether a method's caller holds any admin credential that is in force.
 func MayRead(ctx context.Context) bool {
 	x := exchangeOf(ctx)

@@ -20,7 +20,7 @@ func (s *State) Stamp() Stamp {
 	times := s.cutOf(func(c *chain) uint64 { return c.at(c.known()).Time })
 	if slices.Sort(times); len(times) > 0 {
 		if stamp.ChainTime = times[len(times)/2]; s.rules >= Rules3 {
-			stamp.LatestTime = times[len(times)-1]
+			stamp.ChainTime, stamp.LatestTime = times[(len(times)-1)/2], times[len(times)-1] // One chain of two must not set both.
 		}
 	}
 	for _, halt := range s.inForce {

@@ -40,10 +40,12 @@ func (l Logs) found(c safety.Chain, b safety.Block, claim message.Claim) Finding
 	return Finding{Outcome: Found, Block: b}
 }
 
-// Executor returns the executing chain that [Admit] is to be given for a block with some timestamp.
-// 659892ff heeded no such chain's activation.
-func Executor(state *safety.State, chain int, time uint64) int {
-	if state.MayHaveHadRules2(time) {
+// Executor returns the executing chain that [Admit] is to be given for a block with some number and timestamp.
+// It is none if the block's parent shows that it is past the activation block. 659892ff heeded no such chain's activation.
+func Executor(state *safety.State, chain int, number, time uint64) int {
+	c := state.Chain(chain)
+	hasParent := number > c.Height(api.Finalized) && number-1 <= c.Top()
+	if (time == c.Activation() && hasParent && c.At(number-1).Time == time) || state.MayHaveHadRules2(time) {
 		return safety.AnyDestination
 	}
 	return chain

@@ -12,4 +12,8 @@
 
 **What the cure broke.** With blocks under a second apart, every block that had the activation's timestamp was refused, and a sound consumer fell. A model that was recording clients' answers found it. The parent now decides for those too (`TestOPStack_ABlockThatSharesTheActivationBlocksTimestampSendsMessages`).
 
+So it does for a block that executes a message, and shares the activation block's timestamp.
+
+**What is left.** An activation block that comes after the activation time may execute messages. Its parent would show that, but a check names none. To fell the block after a valid check would harm a sequencer that follows the guide. A cure must therefore also have checks say retry until the activation block has been seen. That has not been tried.
+
 **Cost.** Logs of that minute get retry if no node or peer has their block's parent.

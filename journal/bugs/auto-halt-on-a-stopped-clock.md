@@ -10,4 +10,6 @@
 
 **Tests.** `TestChainsThatAreHeardAgainHideNoRollback`, `TestARollbackAgesThoughMostChainsStandStill`, `TestAWallClockThatLeapsChangesNoCount`.
 
-**Cost.** Under rules 3 a checkpoint keeps one more number for each notice. Two clocks that are wrong in the same way at once still mislead.
+**Cost.** Under rules 3 a checkpoint keeps one more number for each notice. While every chain is idle, no time passes, as in 659892ff.
+
+**A flaw in the first cure.** Of two chains, the upper median is the latest, so one chain could set two clocks. A testing model found that, and it is now the lower (`TestOneChainOfTwoCannotHideARollback`).

@@ -8,7 +8,7 @@
 | A fallen block had no notice. | The notice came from an older snapshot than the status. | The whole report is from one. | `TestReport_ABlockIsNeverReportedFallenWithoutItsNotice` |
 | A check that executes on chain 0 was valid. | Zero stood for a chain that is left out. | It is `invalid unknown-chain`. | `TestACheckThatExecutesOnChainZeroIsNeverValid` |
 
-**A second cure.** If the nodes had pruned a final block and the log index lacked it too, the batch's word was still reported. It now counts only if the index has every final block since the anchor, or the nodes serve the lowest that it lacks. Otherwise the answer is retry, and the caller can ask by number (`TestReport_AFinalizedBlockKeepsItsHeight`). A first try asked the nodes for the anchor, but a pruned node keeps its genesis.
+**A second cure.** If the nodes had pruned a final block and the log index lacked it too, the batch's word was still reported. It now counts only if the index has every final block, or the nodes serve the lowest that it lacks. Otherwise the answer is retry, and the caller can ask by number (`TestReport_AFinalizedBlockKeepsItsHeight`). A first try asked the nodes for the anchor, but a pruned node keeps its genesis. The second looked only above the anchor, as a testing model found (`TestReport_ABlockBelowTheAnchorKeepsItsHeight`). It also made `belay void NUMBER:HASH` need a node, so that now asks by number (`TestAVoidByNumberAndShortHashNeedsNoNode`).
 
 **Cost.** Asking by hash for a posted block that no node serves reads that chain's final marks, in the caller's own share of the time. An unknown hash of a chain with no nodes is retry for ever. A ring's notice may have `via`,
 which validators of the last version do not give.

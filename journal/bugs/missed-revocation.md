@@ -14,4 +14,6 @@
 
 **Weighed and dropped.** To refuse whatever most voters lack needs no memory. But a credential that only one voter lists works in 659892ff, and a new secret would be refused in mid-rotation. To let one voter's removal count would let one unreadable file lock out whoever is on call.
 
-**What is left.** A missed voter takes the credential until it first hears the others, as each voter does in the 2 s that a revocation may take. A removal that was made under 659892ff gives only the warning.
+**What a testing model found in the cure.** A voter that had been down took the old secret for half a second after its start, and lifted a halt with it. A change now waits for enough voters' recent word, for a second at most. A voter that lost its memory brought a credential back, so its peers now remember what it had. They ask at the path that 659892ff serves, as the word of a voter that went back to that release was otherwise kept for ever.
+
+**What is left.** A voter that can hear only one of the two that dropped a credential cannot know that most did, and takes it. A removal that was made before the upgrade gives only the warning.

@@ -55,12 +55,30 @@ func TestAccess_AVoterThatWasDownForARevocationLearnsItAndKeepsIt(t *testing.T) 
 			v.stop()
 		}
 	}
-	stopAll()
+	missed.stop()
 	for _, v := range others {
 		v.config.Admins = nil
+		v.writeConfig()
+		waitFor(t, "the removal", func() bool { return !v.letsIn(onCallSecret) })
 	}
-	start(voters...)
-	waitFor(t, "the revocation", func() bool { return !missed.letsIn(onCallSecret) })
+	missed.launch()
+	onCall := missed.adminWith(onCallSecret)
+	waitFor(t, "the revocation", func() bool {
+		isUp := missed.admin.Call(t.Context(), nil, "admin_admins") == nil
+		if onCall.Call(t.Context(), nil, "admin_halt", api.HaltRequest{Reason: "a story"}) == nil {
+			t.Fatal("it halts at the voter that has just started")
+		}
+		return isUp && !missed.letsIn(onCallSecret)
+	})
+
+	missed.ready()
+	others[0].stop()
+	must(t, os.Remove(others[0].configPath+".memory.admins"))
+	others[0].start()
+	time.Sleep(2 * time.Second)
+	if missed.letsIn(onCallSecret) {
+		t.Error("a voter that lost its memory has brought the credential back")
+	}
 
 	stopAll()
 	missed.launch()

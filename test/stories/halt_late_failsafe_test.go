@@ -94,11 +94,13 @@ func TestHalt_ALateFailsafeCallWithAFastClockLiftsNoLaterFailsafe(t *testing.T) 
 		secret, err := client.ReadSecret(v.config.JWTSecretFile)
 		must(t, err)
 		v.status() // It waits for a quorum.
-		ahead := time.Now().Add(40 * time.Second)
-		late, setter := v.adminSocketAt(secret, ahead), v.adminSocketAt(secret, ahead)
+		const ahead = 40 * time.Second
+		setter := v.adminSocketAt(secret, time.Now().Add(ahead))
 		if two {
 			setter = v.adminSocketAt(secret, time.Now())
 		}
+		time.Sleep(1500 * time.Millisecond)
+		late := v.adminSocketAt(secret, time.Now().Add(ahead))
 		if reply := setFailsafe(t, setter, true); len(v.status().Halts) == 0 {
 			t.Fatalf("the failsafe was not set: %s", reply)
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // The OP Stack counts no log of the activation block, the first at or after the activation time, as a message.
@@ -40,6 +41,7 @@ func TestOPStack_ABlockThatSharesTheActivationBlocksTimestampSendsMessages(t *te
 	v.says(first.Message(0), "invalid not-activated")
 	v.says(second.Message(0), "valid cross-unsafe")
 	v.shows("cross-unsafe", n.B.Add(consume(second.Message(0))))
+	v.shows("cross-unsafe", n.A.Move(second.ChildAt(activation, consume(n.C.Add(hello).Message(0)))))
 }
 
 func TestOPStack_NoMessageExecutesBeforeItsChainsActivation(t *testing.T) {
@@ -52,4 +54,21 @@ func TestOPStack_NoMessageExecutesBeforeItsChainsActivation(t *testing.T) {
 	check.Executing.Timestamp = activation
 	v.answers(check, "invalid not-activated")
 	v.shows("invalid", n.B.Add(consume(m)))
+}
+
+func TestOPStack_NoMessageExecutesInAnActivationBlockThatComesAfterItsTime(t *testing.T) {
+	if known.Bug(t, "executed-at-activation", `the activation block stands`) {
+		return
+	}
+	const activation = genesisTime + 1
+	n, v := alone(t, func(v *node) { v.follows(v.B).Activation = activation })
+	b1 := n.B.Move(n.B.Head().ChildAt(activation+1, consume(n.A.Add(hello).Message(0))))
+	var report api.BlockReport
+	waitFor(t, "its judgment", func() bool {
+		report, _ = v.client.BlockByHash(t.Context(), n.B.ID, b1.Hash)
+		return report.Standing == api.InvalidBlock || report.Level >= api.CrossUnsafe
+	})
+	if report.Standing != api.InvalidBlock {
+		t.Error("the activation block stands")
+	}
 }

@@ -62,6 +62,19 @@ func TestReport_AFinalizedBlockKeepsItsHeight(t *testing.T) {
 	}
 }
 
+func TestReport_ABlockBelowTheAnchorKeepsItsHeight(t *testing.T) {
+	n := newNetwork(t)
+	old, anchor := n.A.Add(), n.A.Add()
+	v := n.configure("validator-0")
+	n.A.Forget(old)
+	v.start()
+	n.S.Add(misnumbered(anchor, old))
+	waitFor(t, "the batch", func() bool { head := v.status().Settlement.Head; return head != nil && *head == n.S.Head().Block })
+	if report, err := v.client.BlockByHash(t.Context(), n.A.ID, old.Hash); err == nil && report.Block != old.Block {
+		t.Errorf("%v has the number %d", old, report.Block.Number)
+	}
+}
+
 // The index cannot get the final blocks, so only the node can say that the hash is none of theirs.
 func TestReport_AWithheldBlockIsFoundByHashThoughTheIndexLacksOldBlocks(t *testing.T) {
 	n, v := alone(t)

@@ -51,3 +51,12 @@ func TestAWallClockThatLeapsChangesNoCount(t *testing.T) {
 		s.wantDue("makes 2 rollbacks")
 	}
 }
+
+func TestOneChainOfTwoCannotHideARollback(t *testing.T) {
+	s := beginWith(t, 2, config.AutoHalt{Rollbacks: 2, Within: 10 * time.Second})
+	s.wall = time.Now()
+	s.build(0, 1, 1)
+	s.build(1, 0, 3600)
+	s.build(0, 1, 1)
+	s.wantDue("makes 2 rollbacks")
+}

@@ -22,10 +22,12 @@ type story struct {
 	wall time.Time
 }
 
-func begin(t *testing.T, limits config.AutoHalt) *story {
+func begin(t *testing.T, limits config.AutoHalt) *story { return beginWith(t, 3, limits) }
+
+func beginWith(t *testing.T, chains uint64, limits config.AutoHalt) *story {
 	s := &story{T: t, Tripwire: New(limits), state: new(safety.State)}
 	network := &safety.Network{Settlement: safety.ChainSpec{ID: message.ChainIDFromUint64(9)}}
-	for id := range uint64(3) {
+	for id := range chains {
 		network.Chains = append(network.Chains, safety.ChainSpec{ID: message.ChainIDFromUint64(id + 1), AnchorTime: 1})
 	}
 	s.apply(network)
@@ -59,8 +61,9 @@ func (s *story) build(chain int, replaced, seconds uint64) {
 }
 
 func (s *story) pass(seconds int) {
-	for i := range 3 * seconds {
-		s.build(i%3, 0, 1)
+	chains := len(s.state.Network().Chains)
+	for i := range chains * seconds {
+		s.build(i%chains, 0, 1)
 	}
 }
 

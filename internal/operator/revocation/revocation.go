@@ -1,7 +1,7 @@
 // Package revocation carries the removal of an admin credential to a voter whose own files were missed.
 //
 // Each voter has its own list of credentials. One that its peers merely lack may be new, so it works.
-// One that most voters once accepted, and no longer do, is revoked.
+// One that most voters once listed, and no longer do, is revoked.
 package revocation
 
 import (
@@ -9,112 +9,116 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/notes"
 )
 
-// Word is what one voter says of its own files.
-type Word struct {
-	Listed []api.Admin `json:"listed"`
-	// Dropped were listed at some time, and are not now.
-	Dropped []api.Admin `json:"dropped"`
+// Entry is a credential that a voter lists, or once did.
+type Entry struct {
+	api.Admin
+	Dropped bool `json:"dropped,omitzero"`
 }
 
-// Ledger has each voter's last word, this one's included. It outlasts a restart.
+// Ledger has each voter's entries, this one's included. It outlasts a restart.
 type Ledger struct {
-	self string
 	note notes.File
 	// saved belongs to the caller of Save.
-	saved map[string]Word
+	saved stored
 
-	mu    sync.Mutex
-	words map[string]Word
+	mu      sync.Mutex
+	entries map[string][]Entry
+	asOf    map[string]time.Time
 }
 
 type stored struct {
-	Words map[string]Word `json:"words"`
+	Voters map[string][]Entry `json:"voters"`
 }
 
-// Open returns the ledger of the validator with some name.
-func Open(self string, note notes.File) *Ledger {
-	l := &Ledger{self: self, note: note, saved: notes.Recall[stored](note).Words, words: map[string]Word{}}
-	maps.Copy(l.words, l.saved)
+// Open returns the ledger that is kept in a note.
+func Open(note notes.File) *Ledger {
+	l := &Ledger{note: note, saved: notes.Recall[stored](note), entries: map[string][]Entry{}, asOf: map[string]time.Time{}}
+	maps.Copy(l.entries, l.saved.Voters)
 	return l
 }
 
 // Save writes the ledger if it has changed.
 func (l *Ledger) Save() error {
 	l.mu.Lock()
-	words := maps.Clone(l.words)
+	next := stored{maps.Clone(l.entries)}
 	l.mu.Unlock()
-	if reflect.DeepEqual(words, l.saved) {
+	if reflect.DeepEqual(next, l.saved) {
 		return nil
 	}
-	if err := l.note.Replace(stored{words}); err != nil {
+	if err := l.note.Replace(next); err != nil {
 		return err
 	}
-	l.saved = words
+	l.saved = next
 	return nil
 }
 
-// List takes the credentials that this validator's files have now.
-func (l *Ledger) List(listed []api.Admin) {
+// Hear takes a voter's entries as of some time. Whatever it had before and leaves out is dropped, as it may have lost its memory.
+func (l *Ledger) Hear(voter string, entries []Entry, asOf time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	ever := slices.Concat(l.words[l.self].Dropped, l.words[l.self].Listed)
-	l.words[l.self] = Word{listed, slices.DeleteFunc(ever, func(a api.Admin) bool { return slices.Contains(listed, a) })}
+	for _, old := range l.entries[voter] {
+		if !slices.ContainsFunc(entries, func(e Entry) bool { return e.Admin == old.Admin }) {
+			entries = append(entries, Entry{old.Admin, true})
+		}
+	}
+	l.entries[voter], l.asOf[voter] = entries, asOf
 }
 
-// Own returns this validator's word.
-func (l *Ledger) Own() Word {
+// Of returns a voter's entries.
+func (l *Ledger) Of(voter string) []Entry {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.words[l.self]
+	return l.entries[voter]
 }
 
-// Hear takes another voter's word.
-func (l *Ledger) Hear(voter string, word Word) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.words[voter] = word
-}
-
-// Difference is a credential that some voters list and others lack. A voter that was never heard does neither.
-type Difference struct {
+// Standing says which voters list a credential, and which lack it. One that was never heard does neither.
+type Standing struct {
 	api.Admin
 	ListedBy, LackedBy []string
-	// Revoked is set if most voters have dropped it.
-	Revoked bool
+	// Revoked is set if most voters have dropped it. InDoubt is set if they may have, with those that were not heard lately.
+	Revoked, InDoubt bool
 }
 
-// Differences compares the words of the present voters.
-func (l *Ledger) Differences(voters []string) (all []Difference) {
+// lately is as long as a revocation may take.
+const lately = 2 * time.Second
+
+// StandingOf goes by the present voters.
+func (l *Ledger) StandingOf(admin api.Admin, voters []string) Standing {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	s, drops, unheard := Standing{Admin: admin}, 0, 0
 	for _, voter := range voters {
-		for _, admin := range l.words[voter].Listed {
-			if d := l.compare(admin, voters); d.ListedBy[0] == voter && len(d.LackedBy) > 0 {
-				all = append(all, d)
+		entries, heard := l.entries[voter]
+		if slices.Contains(entries, Entry{Admin: admin}) {
+			s.ListedBy = append(s.ListedBy, voter)
+		} else if heard {
+			s.LackedBy = append(s.LackedBy, voter)
+		}
+		if slices.Contains(entries, Entry{admin, true}) {
+			drops++
+		} else if time.Since(l.asOf[voter]) > lately {
+			unheard++
+		}
+	}
+	s.Revoked = drops > len(voters)/2
+	s.InDoubt = !s.Revoked && drops+unheard > len(voters)/2
+	return s
+}
+
+// Differences lists the credentials that some of the present voters list, and others lack.
+func (l *Ledger) Differences(voters []string) (all []Standing) {
+	for _, voter := range voters {
+		for _, entry := range l.Of(voter) {
+			if s := l.StandingOf(entry.Admin, voters); slices.Index(s.ListedBy, voter) == 0 && len(s.LackedBy) > 0 {
+				all = append(all, s)
 			}
 		}
 	}
 	return all
-}
-
-func (l *Ledger) compare(admin api.Admin, voters []string) Difference {
-	d, drops := Difference{Admin: admin}, 0
-	for _, voter := range voters {
-		word, heard := l.words[voter]
-		if slices.Contains(word.Listed, admin) {
-			d.ListedBy = append(d.ListedBy, voter)
-		} else if heard {
-			d.LackedBy = append(d.LackedBy, voter)
-		}
-		if slices.Contains(word.Dropped, admin) {
-			drops++
-		}
-	}
-	d.Revoked = drops > len(voters)/2
-	return d
 }
