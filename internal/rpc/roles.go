@@ -48,7 +48,7 @@ func (s *Server) authorize(from *proof, what string) *api.Error {
 func Reauthorize(ctx context.Context) error {
 	x, isCall := ctx.Value(exchangeKey{}).(*exchange)
 	if isCall && x.caller.proof != nil && x.server.IsRevoked != nil && x.server.IsRevoked(ctx, x.caller.proof.Describe()) {
-		return unauthorized("most voters have changed or removed the credential %s", x.caller.proof.Name)
+		return unauthorized("other voters have changed or removed the credential %s", x.caller.proof.Name)
 	}
 	return nil
 }

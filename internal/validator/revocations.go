@@ -64,12 +64,13 @@ func (v *Validator) keepHearingRevocations(ctx context.Context, ledger *revocati
 }
 
 // isRevoked is asked just before a change. A voter that was down, paused or cut off has a quorum before it has heard of revocations.
+// If a doubt lasts, the voters that are silent are taken to be like any that has dropped the credential.
 func (a *admins) isRevoked(ctx context.Context, admin api.Admin) bool {
 	ctx, cancel := context.WithTimeout(ctx, doubtPatience)
 	defer cancel()
 	for {
 		if s := a.ledger.StandingOf(admin, a.voters()); !s.InDoubt || !sleep.For(ctx, doubtPace) {
-			return s.Revoked
+			return s.Revoked || (s.InDoubt && s.Drops > 0)
 		}
 	}
 }

@@ -16,4 +16,6 @@
 
 **What a testing model found in the cure.** A voter that had been down took the old secret for half a second after its start, and lifted a halt with it. A change now waits for enough voters' recent word, for a second at most. A voter that lost its memory brought a credential back, so its peers now remember what it had. They ask at the path that 659892ff serves, as the word of a voter that went back to that release was otherwise kept for ever.
 
-**What is left.** A voter that can hear only one of the two that dropped a credential cannot know that most did, and takes it. A removal that was made before the upgrade gives only the warning.
+If one of three voters has dropped a credential and another is silent, the third cannot know, and refuses its changes.
+
+**What is left.** A removal that was made before the upgrade gives only the warning.

@@ -104,6 +104,16 @@ func TestAccess_OneVoterCannotRevokeACredentialAtTheOthers(t *testing.T) {
 	if !voters[1].letsIn(onCallSecret) {
 		t.Error("the credential is refused")
 	}
+	halt := func() error {
+		return voters[1].adminWith(onCallSecret).Call(t.Context(), nil, "admin_halt", api.HaltRequest{Reason: "a story"})
+	}
+	waitFor(t, "its halt", func() bool { return halt() == nil })
+
+	voters[2].stop() // It may have dropped the credential too.
+	time.Sleep(2 * time.Second)
+	if voters[1].status(); halt() == nil {
+		t.Error("it halts, though the only other voter that runs has dropped it")
+	}
 }
 
 // adminSocket opens a WebSocket to the admin listener.

@@ -83,6 +83,7 @@ type Standing struct {
 	ListedBy, LackedBy []string
 	// Revoked is set if most voters have dropped it. InDoubt is set if they may have, with those that were not heard lately.
 	Revoked, InDoubt bool
+	Drops            int
 }
 
 // lately is as long as a revocation may take.
@@ -92,7 +93,7 @@ const lately = 2 * time.Second
 func (l *Ledger) StandingOf(admin api.Admin, voters []string) Standing {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s, drops, unheard := Standing{Admin: admin}, 0, 0
+	s, unheard := Standing{Admin: admin}, 0
 	for _, voter := range voters {
 		entries, heard := l.entries[voter]
 		if slices.Contains(entries, Entry{Admin: admin}) {
@@ -101,13 +102,13 @@ func (l *Ledger) StandingOf(admin api.Admin, voters []string) Standing {
 			s.LackedBy = append(s.LackedBy, voter)
 		}
 		if slices.Contains(entries, Entry{admin, true}) {
-			drops++
+			s.Drops++
 		} else if time.Since(l.asOf[voter]) > lately {
 			unheard++
 		}
 	}
-	s.Revoked = drops > len(voters)/2
-	s.InDoubt = !s.Revoked && drops+unheard > len(voters)/2
+	s.Revoked = s.Drops > len(voters)/2
+	s.InDoubt = !s.Revoked && s.Drops+unheard > len(voters)/2
 	return s
 }
 
