@@ -10,11 +10,11 @@ cd "$(dirname "$0")/.."
 only=${1:-}
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
-survivors=0 first=0 seeds=${SEEDS:-2000} cores=${CORES:-$(nproc)}
+survivors=0 first=0 restores=false seeds=${SEEDS:-2000} cores=${CORES:-$(nproc)}
 
 # violations BUILD FIRST COUNT prints the seed of each, a tab, and its promise and rule.
 violations() {
-	{ "$scratch/$1" -seed "$2" -seeds "$3" -cores "$cores" -only "$faults" -keep-going 2>/dev/null || true; } >"$scratch/report"
+	{ "$scratch/$1" -seed "$2" -seeds "$3" -cores "$cores" -only "$faults" -restores="$restores" -keep-going 2>/dev/null || true; } >"$scratch/report"
 	grep -q "^$3 seeds, " "$scratch/report" || { echo "the $1 build did not run its $3 seeds from $2" >&2 && exit 1; }
 	sed -nE 's/^seed ([0-9]+) breaks ([a-z]+) at [0-9.]+: ([^:]*).*/\1\t\2: \3/p' "$scratch/report" | sort -n
 }
@@ -23,7 +23,7 @@ violations() {
 
 # search sets found to the first two seeds in which the defective build breaks a rule that the clean one keeps.
 search() {
-	local from step=$((20 * cores)) anyway="$scratch/broken anyway by $faults from $first"
+	local from step=$((20 * cores)) anyway="$scratch/broken anyway by $faults from $first, $restores"
 	[[ -f $anyway ]] || violations clean "$first" $(((seeds + step - 1) / step * step)) >"$anyway"
 	found='' && : >"$scratch/broken"
 	for ((from = 0; from < seeds && ${#found} == 0; from += step)); do
@@ -102,6 +102,8 @@ defect "A peer's page is spoiled" logindex/peerpages.go 'return p, rest[len(data
 defect 'Settlement that is unread for 3 s has no batch' verdict/unposted.go 'return s.Read(settlement, now) && peersAsked' \
 	'return (s.Read(settlement, now) || now.Sub(s.Since) > 3*time.Second) && peersAsked' 'under a batch|node dies|nodes freeze'
 defect 'A notice waits for three blocks after a reorganization' verdict/unposted.go 'head.tip.Number <= turned' 'head.tip.Number <= turned+2' 'reorganizes|^rollback$'
+restores=true defect 'A restore forgets the halts' safety/restored.go 't.succession = t.successionAfterRestore()' \
+	't.succession, t.halts = t.successionAfterRestore(), nil' '^halt$'
 first=1000000000000 derived='derived chain|rollup nodes|under a batch|and a return'
 defect 'Cross-safe rests on a reading that is 1 s old' check/derived.go 'true, e.window(0))' 'true, e.window(verdict.BlockAllowance))' 'leaves the source'
 defect 'A stalled rollup node earns a credit' verdict/credit.go 'r.hasRead(l.settlement.Agreed, through) ||' 'through != unreadHeight ||' 'nodes stall'
@@ -124,4 +126,7 @@ tested 'Only the first two validators look at a block' ingest/digest/planner.go 
 	internal/ingest/digest TestABlockGoesToEveryValidatorInTurnUntilOneCanDecideIt
 tested "Belay's own outage counts as silence" ingest/watch/hearing.go 'silent[k] && !silent[0] {' 'silent[k] {' \
 	internal/ingest/watch TestSilenceCountsOnlyWhileTheValidatorRunsAndHearsSettlement
+tested "A restore forgets the backup's fallen blocks" safety/restored.go 'c.Uncompared, c.ahead = true, nil' \
+	'c.Uncompared, c.ahead, c.voided = true, nil, nil; for it := c.gone.Iterator(); !it.Done(); { key, _, _ := it.Next(); c.gone = c.gone.Delete(key) }' \
+	internal/safety TestScripts
 exit "$survivors"

@@ -66,3 +66,25 @@ func (l lateness) awaitsDerivation() (bug listedBug) {
 	}
 	return bug
 }
+
+// awaitsSafeSource covers a wrong message that names a safe block, until just after that chain's next block. If the
+// chain has yet to be seen to move, the block is first reported only then, and the wait begins again.
+func (l lateness) awaitsSafeSource() listedBug {
+	for _, b := range l.fallen {
+		for _, u := range b.consumed {
+			c, wrong := u.source.chain, u.forged || u.source.fallen()
+			if !c.derived || !wrong || !b.needsRefuting() || !u.namesPosted(c.settled) {
+				continue
+			}
+			sign, reported := l.signOfLife(c, l.began), c.settled.at(u.source.Number).reportedSince
+			if reported >= sign {
+				sign = l.signOfLife(c, sign)
+			}
+			if l.within(afterSign, sign) {
+				l.judge.judgedAt = max(l.judge.judgedAt, reported)
+				return bugSlowDerived
+			}
+		}
+	}
+	return ""
+}

@@ -29,7 +29,7 @@ type lateness struct {
 // explained returns the listed bug for which the notice may be as late as it is now, or none.
 func (l lateness) explained() listedBug {
 	return cmp.Or(l.awaitsSettlement(), l.afterRestart(), l.afterLostWitness(), l.afterFurtherFall(),
-		l.awaitsChain(), l.behindUnreadBatch(), l.awaitsReading(), l.awaitsDerivation())
+		l.awaitsChain(), l.behindUnreadBatch(), l.awaitsReading(), l.awaitsDerivation(), l.awaitsSafeSource())
 }
 
 // grows reports whether the clock ran in the last tick. If not, a lateness that was explained stays so.

@@ -50,6 +50,7 @@ func TestSimulation(t *testing.T) {
 			"path: the horizons are small", "fault: one validator alone reads a chain",
 			"path: a chain is on a sibling of its target", "path: a chain shows a dropped branch, and builds nothing",
 			"path: replicas keep a branch that their sequencer was told to leave", "path: a takeover is posted",
+			"path: a status has a halt from before a restore",
 		}
 		for _, file := range []string{"", ".voters", ".counts", ".chains", ".archive"} {
 			wanted = append(wanted, "path: a side file is made: "+configFile+".memory"+file)
