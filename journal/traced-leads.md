@@ -28,7 +28,7 @@ de916af3 showed it in three of four runs of `cascades-leader.yaml` on a busy mac
 
 ## The audit's seeds 7 and 11: not repeated
 
-`audit -seed 7 -times 6` played the scenes in which settlement drops batches or takes other blocks, and every validator crashes or restarts. All 53 rules that it examined held, over 85 notices and 248,170 checks.
+`audit -seed 7 -times 6` played only the scenes in which settlement drops batches or takes other blocks, and every validator crashes or restarts. All 53 rules that it examined held, over 85 notices and 248,170 checks.
 
 ## Traced elsewhere
 

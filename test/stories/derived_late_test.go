@@ -35,7 +35,10 @@ func TestDerived_ARewindIsReportedInTimeThoughNoNodeGivesASafeHead(t *testing.T)
 			v.announces(a1, a1)
 		}
 		n.A.Move(a1.Parent)
-		v.showsInTime(cascadeTime, "invalid", b1, "the rollup node's return", op.Heal)
+		v.showsInTime(cascadeTime, "invalid", b1, "the rollup node's return, and a rival", func() {
+			op.Heal()
+			n.A.Add() // After a stall of the machine, the low head alone would prove nothing.
+		})
 	})
 }
 
