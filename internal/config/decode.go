@@ -81,6 +81,7 @@ func PlainText(text []byte) []byte {
 var decoding = []yaml.DecodeOption{
 	yaml.Strict(), verbatim[common.Hash](), verbatim[common.Address](), verbatim[message.ChainID](), verbatim[Secret](),
 	wholeNumber[int](), wholeNumber[int64](), wholeNumber[uint](), wholeNumber[uint16](), wholeNumber[uint32](), wholeNumber[uint64](),
+	yaml.CustomUnmarshaler(decodeFraction),
 	yaml.CustomUnmarshaler(func(to *time.Duration, text []byte) (err error) {
 		*to, err = ParseDuration(string(bare(text)))
 		return err
