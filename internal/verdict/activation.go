@@ -14,12 +14,12 @@ import (
 // activationSpanSeconds is how long after the time that block may come. No OP Stack chain is slower than Ethereum.
 const activationSpanSeconds = 60
 
-// isBeforeMessages reports whether a timestamp alone shows that a block of a chain neither sends nor executes any.
-func isBeforeMessages(activation, time uint64) bool { return activation > 0 && time <= activation }
+// isTooSoonToExecute goes by a block's timestamp alone, as a check names no parent.
+func isTooSoonToExecute(activation, time uint64) bool { return activation > 0 && time <= activation }
 
 // mayBeActivationBlock reports whether the parent must be looked at, of a block with a timestamp.
 func mayBeActivationBlock(activation, time uint64) bool {
-	return activation > 0 && time > activation && time-activation < activationSpanSeconds
+	return activation > 0 && time >= activation && time-activation < activationSpanSeconds
 }
 
 // found returns the finding for a claim whose log a live block has.
@@ -38,6 +38,24 @@ func (l Logs) found(c safety.Chain, b safety.Block, claim message.Claim) Finding
 		return Finding{Outcome: Absent, Block: b, Reason: api.ReasonNotActivated}
 	}
 	return Finding{Outcome: Found, Block: b}
+}
+
+// Executor returns the executing chain that [Admit] is to be given for a block with some timestamp.
+// 659892ff heeded no such chain's activation.
+func Executor(state *safety.State, chain int, time uint64) int {
+	if state.MayHaveHadRules2(time) {
+		return safety.AnyDestination
+	}
+	return chain
+}
+
+// CompareFor is [Logs.Compare], for a message in a block with some timestamp. 659892ff accepted an activation block's logs.
+func (l Logs) CompareFor(state *safety.State, time uint64, source safety.Chain, claim message.Claim) Finding {
+	finding := l.Compare(source, claim)
+	if finding.Reason == api.ReasonNotActivated && state.MayHaveHadRules2(time) {
+		return Finding{Outcome: Found, Block: finding.Block}
+	}
+	return finding
 }
 
 // timeAt returns the timestamp of a chain's block that is final, or on its branch.

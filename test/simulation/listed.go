@@ -22,7 +22,7 @@ const (
 	bugWaitsInARow    listedBug = "C13-waits-in-a-row"
 	bugFurtherBatch   listedBug = "C13-further-batch"
 	bugOverdue        listedBug = "settlement-overdue"
-	bugUnseenRival    listedBug = "unseen-rival"
+	bugChildlessRival listedBug = "childless-rival"
 	bugTrailingRollup listedBug = "trailing-rollup-node"
 	bugSlowDerived    listedBug = "slow-derived-chain"
 	bugAnnouncedSafe  listedBug = "announced-safe-block"
