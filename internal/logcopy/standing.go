@@ -14,6 +14,8 @@ import (
 type Judge struct {
 	// Holds reports whether one log has every act and notice of another.
 	Holds func(log, other *raftlog.Copy) bool
+	// Reflects is Holds for records that follow no whole log, and so cannot be applied.
+	Reflects func(log *raftlog.Copy, records [][]byte) bool
 	// Confirmed reports whether a log waits for no confirmation. Only a confirmation gives a copy up for good.
 	Confirmed func(*raftlog.Copy) bool
 }
@@ -89,7 +91,7 @@ func (s *Store) Beyond(ctx context.Context, key [32]byte, restore uint64, log *r
 		case s[0].restore != restore:
 			heir = s
 		default:
-			if newest, err := f.firstSound(ctx, s); err != nil {
+			if newest, err := f.firstSound(ctx, s, nil); err != nil {
 				return "", err
 			} else if newest != nil && newest.Copy.History.Follows(log.History) {
 				return s.name(), nil
