@@ -12,6 +12,7 @@ var ordinaryFaults = []fault{
 	{"settlement's provider refuses requests as too many", (*world).throttleSettlement},
 	{"sequencer's node restarts slowly", (*world).restartSlowly},
 	{"chain obeys by way of a sibling", (*world).obeyBySibling},
+	{"chain rewinds by way of a sibling", (*world).rewindBySibling},
 	{"load balancer turns to a dropped branch", (*world).turnToDropped},
 	{"replicas trail a rebuild", (*world).trailRebuild},
 }
@@ -65,23 +66,40 @@ func (w *world) causeRebuild(c *chain, obey func(replaced *block) bool) bool {
 func (w *world) obeyBySibling() bool {
 	c := pick(w, w.chains...)
 	c.withholdsUntil = max(c.withholdsUntil, now()+w.duration(20*time.Second))
-	return w.causeRebuild(c, func(replaced *block) bool {
-		target := replaced.parent
-		if c.settled.holds(target) || target.backdated {
-			return false
-		}
-		sibling := w.newBlock(c, target.parent)
-		w.note("%s goes to %v, on its way to %v", c.name, sibling, target)
-		w.count("path: a chain is on a sibling of its target")
-		w.noteSidestep(target)
-		if replaced.departures == 0 && replaced.undone() {
-			target.merelyLeftFor = sibling
-		}
-		c.left, c.rewound = c.head, false
-		w.publish(sibling)
-		w.stayThenTurn(sibling, pick(w, target, target, sibling))
-		return true
-	})
+	return w.causeRebuild(c, func(replaced *block) bool { return w.leaveBySibling(replaced, replaced.undone()) })
+}
+
+// rewindBySibling has a chain do that of its own accord.
+func (w *world) rewindBySibling() bool {
+	c := w.steadyChain()
+	if c == nil {
+		return false
+	}
+	first := pick(w, c.head.above(c.settled)...)
+	left := w.leaveBySibling(first, first.level > 0 && !first.doubted())
+	if left {
+		first.parent.leftUntold = !first.told
+	}
+	return left
+}
+
+// leaveBySibling takes a chain off a block by way of its parent's sibling. known says that Belay surely has the block.
+func (w *world) leaveBySibling(first *block, known bool) bool {
+	c, target := first.chain, first.parent
+	if c.settled.holds(target) || target.backdated {
+		return false
+	}
+	sibling := w.newBlock(c, target.parent)
+	w.note("%s goes to %v, on its way to %v", c.name, sibling, target)
+	w.count("path: a chain is on a sibling of its target")
+	w.noteSidestep(target)
+	if first.departures == 0 && known {
+		target.merelyLeftFor = sibling
+	}
+	c.left, c.rewound = c.head, false
+	w.publish(sibling)
+	w.stayThenTurn(sibling, pick(w, target, target, sibling))
+	return true
 }
 
 // turnToDropped has a chain roll back, and after the notice show the old branch again for a while.
