@@ -48,7 +48,7 @@ func (v *lone) restore() {
 	must(v.t, v.process.Process.Signal(os.Interrupt))
 	v.process.wait()
 	must(v.t, os.RemoveAll(load(v.t, v.path).DataDir))
-	v.says("comes up HALTED", "restore %s", v.backup)
+	v.says("comes up HALTED", "restore %s --copy none", v.backup)
 	v.start()
 	v.comesToSay("restored from a backup", "halts")
 }

@@ -118,12 +118,12 @@ func TestEachCommandThatReadsHistoryAsksToVoidWhatAChainHasLeft(t *testing.T) {
 	c.kill(name)
 	c.loseDisk(name)
 	n.b.endpoint.Restart(n.a.Chain)
-	outcome{exitFailed, "--skip"}.of(t, with("restore %s --yes", file)...)
-	outcome{0, "comes up HALTED"}.of(t, with("restore %s --skip 902", file)...) // It finds nothing, so it does not ask.
+	outcome{exitFailed, "--skip"}.of(t, with("restore %s --copy none --yes", file)...)
+	outcome{0, "comes up HALTED"}.of(t, with("restore %s --copy none --skip 902", file)...) // It finds nothing, so it does not ask.
 	c.loseDisk(name)
 	n.b.endpoint.Restart(n.b.Chain)
-	outcome{exitFailed, "--yes does not answer this"}.of(t, with("restore %s --yes", file)...)
-	outcome{0, "comes up HALTED"}.answering(t, "yes", with("restore %s --yes", file)...)
+	outcome{exitFailed, "--yes does not answer this"}.of(t, with("restore %s --copy none --yes", file)...)
+	outcome{0, "comes up HALTED"}.answering(t, "yes", with("restore %s --copy none --yes", file)...)
 	restart()
 	finalizes(b)
 }

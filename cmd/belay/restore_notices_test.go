@@ -21,7 +21,7 @@ func TestTheCommandsShowTheNoticesFromBeforeARestore(t *testing.T) {
 	validator.wait()
 	must(t, os.RemoveAll(load(t, path).DataDir))
 
-	outcome{0, "cast send"}.of(t, with("restore %s", backup)...)
+	outcome{0, "cast send"}.of(t, with("restore %s --copy none", backup)...)
 	background(t, with("serve")...)
 	outcome{exitAttention, "AWAITS TAKEOVER"}.eventuallyOf(t, with("status")...)
 	outcome{exitRetry, "is in force here"}.of(t, with("halt --reason theft --timeout 3s")...)
