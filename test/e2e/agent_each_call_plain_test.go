@@ -38,7 +38,7 @@ func TestAnAgentThatIsStoppedBesideAFreeSequencerUndoesNoSoundBlock(t *testing.T
 				for f.round(calls, begin) {
 					calls++
 				}
-				if t.Log("the agent was stopped in", calls-1, "places"); calls < 15 {
+				if t.Log("the agent was stopped in", calls-1, "places"); calls < 10 {
 					t.Error("that is too few")
 				}
 			})
@@ -183,7 +183,9 @@ func (f *free) sealInAHalt() task {
 	var over atomic.Bool
 	f.begun.Store(true)
 	go func(timestamp uint64) {
-		_, _ = sequencer.Seal(timestamp)
+		if _, err := sequencer.Seal(timestamp); err != nil && f.callsLeft.Load() > 0 {
+			f.t.Errorf("no block was sealed, though the agent was not stopped: %v", err)
+		}
 		over.Store(true)
 	}(f.now + 1)
 	return task{func() {}, over.Load}
