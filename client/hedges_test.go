@@ -1,11 +1,14 @@
 package client
 
 import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/meridian-network/belay/test/known"
 )
 
 func TestSlowValidatorsAreSentFewRepeats(t *testing.T) {
@@ -53,6 +56,7 @@ func (s *scripted) prepare(v *validator) func() (bool, showing) {
 	s.attempts++
 	return func() (bool, showing) { return s.attempt(v), fit }
 }
+func (s *scripted) lastChance() bool           { return true }
 func (s *scripted) affordable() bool           { return !s.spent }
 func (s *scripted) absorb(completes bool) bool { s.completed = completes; return completes }
 
@@ -102,13 +106,30 @@ func secondIsSlowButSure(v *validator) bool {
 }
 
 func TestTheFirstSlowAnswerIsWaitedFor(t *testing.T) {
-	if known.Bug(t, "first-slow-answer", `was dropped`) {
-		return
+	for _, paused := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := scripted{attempt: secondIsSlowButSure}
+			s.run(t, func(_ *Client, v *validator) {
+				v.noteReply(time.Microsecond)
+				v.pool = newPool(func(context.Context) (net.Conn, error) { return answerOnce(paused), nil })
+			})
+			if s.completed == paused {
+				t.Errorf("the slow validator answers nothing else: %t; it was waited for: %t", paused, s.completed)
+			}
+		})
 	}
-	synctest.Test(t, func(t *testing.T) {
-		s := scripted{attempt: secondIsSlowButSure}
-		if s.run(t, func(_ *Client, v *validator) { v.noteReply(time.Microsecond) }); !s.completed {
-			t.Error("the answer of the validator that was sure was dropped")
+}
+
+// answerOnce returns a connection to a validator that answers one call at once, unless it is paused.
+func answerOnce(paused bool) net.Conn {
+	ours, theirs := net.Pipe()
+	go func() {
+		defer theirs.Close()
+		if request, err := http.ReadRequest(bufio.NewReader(theirs)); err == nil && !paused {
+			_, _ = io.Copy(io.Discard, request.Body)
+			_, _ = io.WriteString(theirs, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 13\r\n\r\n{\"result\":{}}")
 		}
-	})
+		_, _ = io.Copy(io.Discard, theirs)
+	}()
+	return ours
 }

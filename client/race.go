@@ -29,6 +29,8 @@ type errand[R any] interface {
 	prepare(v *validator) func() (R, showing)
 	// affordable reports whether the retry budget allows another attempt.
 	affordable() bool
+	// lastChance reports whether the caller gets some open part back as unsure if the pass ends now.
+	lastChance() bool
 	// absorb takes an attempt's result, and reports whether nothing is left open.
 	absorb(result R) (complete bool)
 }
@@ -146,9 +148,8 @@ func (r *race[R]) onIncomplete(reply reply[R]) {
 func (r *race[R]) onSilence() bool {
 	switch {
 	case r.awaited == nil:
-		// Reads differ most in cost. One is worth the wait at a validator that is answering others.
-		if r.lane == &r.client.reads && slices.ContainsFunc(r.pending, (*validator).answering) {
-			r.timer.Reset(answeringFor)
+		if r.best != unreached && r.errand.lastChance() && r.anyMayYetAnswer() {
+			r.timer.Reset(soundingTakes)
 			return true
 		}
 		return r.best == unreached
@@ -168,6 +169,14 @@ func (r *race[R]) onSilence() bool {
 		r.awaitStragglers()
 	}
 	return true
+}
+
+// anyMayYetAnswer sounds all the stragglers at once.
+func (r *race[R]) anyMayYetAnswer() (may bool) {
+	for _, v := range r.pending {
+		may = r.client.mayYetAnswer(v) || may
+	}
+	return may
 }
 
 // awaitStragglers bounds the wait once all have been asked. While none has

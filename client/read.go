@@ -166,6 +166,8 @@ func (r returned) into(result any) error {
 	return jsonv1.Unmarshal(r.result, result)
 }
 
+func (*request) lastChance() bool { return true }
+
 func (r *request) prepare(v *validator) func() (returned, showing) {
 	return func() (returned, showing) {
 		got := v.call(r.timeout, r.body)

@@ -27,10 +27,26 @@ func (v *validator) mayNeed() time.Duration {
 	return took
 }
 
-// answeringFor is how long a reply shows that a validator is not paused.
-const answeringFor = 100 * time.Millisecond
+// soundingTakes is how long a validator has to show that it is not paused.
+const soundingTakes = 100 * time.Millisecond
 
-func (v *validator) answering() bool {
-	heard := v.heardAt.Load()
-	return heard != nil && time.Since(*heard) < answeringFor
+// mayYetAnswer tells a slow validator from a paused one, by a call that takes no work. One that has answered nothing
+// since the last such call is not waited for.
+func (c *Client) mayYetAnswer(v *validator) bool {
+	sounded, heard := v.soundedAt.Load(), v.heardAt.Load()
+	if sounded != nil && time.Since(*sounded) < soundingTakes {
+		return true
+	}
+	if sounded != nil && (heard == nil || heard.Before(*sounded)) {
+		return false
+	}
+	if v.soundedAt.CompareAndSwap(sounded, new(time.Now())) {
+		c.spawn(func() {
+			body, _ := encodeRequest("belay_node") // It has nothing that could fail.
+			if v.call(min(c.options.Timeout, defaultTimeout), body).err == nil {
+				v.heardAt.Store(new(time.Now()))
+			}
+		})
+	}
+	return true
 }

@@ -52,6 +52,8 @@ type validator struct {
 	// slowest, unless nil, is the slowest of its recent replies, and heardAt the time of its last.
 	slowest atomic.Pointer[timedReply]
 	heardAt atomic.Pointer[time.Time]
+	// soundedAt, unless nil, is when it was last asked whether it is paused.
+	soundedAt atomic.Pointer[time.Time]
 	// probeAt is zero while it is trusted. Otherwise it is when to try it again.
 	// The router's lock guards it.
 	probeAt time.Time

@@ -10,4 +10,4 @@
 
 **Tests.** Those of `client/proxied_test.go`, `client/heads_test.go` and `failover.test.ts`, `TestAQuickReplyDoesNotCutTheWaitForASlowerKind` and `TestNoHedgeOverdrawsTheBudgetWhileAllAreSlow`.
 
-**Cost.** A polled notice is up to a second late. A follower of heads asks for one status a second while a head is null. A retry may come later for 2 s after a slow reply, and the first slow answer after a quiet spell can still be dropped.
+**Cost.** A polled notice is up to a second late. A follower of heads asks for one status a second while a head is null. A retry may come later for 2 s after a slow reply. [The first slow answer](first-slow-answer.md) after a quiet spell was still dropped.

@@ -11,3 +11,5 @@
 **Tests.** `TestAProxysPageShowsNoKey`, `TestAProgramsOwnErrorKeepsItsCodeAndShowsNoKey`, `TestANodesOwnErrorShowsNoKey`, `TestAGatewaysPageShowsNoKey` and `TestEveryFormOfAKeyIsHidden`.
 
 **Cost.** A word of eight letters or more that is also in the URL is left out of an error.
+
+**The TypeScript client.** A model that was testing it later gave it a URL with a key as the password. Each call failed, with the whole URL in its error. The client now refuses such a URL at once: see `failover.test.ts`.

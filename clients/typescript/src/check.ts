@@ -21,7 +21,7 @@ export async function check(cluster: Cluster, { waitMs = 0, ...question }: Check
   cluster.retries.earn()
   for (let first = true; ; first = false) {
     const nextPass = performance.now() + passIntervalMs
-    const passed = await cluster.race('belay_check', [question])
+    const passed = await cluster.race('belay_check', [question], undefined, waitMs === 0)
     if (!first && !unsure(passed)) cluster.retries.reward()
     let answer = answerOf(passed)
     if (answer.verdict !== 'retry' || leftMs() <= 0) return answer

@@ -19,7 +19,7 @@ export type Options = {
   timeoutMs?: number
 }
 
-type Validator = { url: string; distrustedUntilMs: number; lastTookMs: number; slowest?: { tookMs: number; atMs: number } }
+type Validator = { url: string; distrustedUntilMs: number; lastTookMs: number; slowest?: { tookMs: number; atMs: number }; heardAtMs?: number; soundedAtMs?: number }
 
 /** What one validator made of a request: a result or an error. */
 export type Reply = { from: Validator; result?: any; error?: Error }
@@ -37,6 +37,8 @@ const maxHedgeDebt = 32 * hedgePrice
 const unpaidMs = 250
 /** For this long a slow reply shows what the next may take. Quick ones between may be of another kind. */
 const slowReplyCountsMs = 2000
+/** How long a validator has to show that it is not paused. */
+const soundingMs = 100
 /** An only URL may be a load balancer. While it is unsure, a connection is closed this often, so that it can choose another validator. */
 const redialMs = 1000
 
@@ -114,8 +116,8 @@ export class Cluster {
     return result
   }
 
-  /** Asks one validator after another, without giving up on the earlier ones, until one is sure or all have had their turn. Once the signal aborts, it asks no more. */
-  async race(method: string, params: unknown, signal?: AbortSignal): Promise<Reply> {
+  /** Asks one validator after another, without giving up on the earlier ones, until one is sure or all have had their turn. Once the signal aborts, it asks no more. A caller that will ask again anyway unsets `lastChance`. */
+  async race(method: string, params: unknown, signal?: AbortSignal, lastChance = true): Promise<Reply> {
     const body = encodeRequest(method, params)
     const unasked = this.#trustedFirst()
     const pending = new Map<Validator, Promise<Reply>>()
@@ -132,8 +134,12 @@ export class Cluster {
       waits = false
       if (next) pending.set(next, this.#timed(next, body))
       if (next && ++attempts > 1) budget?.charge()
-      const reply = await within(this.#silenceMs(debts[kind], unasked, [...pending.keys()], best), Promise.race(pending.values()))
+      let reply = await within(this.#silenceMs(debts[kind], unasked, [...pending.keys()], best), Promise.race(pending.values()))
       if (signal?.aborted) unasked.length = 0
+      const wouldGiveUp = lastChance && unasked.length === 0 && worth(best) > 0
+      while (!reply && wouldGiveUp && !signal?.aborted && [...pending.keys()].filter((v) => this.#mayYetAnswer(v)).length > 0) {
+        reply = await within(soundingMs, Promise.race(pending.values()))
+      }
       if (!reply) {
         for (const silent of pending.keys()) distrust(silent)
         if (unasked.length === 0 && worth(best) > 0) break
@@ -210,6 +216,19 @@ export class Cluster {
     return this.timeoutMs
   }
 
+  /** Tells a slow validator from a paused one, by a call that takes no work. One that has answered nothing since the last such call is not waited for. */
+  #mayYetAnswer(validator: Validator): boolean {
+    const { soundedAtMs = -Infinity, heardAtMs = -Infinity } = validator
+    if (performance.now() - soundedAtMs < soundingMs) return true
+    if (heardAtMs < soundedAtMs) return false
+    validator.soundedAtMs = performance.now()
+    this.#post(validator.url, encodeRequest('belay_node', []), this.timeoutMs).then(
+      () => (validator.heardAtMs = performance.now()),
+      () => {},
+    )
+    return true
+  }
+
   #hedgeMs(): number {
     return Math.min(Math.max(3 * this.#usualMs, minHedgeMs), maxHedgeMs)
   }
@@ -219,7 +238,8 @@ export class Cluster {
     const began = performance.now()
     const reply = await this.ask(validator, body, this.timeoutMs)
     if (worth(reply) > 0) {
-      validator.lastTookMs = performance.now() - began
+      validator.heardAtMs = performance.now()
+      validator.lastTookMs = validator.heardAtMs - began
       if (4 * validator.lastTookMs >= 3 * mayNeedMs(validator)) validator.slowest = { tookMs: validator.lastTookMs, atMs: performance.now() }
       this.#usualMs += (Math.min(validator.lastTookMs, 2 * this.#hedgeMs()) - this.#usualMs) / 8
     }

@@ -106,3 +106,12 @@ test('with no retry budget, a check stops at one failed validator, and the gate 
   await check(shared, question)
   assert.deepEqual([asked('belay_gate'), asked('belay_check')], [6, 1])
 })
+
+test('the first slow answer is waited for', bounded, async (t) => {
+  const slow: Script = ({ method }) => ({ result: { verdict: 'valid' }, afterMs: method === 'belay_check' ? 600 : 0 })
+  const { urls } = await cluster(t, says({ verdict: 'retry', reason: 'unconfirmed' }), slow)
+  // A client takes a stall of this machine for a paused validator, so one of a few new clients will do.
+  const verdicts: string[] = []
+  while (verdicts.length < 5 && !verdicts.includes('valid')) verdicts.push((await createBelayClient(urls).check(question)).verdict)
+  assert.equal(verdicts.at(-1), 'valid')
+})

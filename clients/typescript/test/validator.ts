@@ -2,11 +2,12 @@ import { once } from 'node:events'
 import { createServer } from 'node:http'
 import type { AddressInfo } from 'node:net'
 import type { TestContext } from 'node:test'
+import { setTimeout as sleep } from 'node:timers/promises'
 import { type WebSocket, WebSocketServer } from 'ws'
 
 export type Request = { method: string; params: any[]; authorization?: string; port?: number }
-/** A reply's body, with its HTTP status if that is not 200. Undefined is silence. */
-export type Script = (request: Request, socket?: WebSocket) => { result?: unknown; error?: unknown; status?: number } | undefined
+/** A reply's body, with its HTTP status if that is not 200, and any delay over HTTP. Undefined is silence. */
+export type Script = (request: Request, socket?: WebSocket) => { result?: unknown; error?: unknown; status?: number; afterMs?: number } | undefined
 
 export const silent: Script = () => undefined
 export const says = (result: unknown): Script => () => ({ result })
@@ -19,12 +20,13 @@ export async function validator(t: TestContext, script: Script) {
     const { id, method, params } = JSON.parse(text)
     if (method !== 'belay_node') asked.push({ method, params, authorization })
     const reply = script({ method, params, authorization, port }, socket)
-    return reply && { status: reply.status ?? 200, body: JSON.stringify({ jsonrpc: '2.0', id, result: reply.result, error: reply.error }) }
+    return reply && { status: reply.status ?? 200, afterMs: reply.afterMs, body: JSON.stringify({ jsonrpc: '2.0', id, result: reply.result, error: reply.error }) }
   }
   const server = createServer(async (request, response) => {
     let text = ''
     for await (const chunk of request) text += chunk
     const reply = answer(text, request.headers.authorization, undefined, request.socket.remotePort)
+    if (reply?.afterMs) await sleep(reply.afterMs)
     if (reply) response.writeHead(reply.status).end(reply.body)
   })
   const sockets = new WebSocketServer({ server }).on('connection', (socket, request) =>
