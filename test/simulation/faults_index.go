@@ -20,6 +20,7 @@ func (w *world) drawIndexFaults() {
 	for _, f := range wanted(indexFaults) {
 		w.every(pick(w, 200*ms, time.Second, 10*time.Second), func() { w.begin(f) })
 	}
+	w.during(w.storm.lasts/2, w.emptyDisk) // Its peers must then give it whole runs of blocks.
 	w.every(100*ms, func() { w.anyMachine().check(pick(w, w.blocks...)) })
 }
 

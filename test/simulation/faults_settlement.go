@@ -220,10 +220,18 @@ func (w *world) reorganizeTo(to *block) bool {
 
 // reorganizeAndFollow has a chain drop the blocks that settlement has dropped, a moment later.
 func (w *world) reorganizeAndFollow() bool {
-	c := pick(w, w.chains...)
-	if was := c.settled; !w.reorganize() || c.settled == was {
+	was := map[*chain]*block{}
+	for _, c := range w.chains {
+		was[c] = c.settled
+	}
+	if !w.reorganize() {
 		return false
 	}
+	losers := slices.DeleteFunc(slices.Clone(w.chains), func(c *chain) bool { return c.settled == was[c] })
+	if len(losers) == 0 {
+		return false
+	}
+	c := pick(w, losers...)
 	return w.during(10*ms, func() bool {
 		if c.steady() {
 			w.rewind(c, c.settled)

@@ -82,7 +82,7 @@ func TestSimulation(t *testing.T) {
 
 	t.Run("so do those whose log index has files, which are damaged and lack room", func(t *testing.T) {
 		t.Parallel()
-		report := string(run(t, "-seed", fmt.Sprint(firstIndexSeed), "-seeds", "20", "-cores", cores))
+		report := string(run(t, "-seed", fmt.Sprint(firstIndexSeed), "-seeds", "40", "-cores", cores))
 		t.Log("\n" + report)
 		wantOften(t, report, []string{
 			"path: a sealed segment is read by address", "path: a page comes from a peer", "path: a spare copy makes room",
