@@ -24,6 +24,7 @@ const (
 	bugOverdue        listedBug = "settlement-overdue"
 	bugChildlessRival listedBug = "childless-rival"
 	bugTrailingRollup listedBug = "trailing-rollup-node"
+	bugLateCredit     listedBug = "late-credit"
 	bugSlowDerived    listedBug = "slow-derived-chain"
 	bugAnnouncedSafe  listedBug = "announced-safe-block"
 )

@@ -21,9 +21,23 @@ func (w *world) putsOffRecovery(takes time.Duration) listedBug {
 			return c.awaited
 		case c.derived && w.awaitsNextBlock(c):
 			return bugSlowDerived
+		case c.derived && now() <= c.safeTooSoonUntil()+takes:
+			return bugLateCredit
 		}
 	}
 	return ""
+}
+
+// safeTooSoonUntil returns when a chain's safe head was last a block that was posted before its own time. Its nodes
+// then look as they do after an execution-layer sync, and Belay "does not count the node until its safe head moves".
+func (c *chain) safeTooSoonUntil() time.Duration {
+	until := now()
+	for b := c.settled; b != nil; until, b = b.settledAt, b.parent {
+		if b.level < api.Finalized && b.firstPostedAt < time.Duration(b.Number)*c.blockTime {
+			return until
+		}
+	}
+	return 0
 }
 
 // awaitsNextBlock reports whether a slow chain has yet to build since Belay's last judgment, which may have laid bare a
