@@ -385,3 +385,15 @@ func TestACopyThatNoRestoreCanReadStillShowsALoss(t *testing.T) {
 		}
 	}
 }
+
+// The voter is paused just after it has written a whole log, and the others start again without it.
+func TestAVoterThatSleptThroughAStartFindsNoLossInTheLaterCopy(t *testing.T) {
+	server := s3test.Start(t)
+	v := newVoter(t, server, 0, 1).agrees(1)
+	v.check(v.copyWhole(t.Context()))
+	later := newVoter(t, server, 0, 2, 1).agrees(2).begins()
+	if v.check(v.tidy(t.Context())); len(v.Lost.Load()) > 0 {
+		t.Errorf("it would halt the cluster for %v", v.Lost.Load())
+	}
+	v.finds(later)
+}

@@ -91,9 +91,9 @@ func (s *Store) Beyond(ctx context.Context, key [32]byte, restore uint64, log *r
 		case s[0].restore != restore:
 			heir = s
 		default:
-			if newest, err := f.firstSound(ctx, s, nil); err != nil {
+			if follows, err := f.follows(ctx, s, log); err != nil {
 				return "", err
-			} else if newest != nil && newest.Copy.History.Follows(log.History) {
+			} else if follows {
 				return s.name(), nil
 			}
 		}
@@ -102,6 +102,12 @@ func (s *Store) Beyond(ctx context.Context, key [32]byte, restore uint64, log *r
 		return "", nil
 	}
 	return f.heirOf(ctx, l, own)
+}
+
+// follows reports whether a series is known to be of a later history than a log.
+func (f *folder) follows(ctx context.Context, s series, log *raftlog.Copy) (bool, error) {
+	newest, err := f.firstSound(ctx, s, nil)
+	return newest != nil && newest.Copy.History.Follows(log.History), err
 }
 
 // heirOf names a copy that stands, if a confirmation has given up a series at its present end.

@@ -187,6 +187,9 @@ func (w *Writer) holds(ctx context.Context, f *folder, s series, log *raftlog.Co
 	if held, known := w.held[s.end()]; known || slices.Contains(w.Lost.Load(), s.name()) {
 		return held, nil
 	}
+	if follows, err := f.follows(ctx, s, log); follows || err != nil {
+		return false, err // This voter has slept through a start. It is behind, and the cluster is not.
+	}
 	other, err := f.assemble(ctx, s)
 	if err != nil && !isUnreadable(err) {
 		return false, err
