@@ -194,18 +194,3 @@ func (f *folder) firstSound(ctx context.Context, parts []part, signer ed25519.Pu
 	}
 	return nil, nil
 }
-
-// recordsBeyond returns those in a series' sound tails after an entry, whatever gaps there are between them.
-func (f *folder) recordsBeyond(ctx context.Context, s series, end uint64) (records [][]byte, _ error) {
-	for _, p := range slices.SortedFunc(slices.Values(s), func(a, b part) int { return cmp.Compare(a.after, b.after) }) {
-		if p.isWhole() || p.last <= end {
-			continue
-		}
-		if tail, err := f.firstSound(ctx, []part{p}, nil); err != nil {
-			return nil, err
-		} else if tail != nil {
-			records, end = append(records, tail.Copy.Records[max(end, p.after)-p.after:]...), p.last
-		}
-	}
-	return records, nil
-}

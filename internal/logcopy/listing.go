@@ -24,6 +24,7 @@ type stored struct {
 	Copy        *raftlog.Copy
 	UnixSeconds uint64
 	Signature   []byte `rlp:"optional"`
+	Summary     []byte `rlp:"optional"`
 }
 
 // series has the parts of one history, from the one that ends latest. It is never empty.

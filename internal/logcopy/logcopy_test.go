@@ -13,6 +13,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -33,8 +34,8 @@ var (
 // byRecords takes each record for an act.
 var byRecords = Judge{
 	Holds: func(log, other *raftlog.Copy) bool { return len(log.Records) >= len(other.Records) },
-	Reflects: func(log *raftlog.Copy, records [][]byte) bool {
-		return slices.ContainsFunc(log.Records, func(r []byte) bool { return bytes.Equal(r, records[len(records)-1]) })
+	Reflects: func(log *raftlog.Copy, summary []byte) bool {
+		return len(log.Records) >= must(strconv.Atoi(string(summary)))
 	},
 	Confirmed: func(*raftlog.Copy) bool { return true },
 }
@@ -49,7 +50,9 @@ type voter struct {
 
 func newVoter(t *testing.T, server *s3test.Server, restore uint64, histories ...uint64) *voter {
 	v := &voter{t: t, history: protocol.History{Name: histories[0], Earlier: histories[1:]}}
-	owner := func() *Owner { return &Owner{Key: key, Restore: restore, History: histories[0]} }
+	owner := func() *Owner {
+		return &Owner{Key: key, Restore: restore, History: histories[0], Summary: fmt.Append(nil, len(v.records))}
+	}
 	v.Writer = NewWriter(must(Open(&server.Archive, "test", byRecords)), v, owner, slog.New(slog.DiscardHandler))
 	t.Cleanup(v.store.Close)
 	return v

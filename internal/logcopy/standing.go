@@ -14,8 +14,8 @@ import (
 type Judge struct {
 	// Holds reports whether one log has every act and notice of another.
 	Holds func(log, other *raftlog.Copy) bool
-	// Reflects is Holds for records that follow no whole log, and so cannot be applied.
-	Reflects func(log *raftlog.Copy, records [][]byte) bool
+	// Reflects is Holds for a copy that cannot be applied to its end, by its last [Owner.Summary].
+	Reflects func(log *raftlog.Copy, summary []byte) bool
 	// Confirmed reports whether a log waits for no confirmation. Only a confirmation gives a copy up for good.
 	Confirmed func(*raftlog.Copy) bool
 }
@@ -91,9 +91,9 @@ func (s *Store) Beyond(ctx context.Context, key [32]byte, restore uint64, log *r
 		case s[0].restore != restore:
 			heir = s
 		default:
-			if follows, err := f.follows(ctx, s, log); err != nil {
+			if newest, err := f.firstSound(ctx, s, nil); err != nil {
 				return "", err
-			} else if follows {
+			} else if newest.follows(log) {
 				return s.name(), nil
 			}
 		}
@@ -104,10 +104,9 @@ func (s *Store) Beyond(ctx context.Context, key [32]byte, restore uint64, log *r
 	return f.heirOf(ctx, l, own)
 }
 
-// follows reports whether a series is known to be of a later history than a log.
-func (f *folder) follows(ctx context.Context, s series, log *raftlog.Copy) (bool, error) {
-	newest, err := f.firstSound(ctx, s, nil)
-	return newest != nil && newest.Copy.History.Follows(log.History), err
+// follows reports whether a part, which may be nil, is of a later history than a log.
+func (s *stored) follows(log *raftlog.Copy) bool {
+	return s != nil && s.Copy.History.Follows(log.History)
 }
 
 // heirOf names a copy that stands, if a confirmation has given up a series at its present end.

@@ -187,22 +187,18 @@ func (w *Writer) holds(ctx context.Context, f *folder, s series, log *raftlog.Co
 	if held, known := w.held[s.end()]; known || slices.Contains(w.Lost.Load(), s.name()) {
 		return held, nil
 	}
-	if follows, err := f.follows(ctx, s, log); follows || err != nil {
-		return false, err // This voter has slept through a start. It is behind, and the cluster is not.
+	newest, err := f.firstSound(ctx, s, nil)
+	if err != nil || newest.follows(log) { // This voter may have slept through a start. Then only it is behind.
+		return false, err
 	}
 	other, err := f.assemble(ctx, s)
 	if err != nil && !isUnreadable(err) {
 		return false, err
 	}
-	held, reach := true, uint64(0)
-	if err == nil {
-		held, reach = w.store.judge.Holds(log, other.Copy), other.Index
+	held := err != nil || w.store.judge.Holds(log, other.Copy)
+	if fallsShort := err != nil || other.Lacks > 0; held && fallsShort && newest != nil {
+		held = w.store.judge.Reflects(log, newest.Summary)
 	}
-	loose, err := f.recordsBeyond(ctx, s, reach)
-	if err != nil {
-		return false, err
-	}
-	held = held && (len(loose) == 0 || w.store.judge.Reflects(log, loose))
 	if w.held[s.end()] = held; !held {
 		w.Lost.Store(append(slices.Clip(w.Lost.Load()), s.name()))
 	}

@@ -27,7 +27,7 @@ const haltPace = 250 * time.Millisecond
 func haltForLoss(ctx context.Context, access *quorum.Access, name, reason string) error {
 	halt := &safety.Halt{Key: "lost-" + name, Act: quorum.Act("belay", reason)}
 	snapshot, err := access.Read(ctx)
-	if err != nil || !isNews(snapshot.State, halt) {
+	if err != nil || slices.ContainsFunc(snapshot.Halts(), func(h api.Halt) bool { return h.Key == halt.Key }) {
 		return err
 	}
 	lost := safety.NoticeRun{From: snapshot.NoticeRun().From, Latest: math.MaxUint64}
@@ -46,7 +46,7 @@ func (c *LogCopy) HaltOnLoss(ctx context.Context, access *quorum.Access) {
 			return
 		}
 		reason := fmt.Sprintf("every voter's log has gone back in time, and the archive's copy %s holds acts or notices "+
-			"that it lacks; stop every validator, and run `belay recover`, which lists them", lost[done])
+			"that it lacks; stop every validator, and run `belay recover`, which lists them if that copy can be read", lost[done])
 		if haltForLoss(ctx, access, lost[done], reason) == nil {
 			done++
 		} else if !sleep.For(ctx, haltPace) {

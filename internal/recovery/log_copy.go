@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"log/slog"
@@ -27,6 +28,8 @@ type LogCopy struct {
 	logger *slog.Logger
 	agreed *raftlog.Log
 	store  *logcopy.Store // nil without an archive
+	// news is the state that was last hurried to the store, which is before the replica shows it.
+	news latest.Value[*safety.State]
 	// awaited is for [LogCopy.MayAcknowledge].
 	awaited latest.Value[actsAt]
 }
@@ -42,8 +45,8 @@ func (c *LogCopy) copyOwner() *logcopy.Owner {
 		Key: snapshot.Network().Key, Restore: snapshot.NoticeBase(), History: snapshot.Generation,
 		Provisional: snapshot.Provisional(),
 	}
-	if snapshot.Rules() >= safety.Rules3 { // Earlier releases read no signed part.
-		owner.Signer = c.Signer
+	if snapshot.Rules() >= safety.Rules3 { // Earlier releases read neither of these.
+		owner.Signer, owner.Summary = c.Signer, summaryOf(cmp.Or(c.news.Load(), snapshot.State))
 	}
 	return owner
 }
@@ -51,7 +54,8 @@ func (c *LogCopy) copyOwner() *logcopy.Owner {
 // hurryCopy has a notice, a halt or an operator's act copied at once.
 func (c *LogCopy) hurryCopy(before, after *safety.State) {
 	hasNews := after.LatestNotice() != before.LatestNotice() || after.LatestAct() != before.LatestAct()
-	if hasNews || !after.SameDemands(before) {
+	if hasNews || len(after.Halts()) != len(before.Halts()) || !after.SameDemands(before) {
+		c.news.Store(after)
 		c.Writer.Hurry(raftlog.Count(after.NoticeRun()))
 	}
 }

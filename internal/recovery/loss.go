@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"math"
 	"regexp"
@@ -37,13 +36,13 @@ type fact struct {
 
 // lacks returns what would be lost if one state took the place of another.
 func lacks(state, other *safety.State) (lost loss) {
-	for _, factsOf := range []func(*safety.State) ([]fact, bool){haltsOf, actsOf, noticesOf} {
-		ours, full := factsOf(state)
+	for _, factsOf := range kindsOfFact {
+		ours, full := factsOf(state, math.MaxInt)
 		held := map[string]int{}
 		for _, f := range ours {
 			held[f.text]++
 		}
-		theirs, _ := factsOf(other)
+		theirs, _ := factsOf(other, math.MaxInt)
 		for _, f := range theirs {
 			held[f.text]--
 			if madeRoom := full && f.number < ours[0].number; held[f.text] < 0 && !madeRoom && f.text != "" {
@@ -54,11 +53,13 @@ func lacks(state, other *safety.State) (lost loss) {
 	return lost
 }
 
-// These give the oldest fact first, and say whether older ones may have made room.
+// These give the latest facts, oldest first, and say whether older ones may have made room.
 // A restore's own act and halt have no text, as whatever displaces that restore has its own.
 
-func haltsOf(state *safety.State) (facts []fact, full bool) {
-	for _, h := range state.Halts() {
+var kindsOfFact = []func(*safety.State, int) ([]fact, bool){haltsOf, actsOf, noticesOf}
+
+func haltsOf(state *safety.State, limit int) (facts []fact, full bool) {
+	for _, h := range lastOf(state.Halts(), limit) {
 		f := fact{number: uint64(h.Number), kind: "halt"}
 		if !restoreKey.MatchString(h.Key) {
 			f.text = fmt.Sprintf("%s: %q", stamp(h.At), h.Reason)
@@ -68,8 +69,8 @@ func haltsOf(state *safety.State) (facts []fact, full bool) {
 	return facts, false
 }
 
-func actsOf(state *safety.State) (facts []fact, full bool) {
-	for _, a := range slices.Backward(state.Acts(math.MaxUint64, safety.KeptActs)) {
+func actsOf(state *safety.State, limit int) (facts []fact, full bool) {
+	for _, a := range slices.Backward(state.Acts(math.MaxUint64, limit)) {
 		f := fact{number: uint64(a.Number), kind: "act"}
 		if a.Method != restoreMethod && a.Method != recoverMethod {
 			f.text = fmt.Sprintf("%s: %s %#q", stamp(a.At), a.Method, a.Detail)
@@ -79,15 +80,17 @@ func actsOf(state *safety.State) (facts []fact, full bool) {
 	return facts, len(facts) == safety.KeptActs
 }
 
-func noticesOf(state *safety.State) (facts []fact, full bool) {
+func noticesOf(state *safety.State, limit int) (facts []fact, full bool) {
 	var all []api.Notice
 	all, full = state.AllNotices()
-	for _, n := range all {
+	for _, n := range lastOf(all, limit) {
 		facts = append(facts, fact{uint64(n.Number), "notice", fmt.Sprintf("%s: %s, at block %v of chain %v",
 			stamp(n.Time), n.Cause, n.Fault.Block, n.Fault.ChainID)})
 	}
 	return facts, full
 }
+
+func lastOf[T any](list []T, limit int) []T { return list[max(0, len(list)-limit):] }
 
 func stamp(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
 
@@ -98,39 +101,6 @@ func lacksOf(state *safety.State, other *raftlog.Copy) (loss, error) {
 		return nil, err
 	}
 	return lacks(state, theirs), nil
-}
-
-// reflects reports whether a state has the acts and halts that some records asked for, and the notices that they seal.
-// A record that was refused looks like one that was lost, unless the state has its change anyway.
-func reflects(state *safety.State, records [][]byte) bool {
-	for _, data := range records {
-		record, _ := safety.Decode(data) // An entry may hold none.
-		if dated, is := record.(*safety.Dated); is {
-			record = dated.Record
-			if dated.Call != nil && isNews(state, record) && isNews(state, &safety.NoteCall{Call: *dated.Call}) {
-				return false
-			}
-		}
-		switch record := record.(type) {
-		case *safety.Halt, *safety.NoteCall:
-			if isNews(state, record) {
-				return false
-			}
-		case *safety.Seal:
-			notices, full := noticesOf(state)
-			madeRoom := full && record.Notice < notices[0].number
-			isKept := slices.ContainsFunc(notices, func(f fact) bool { return f.number == record.Notice })
-			if isLeap := record.Notice == state.NoticeRun().From; !madeRoom && !isKept && !isLeap {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-func isNews(state *safety.State, record safety.Record) bool {
-	_, err := state.Apply(record)
-	return !errors.Is(err, safety.ErrNoNews)
 }
 
 func (l loss) String() string {
@@ -156,9 +126,9 @@ var judge = logcopy.Judge{
 		lost, err := lacksOf(state, other)
 		return err == nil && len(lost) == 0
 	},
-	Reflects: func(log *raftlog.Copy, records [][]byte) bool {
+	Reflects: func(log *raftlog.Copy, summary []byte) bool {
 		state, err := replay(log.Contents())
-		return err == nil && reflects(state, records)
+		return err == nil && reflects(state, summary)
 	},
 	Confirmed: func(log *raftlog.Copy) bool {
 		state, err := replay(log.Contents())

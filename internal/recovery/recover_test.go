@@ -118,7 +118,7 @@ func TestALogLacksNothingOfItsOwnStartThoughThatEndsBeforeASeal(t *testing.T) {
 	}
 }
 
-func TestRecordsWithNoWholeLogShowALostActHaltOrNotice(t *testing.T) {
+func TestASummaryShowsALostActHaltOrNoticeAndNothingElse(t *testing.T) {
 	l := logWithTwoBlocks(t, safety.Rules2)
 	for _, agree := range []func(){
 		func() { l.add(&safety.Halt{Key: "an incident"}) },
@@ -130,7 +130,7 @@ func TestRecordsWithNoWholeLogShowALostActHaltOrNotice(t *testing.T) {
 		func() { l.add(l.add(&safety.Fall{First: savedBlock(2), Newest: 2})) },
 	} {
 		before := l.state
-		if agree(); reflects(before, l.Records) || !reflects(l.state, l.Records) {
+		if agree(); reflects(before, summaryOf(l.state)) || !reflects(l.state, summaryOf(before)) {
 			t.Errorf("of %d records, the last is misjudged", len(l.Records))
 		}
 	}

@@ -49,6 +49,7 @@ func (c *LogCopy) Observe(before, after *safety.State) {
 
 // TakeCheckpoint is [LogCopy.Observe] for a state that comes from a checkpoint.
 func (c *LogCopy) TakeCheckpoint(state *safety.State) {
+	c.news.Store(state)
 	c.Writer.Hurry(raftlog.Count(state.NoticeRun()))
 	c.noteProgress(state)
 }

@@ -19,3 +19,4 @@ Inode numbers were not used: ext4 gives a freed one out again, and some file sys
 
 In one world all voters lose power and start again, and must serve with no operator. In the other they ran on, took a halt, and their file systems were then put back to that moment.
 Every byte that they can read is the same, and with no archive no later input differs either. A copy over files that exist, or on a file system with no time of birth, looks the same too.
+So does a copy from before the upgrade, which has no such note. A testing model showed the first and the last.

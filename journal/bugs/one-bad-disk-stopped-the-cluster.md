@@ -12,6 +12,7 @@
 
 **Two failed tries.** At first the voter looked for a full disk as soon as it heard of a leader. It often had yet to hear the full voter. It then waited half an election timeout, and a testing model lost that race at its 18th restart.
 Now each status names the full disks that its sender knows of, so the leader's is enough (`TestCleanRestartIsServedAgainThoughTheFullVoterIsHeardLate`).
+That alone stalled an upgrade, as 659892ff names none. So the voter also waits, for seven timeouts at most, until it hears a majority that can write, or all whom the leader hears.
 
 **Not covered.** In each case service returns once the disk has room.
 

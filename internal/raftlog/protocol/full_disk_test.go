@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/raftlog/protocol"
 )
 
 func (s *storm) fillDisk(v *validator) {
@@ -129,6 +130,31 @@ func TestCleanRestartIsServedAgainThoughTheFullVoterIsHeardLate(t *testing.T) {
 	w.cutBetween(full, restarted)
 	start(restarted)
 	w.run(time.Second)
+	clear(w.cut)
+	w.result(leader.append("a halt"))
+}
+
+func TestCleanRestartBesideAFullDiskIsServedAgainThoughTheLeaderNamesNone(t *testing.T) {
+	t.Parallel()
+	w, _ := serving(t, 3, 0)
+	leader, rest := w.leader()
+	w.intercept = func(m *protocol.Message) bool { // as 659892ff sends it
+		if m.Status == nil {
+			return false
+		}
+		m.Status.Full = nil
+		data := m.Encode()
+		w.carry(m.From, m.To, func(v *validator) { v.receive(m.From, data) })
+		return true
+	}
+	full, restarted := rest[0], rest[1]
+	full.diskFull = true
+	w.result(leader.append("before"))
+	restarted.stop()
+	w.run(time.Second)
+	w.cutBetween(full, restarted)
+	start(restarted)
+	w.run(2 * timeout)
 	clear(w.cut)
 	w.result(leader.append("a halt"))
 }
