@@ -15,8 +15,9 @@ type doubt struct {
 	// dropHeardAt is when a validator last heard that head, under a second after one had heard the block.
 	rewoundAt, dropHeardAt time.Duration
 	// sidesteppedAt, unless zero, is when its chain left it for a branch that a notice had replaced, or for a
-	// sibling while it owed a rebuild on it.
+	// sibling on its way back to it. leftUntold: it owed no rebuild then, so the promises do not start the clock later.
 	sidesteppedAt time.Duration
+	leftUntold    bool
 	// madeBefore counts the blocks that there were by then. A chain may build another in the same instant.
 	madeBefore int
 	// merelyLeftFor, unless nil, is the head for which it did, if that surely proves nothing.
@@ -69,7 +70,9 @@ func (w *world) noteReturn(tip *block) {
 	}
 }
 
-func (w *world) noteSidestep(left *block) { left.sidesteppedAt, left.madeBefore = now(), len(w.blocks) }
+func (w *world) noteSidestep(left *block) {
+	left.sidesteppedAt, left.madeBefore, left.leftUntold = now(), len(w.blocks), false
+}
 
 // noteDeparture is called as a chain moves to another head.
 func (c *chain) noteDeparture(to *block) {
@@ -152,7 +155,7 @@ func (w *world) doubtEnded(b *block) time.Duration {
 		return ended
 	}
 	doubted := max(b.sidesteppedAt, b.lowAfterBreakAt())
-	if doubted == 0 {
+	if doubted == 0 || b.leftUntold && doubted == b.sidesteppedAt {
 		return 0
 	}
 	if b.announcedAt >= doubted {

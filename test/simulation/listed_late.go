@@ -29,7 +29,7 @@ type lateness struct {
 // explained returns the listed bug for which the notice may be as late as it is now, or none.
 func (l lateness) explained() listedBug {
 	return cmp.Or(l.awaitsSettlement(), l.afterRestart(), l.afterLostWitness(), l.afterFurtherFall(),
-		l.awaitsChain(), l.behindUnreadBatch(), l.awaitsReading(), l.awaitsDerivation())
+		l.awaitsChain(), l.behindUnreadBatch(), l.awaitsReading(), l.awaitsDerivation(), l.awaitsSafeSource(), l.awaitsChild())
 }
 
 // grows reports whether the clock ran in the last tick. If not, a lateness that was explained stays so.
@@ -70,12 +70,16 @@ func (l lateness) awaitsReading() listedBug {
 	for k > 0 && l.clockRan(current, k) {
 		k--
 	}
-	takes := afterReading
+	return l.begunAgain(bugOverdue, time.Duration(k)*tick, l.restTakes(afterReading))
+}
+
+// restTakes returns how long a notice may take after some wait: a plain time, unless it then needs a sign of life.
+func (l lateness) restTakes(plain time.Duration) time.Duration {
 	needsSignOfLife := func(b *block) bool { return b.needsRefuting() || b.chain.astrayAboveUntil > l.began }
 	if slices.ContainsFunc(l.fallen, needsSignOfLife) {
-		takes = cascadeWithin + l.longer
+		return cascadeWithin + l.longer
 	}
-	return l.begunAgain(bugOverdue, time.Duration(k)*tick, takes)
+	return plain
 }
 
 // awaitsChain covers the bugs in which Belay waits for a slow chain's next block.
@@ -198,6 +202,23 @@ func (l lateness) behindUnreadBatch() listedBug {
 		}
 	}
 	return l.begunAgain(bugDeadRival, last, cascadeWithin+l.longer)
+}
+
+// awaitsChild covers a block that has had a child, while its chain's head is a sibling of it that is not posted.
+func (l lateness) awaitsChild() listedBug {
+	until := now()
+	for _, m := range slices.Backward(l.moments) {
+		onSibling := func(b *block) bool {
+			head := m.heads[b.chain.index]
+			unposted := !head.everPosted || head.firstPostedAt > m.at
+			return b.offSince != never && len(b.children) > 0 && head != b && head.parent == b.parent && unposted
+		}
+		if until <= l.began || slices.ContainsFunc(l.fallen, onSibling) {
+			break
+		}
+		until = m.at
+	}
+	return l.begunAgain(bugChildlessRival, until, l.restTakes(plainRollbackTakes))
 }
 
 // afterFurtherFall covers a wrong message whose source replaces more blocks, or has them displaced, while it waits for its proof.
