@@ -40,8 +40,11 @@ func (c *Chain) ListTransactions(ctx context.Context, header Header, likely int)
 	return nil, errors.Join(failures...)
 }
 
-// AnyThrottled reports whether some node has lately refused a call as too many.
-func (c *Chain) AnyThrottled() bool { return slices.ContainsFunc(c.Nodes().Nodes, (*Node).Throttled) }
+// Throttled reports whether so many nodes have lately refused a call as too many, that fewer are left than must agree.
+func (c *Chain) Throttled() bool {
+	set := c.Nodes()
+	return len(slices.DeleteFunc(slices.Clone(set.Nodes), (*Node).Throttled)) < set.Config.MustAgree()
+}
 
 func (c *conn) transactionsOf(block common.Hash, likely int) ([]common.Hash, error) {
 	var hashes []common.Hash

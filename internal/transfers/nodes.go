@@ -28,7 +28,7 @@ func (r *Record) nextRead(ch *chain, large bool, now time.Time) (next *want) {
 	if next == nil || !r.hasRoomFor(next) {
 		return nil
 	}
-	if nodes := r.Nodes(ch.index); nodes == nil || nodes.AnyThrottled() {
+	if nodes := r.Nodes(ch.index); nodes == nil || nodes.Throttled() {
 		return nil
 	}
 	return next

@@ -47,8 +47,8 @@ type Nodes interface {
 	Header(ctx context.Context, hash common.Hash) (ethrpc.Header, error)
 	Logs(ctx context.Context, header ethrpc.Header) (*ethrpc.Logs, error)
 	ListTransactions(ctx context.Context, header ethrpc.Header, likely int) ([]common.Hash, error)
-	// AnyThrottled reports whether some node wants fewer requests.
-	AnyThrottled() bool
+	// Throttled reports whether a read would need a node that wants fewer requests.
+	Throttled() bool
 }
 
 // Options join a [Record] to the rest of its validator.

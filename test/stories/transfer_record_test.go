@@ -204,6 +204,20 @@ func TestTransfer_OneNodeOfThreeCannotPutATransactionInTheRecord(t *testing.T) {
 	v.undid(1, "A6 A5 A4 A3 A2 A1")
 }
 
+func TestTransfer_OneThrottledNodeOfThreeDoesNotStopTheRecord(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	saysSlowDown(n.threeNodes(n.A, v)[1])
+	v.start().shows("cross-unsafe", n.A.Add(hello))
+	blocks := grow(n.A, 3)
+	v.shows("cross-unsafe", blocks...)
+	saved([]*node{v}, blocks...)
+	replace(blocks[0])
+	n.A.Forget(blocks...)
+	v.told("rollback A2: A1")
+	v.undid(1, "A4 A3 A2")
+}
+
 func TestTransfer_AWaitEndsAtItsLevel(t *testing.T) {
 	n, v := alone(t)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
