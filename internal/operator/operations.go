@@ -45,6 +45,9 @@ func (o *Operator) serveBackup(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", "application/gzip")
 	index, err := o.Log.Backup(r.Context(), w)
+	if err == nil {
+		err = o.BackupUndone(w)
+	}
 	if err != nil {
 		o.Logger.Warn("a backup failed", "error", err)
 		panic(http.ErrAbortHandler) // so that what was sent is not taken for the whole

@@ -13,6 +13,7 @@ package operator
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -49,6 +50,8 @@ type Options struct {
 	Takeover   *recovery.Takeover
 	LogCopy    *recovery.LogCopy
 
+	// BackupUndone writes the undone blocks, with which a backup ends.
+	BackupUndone func(io.Writer) error
 	// Node describes this validator and its peers.
 	Node func() api.Node
 	// Admins lists the credentials that this validator accepts now.

@@ -3,6 +3,7 @@
 //	log.go, later_formats.go                   opening the agreed log, unless a later release wrote it
 //	log_copy.go, restarted.go                  its copy in the archive, and the count of its notices
 //	restore.go, restore_copy.go, saved_log.go  the commands restore and recover
+//	restore_undone.go                          the undone blocks that a backup holds
 //	takeover.go, takeover_wait.go              stopping the voters that were given up
 //	lost_chains.go, lost_digests.go            the chains and the archive's digests that came after the saved log
 package recovery

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +53,9 @@ type Restoration struct {
 
 // FromBackup makes a backup the cluster's log, or a later copy from the archive.
 func (r Restoration) FromBackup(ctx context.Context, backup io.Reader) error {
-	return raftlog.Restore(ctx, r.fromLatestCopy(), backup, r.amend(ctx, restoreMethod, "restored from a backup"))
+	rest := bufio.NewReader(backup)
+	amend := r.withUndone(rest, r.amend(ctx, restoreMethod, "restored from a backup"))
+	return raftlog.Restore(ctx, r.fromLatestCopy(), rest, amend)
 }
 
 // FromVoter goes on from one voter's log after most voters are lost.

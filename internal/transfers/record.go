@@ -7,6 +7,7 @@
 //
 //	file.go, series.go, store.go   what is on disk, and its bound
 //	tree.go                        damage that bbolt would not survive
+//	backup.go                      the undone blocks in a backup
 //	consumed.go, contents.go       what is kept of one block
 //	wants.go, chain.go             what the record lacks, and whom to ask for it; passive
 //	coverage.go                    from when to where it lacks nothing; passive
@@ -69,7 +70,10 @@ type Options struct {
 // Record is one validator's record of transfers.
 type Record struct {
 	Options
-	store      *store
+	store *store
+	// open opens the store, once.
+	open       func() error
+	closed     atomic.Bool
 	digests    chan digested
 	queuedLogs atomic.Int64
 	chains     atomic.Pointer[[]*chain]
@@ -95,12 +99,13 @@ type digested struct {
 	logs   *ethrpc.Logs
 }
 
-// New returns a record that serves its peers on mux. It touches no file until it runs.
+// New returns a record that serves its peers on mux. It touches no file until it runs, or gives a backup.
 func New(o Options, mux *http.ServeMux) *Record {
 	r := &Record{
 		Options: o, store: newStore(o.Dir, o.BudgetBytes), rations: newRations(),
 		digests: make(chan digested, maxQueuedBlocks), results: make(chan func()),
 	}
+	r.open = sync.OnceValue(r.store.open)
 	r.chains.Store(new([]*chain))
 	mux.HandleFunc("POST "+peersPath, r.servePeer)
 	return r
@@ -121,7 +126,7 @@ func (r *Record) Digested(chain int, header ethrpc.Header, logs *ethrpc.Logs) {
 
 // Run keeps the record until ctx ends.
 func (r *Record) Run(ctx context.Context) {
-	if err := r.store.open(); err != nil {
+	if err := r.open(); err != nil {
 		r.Logger.Warn("some of the record of transfers is lost", "error", err)
 	}
 	defer r.close()
@@ -148,6 +153,7 @@ func (r *Record) Run(ctx context.Context) {
 
 func (r *Record) close() {
 	r.workers.Wait()
+	r.closed.Store(true)
 	r.noteWrite(errors.Join(r.store.each((*series).flush), r.store.each((*series).close)))
 }
 

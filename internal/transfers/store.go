@@ -2,6 +2,7 @@ package transfers
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"os"
@@ -63,13 +64,16 @@ func (s *store) each(do func(*series) error) error {
 	return errors.Join(do(s.undone), do(s.blocks), do(s.deliveries))
 }
 
-func (s *store) open() error {
-	var paths []string
+func (s *store) paths() (paths []string) {
 	entries, _ := os.ReadDir(s.dir) // The first flush makes the folder, or says why it cannot.
 	for _, entry := range entries {
 		paths = append(paths, filepath.Join(s.dir, entry.Name()))
 	}
-	return s.each(func(one *series) error { return one.open(paths) })
+	return paths
+}
+
+func (s *store) open() error {
+	return s.each(func(one *series) error { return one.open(s.paths()) })
 }
 
 func numberKey(n uint64) string { return string(binary.BigEndian.AppendUint64(nil, n)) }
@@ -219,6 +223,16 @@ func (s *store) putUndone(b api.ChainBlock, c *Contents, fate Fate) {
 func (s *store) hasUndone(b api.ChainBlock) bool { return s.undone.has(fateKey + blockKey(b)) }
 
 func (s *store) fate(b api.ChainBlock) *Fate { return load[Fate](s.undone, fateKey+blockKey(b)) }
+
+// undoneBy gives the notice of each undone block.
+func (s *store) undoneBy() map[api.ChainBlock]uint64 {
+	notices := map[api.ChainBlock]uint64{}
+	s.undone.scan(fateKey, func(key, _ []byte) error { notices[blockIn(key)] = 0; return nil })
+	for b := range notices {
+		notices[b] = cmp.Or(s.fate(b), new(Fate)).Notice
+	}
+	return notices
+}
 
 // undoneThatMayHold returns a chain's undone blocks that seem to hold a transaction, by the first bytes of its hash.
 func (s *store) undoneThatMayHold(chain message.ChainID, transaction common.Hash) (blocks []api.ChainBlock) {

@@ -53,22 +53,3 @@ func TestArchive_ObjectsAreBelievedAfterARestoreWithNeitherANoteNorTheLogsCopy(t
 	v.restoreAndRetireA(backup)
 	v.hasNotLost(past[7].Message(0))
 }
-
-func TestTransfer_UndoneTransactionsOutlastARestore(t *testing.T) {
-	if known.Bug(t, "undone-hashes-lost", `notice 1 undid \(1 unavailable\)`) {
-		return
-	}
-	n, v := alone(t)
-	source, backup := n.A.Add(hello), filepath.Join(t.TempDir(), "backup")
-	v.shows("cross-unsafe", source)
-	saved([]*node{v}, source)
-	drop(source)
-	v.shows("rolled-back", source)
-	v.followsTransaction(source, "rolled-back; sent rolled-back by 1")
-	v.saveBackup(backup)
-	v.stop()
-	v.restoreFrom(backup)
-	defer n.keepProducing(n.S, 300*time.Millisecond)()
-	v.start().confirm()
-	v.undid(1, "A1")
-}

@@ -46,19 +46,21 @@ func (v *node) deliveriesIn(report api.TransactionReport) string {
 	return strings.Join(words, " ")
 }
 
+// hasSaved reports whether a validator has written a block's transactions.
+func (v *node) hasSaved(b *block) bool {
+	paths, _ := filepath.Glob(filepath.Join(v.config.TransfersDir(), "[bu]*.db"))
+	return slices.ContainsFunc(paths, func(path string) bool {
+		text, _ := os.ReadFile(path)
+		// A block's key ends with its number and its hash.
+		return strings.Contains(string(text), string([]byte{0, byte(b.Number)})+string(b.Hash[:]))
+	})
+}
+
 // saved waits until one of some validators has written the transactions of each of some blocks.
 func saved(validators []*node, blocks ...*block) {
 	for _, b := range blocks {
-		holds := func(path string) bool {
-			text, _ := os.ReadFile(path)
-			// A block's key ends with its number and its hash.
-			return strings.Contains(string(text), string([]byte{0, byte(b.Number)})+string(b.Hash[:]))
-		}
 		waitFor(validators[0].t, "the record of "+b.String(), func() bool {
-			return slices.ContainsFunc(validators, func(v *node) bool {
-				paths, _ := filepath.Glob(filepath.Join(v.config.TransfersDir(), "[bu]*.db"))
-				return slices.ContainsFunc(paths, holds)
-			})
+			return slices.ContainsFunc(validators, func(v *node) bool { return v.hasSaved(b) })
 		})
 	}
 }

@@ -1,0 +1,126 @@
+package transfers
+
+import (
+	"bufio"
+	"cmp"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/format"
+)
+
+// No node may have an undone block, so a backup holds those, after the agreed log. Each is sealed, and cut into the
+// extra fields of empty members of gzip, which every release passes over. The last member of a block has lastPiece as its name.
+const lastPiece = "undone"
+
+var (
+	// ErrBackupDamaged says that some of a backup's undone blocks cannot be read.
+	ErrBackupDamaged = errors.New("the backup's undone blocks are damaged or cut off")
+	errStopping      = errors.New("the validator is stopping")
+)
+
+// savedBlock is an undone block in a backup.
+type savedBlock struct {
+	Block    api.ChainBlock
+	Contents *Contents
+	Fate     *Fate
+}
+
+// Backup writes the undone blocks, those of the oldest notice first. It keeps no file from being written while it waits for w.
+func (r *Record) Backup(w io.Writer) error {
+	_ = r.open() // Run reports what is lost.
+	notices := r.store.undoneBy()
+	older := func(a, b api.ChainBlock) int { return cmp.Compare(notices[a], notices[b]) }
+	member, _ := gzip.NewWriterLevel(w, gzip.NoCompression) // The level is valid.
+	for _, b := range slices.SortedFunc(maps.Keys(notices), older) {
+		saved := savedBlock{b, r.store.contents(b), r.store.fate(b)}
+		if saved.Contents == nil || saved.Fate == nil {
+			continue // It has just been deleted.
+		}
+		if err := saved.write(w, member); err != nil {
+			return err
+		}
+	}
+	if r.closed.Load() {
+		return errStopping
+	}
+	return nil
+}
+
+func (b *savedBlock) write(w io.Writer, member *gzip.Writer) error {
+	for rest := encode(b, b.Contents.bytes()); len(rest) > 0; {
+		member.Reset(w)
+		member.Extra = rest[:min(len(rest), math.MaxUint16)]
+		if rest = rest[len(member.Extra):]; len(rest) == 0 {
+			member.Name = lastPiece
+		}
+		if err := member.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// read returns io.EOF after the last block.
+func (b *savedBlock) read(from *bufio.Reader, member *gzip.Reader) error {
+	if _, err := from.Peek(1); err != nil {
+		return err
+	}
+	var sealed []byte
+	for last := false; !last; last = member.Name == lastPiece {
+		err := member.Reset(from)
+		if err == nil {
+			member.Multistream(false)
+			_, err = io.Copy(io.Discard, member)
+		}
+		if err != nil {
+			return ErrBackupDamaged
+		}
+		sealed = append(sealed, member.Extra...)
+	}
+	if encoded, err := unseal(sealed); err != nil || format.DecodeMessage(encoded, b) != nil {
+		return ErrBackupDamaged
+	}
+	return nil
+}
+
+// Restore adds what [Record.Backup] wrote to the record in a folder, whose validator is stopped.
+// If it returns [ErrBackupDamaged], it has added the blocks before the damage.
+func Restore(dir string, budgetBytes int64, from *bufio.Reader) error {
+	s := newStore(dir, budgetBytes)
+	_ = s.undone.open(s.paths()) // The backup may make up for what is lost.
+	err := s.restore(from)
+	if failure := errors.Join(s.undone.flush(), s.undone.close()); failure != nil {
+		return fmt.Errorf("saving the backup's undone blocks in %s: %w", dir, failure)
+	}
+	return err
+}
+
+func (s *store) restore(from *bufio.Reader) error {
+	wasEmpty, member := len(s.undone.list()) == 0, new(gzip.Reader)
+	// What the folder held is likely to be later than the backup, and must not be pushed out.
+	for unwritten := 0; wasEmpty || !s.undone.full(); {
+		var saved savedBlock
+		if err := saved.read(from, member); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return err
+		}
+		if !s.hasUndone(saved.Block) {
+			s.putUndone(saved.Block, saved.Contents, *saved.Fate)
+		}
+		if unwritten += saved.Contents.bytes(); int64(unwritten) > min(s.undone.fileBytes(), maxUnwrittenBytes)/4 {
+			if err := s.undone.flush(); err != nil {
+				return err
+			}
+			unwritten = 0
+		}
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+package transfers
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"io"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/ethrpc"
+)
+
+func numbered(number uint64) api.ChainBlock { return api.ChainBlock{Block: api.Block{Number: number}} }
+
+// undo files a block as that of the notice with its number.
+func undo(t *testing.T, s *store, number uint64, transactions int) {
+	hashes := slices.Repeat([]common.Hash{{byte(number)}}, transactions)
+	s.putUndone(numbered(number), newContents(ethrpc.Header{}, hashes, nil), Fate{Notice: number})
+	must(t, s.undone.flush())
+}
+
+func backupOf(t *testing.T, transactions ...int) []byte {
+	r, _, _ := idleRecord(t, 1)
+	must(t, r.open())
+	defer r.close()
+	for number, count := range transactions {
+		undo(t, r.store, uint64(number), count)
+	}
+	var backup bytes.Buffer
+	must(t, r.Backup(&backup))
+	return backup.Bytes()
+}
+
+func restored(t *testing.T, dir string, backup []byte) (*store, error) {
+	const budgetBytes = 16 << 20
+	s, err := newStore(dir, budgetBytes), Restore(dir, budgetBytes, bufio.NewReader(bytes.NewReader(backup)))
+	must(t, s.open())
+	t.Cleanup(func() { must(t, s.each((*series).close)) })
+	return s, err
+}
+
+func TestABackupGivesBackItsUndoneBlocksUpToAnyDamage(t *testing.T) {
+	counts := []int{0, 1, 5000, 100}
+	whole := backupOf(t, counts...)
+	flipped := slices.Clone(whole)
+	flipped[len(flipped)-1000] ^= 1
+	for name, backup := range map[string][]byte{"whole": whole, "cut": whole[:len(whole)-1], "flipped": flipped} {
+		s, err := restored(t, t.TempDir(), backup)
+		want, wantErr := counts[:3], ErrBackupDamaged
+		if name == "whole" {
+			want, wantErr = counts, nil
+		}
+		var got []int
+		for b := numbered(0); s.hasUndone(b) && s.fate(b).Notice == b.Block.Number; b.Block.Number++ {
+			got = append(got, s.contents(b).Count())
+		}
+		if !errors.Is(err, wantErr) || !slices.Equal(got, want) {
+			t.Errorf("the %s backup gives blocks of %v transactions, and %v", name, got, err)
+		}
+	}
+}
+
+// Earlier releases read a backup so, and refuse any text after the log.
+func TestUndoneBlocksAddNoTextToABackup(t *testing.T) {
+	zipped, err := gzip.NewReader(bytes.NewReader(backupOf(t, 1, 5000)))
+	must(t, err)
+	if text, err := io.ReadAll(zipped); len(text) > 0 || err != nil {
+		t.Errorf("they give %d bytes, and %v", len(text), err)
+	}
+}
+
+func TestAnOldBackupPushesNoLaterUndoneBlockOut(t *testing.T) {
+	const blocks = 30
+	dir := t.TempDir()
+	s, _ := restored(t, dir, nil)
+	for k := range uint64(blocks) {
+		undo(t, s, 100+k, 2000)
+	}
+	must(t, s.undone.close())
+	s, err := restored(t, dir, backupOf(t, slices.Repeat([]int{2000}, blocks)...))
+	if err != nil || !s.hasUndone(numbered(100)) {
+		t.Errorf("the folder's own oldest block is gone, or the restore gave %v", err)
+	}
+}
