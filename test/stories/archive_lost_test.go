@@ -2,7 +2,6 @@ package stories
 
 import (
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
