@@ -1,17 +1,15 @@
 package stories
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // B forges the same log of A again after each notice. A's provider may count every call.
 func TestIsolation_AChainsForgeriesDoNotEachCostItsSourceAReading(t *testing.T) {
-	if known.Bug(t, "forgeries-flood-a-node", `served one block \d+ times`) {
-		return
-	}
 	const rounds = 8
 	n, v := alone(t)
 	source := n.finalize(1, hello)[0]
@@ -25,5 +23,28 @@ func TestIsolation_AChainsForgeriesDoNotEachCostItsSourceAReading(t *testing.T) 
 	}
 	if readings := v.endpoints[n.A].Faulted(); readings >= rounds {
 		t.Errorf("for %d forgeries, A's node served one block %d times", rounds, readings)
+	}
+}
+
+// Each of B's blocks forges another log, so that no reading is of use twice.
+func TestIsolation_AChainsForgeriesHaveARationOfItsSourcesReadings(t *testing.T) {
+	const rounds, blocks, atOnce, perSecond = 10, 16, 32, 6
+	n, v := alone(t)
+	source := n.A.Add(slices.Repeat([]chaintest.Log{hello}, rounds*blocks)...)
+	v.shows("cross-unsafe", source)
+	count(v.endpoints[n.A], chaintest.Receipts)
+	base, began := n.B.Head(), time.Now()
+	for round := range rounds {
+		forgers := []*block{base}
+		for k := range blocks {
+			forgers = append(forgers, forgers[k].Child(consume(forged(source.Message(uint32(round*blocks+k))))))
+		}
+		n.B.Move(forgers[blocks])
+		v.shows("invalid", forgers[1])
+	}
+	// The audit, and the record of transfers, may read the block too.
+	readings, took := v.endpoints[n.A].Faulted(), time.Since(began)
+	if float64(readings) > atOnce+perSecond*(took.Seconds()+1) {
+		t.Errorf("in %v, A's node served one block %d times", took, readings)
 	}
 }

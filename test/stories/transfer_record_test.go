@@ -214,7 +214,7 @@ func TestTransfer_OneThrottledNodeOfThreeDoesNotStopTheRecord(t *testing.T) {
 	blocks := grow(n.A, 3)
 	v.shows("cross-unsafe", blocks...)
 	saved([]*node{v}, blocks...)
-	replace(blocks[0])
+	replaceBranch(blocks[0])
 	n.A.Forget(blocks...)
 	v.told("rollback A2: A1")
 	v.undid(1, "A4 A3 A2")
