@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"sync"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	bolt "go.etcd.io/bbolt"
 
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // deepFile returns a series with one file, whose tree has three levels, and the page of that tree's root before and after the last write.
@@ -48,6 +50,21 @@ func TestAFileWhoseBranchesMayLoopIsDeletedAsItIsOpened(t *testing.T) {
 			t.Errorf("if the root names %s, opening gives %v", names, err)
 		}
 		_ = s.close()
+	}
+}
+
+func TestABranchThatComesToLoopInAnOpenFileEndsNoValidator(t *testing.T) {
+	if known.Bug(t, "damage-in-use", `stack overflow`) {
+		return
+	}
+	defer debug.SetMaxStack(debug.SetMaxStack(16 << 20))
+	s, _, root := deepFile(t)
+	raw, err := os.OpenFile(s.list()[0].path, os.O_WRONLY, 0)
+	must(t, err)
+	_, err = raw.WriteAt(binary.NativeEndian.AppendUint64(nil, root), int64(root)*int64(os.Getpagesize())+24)
+	must(t, errors.Join(err, raw.Close()))
+	if s.has(fmt.Sprintf("%0100d", 0)) || len(s.list()) > 0 {
+		t.Error("the file is still in use")
 	}
 }
 

@@ -11,4 +11,6 @@
 
 **Cost.** A goroutine for each lookup, and at a start a reading of the branch pages, and of the newest file of each part. None was measured. A file whose lock is stuck keeps its disk space until the next restart.
 
-**Not covered.** A loop or a false length that arises while the validator runs may end it once. The next start deletes the file.
+**Still open,** as damage-in-use. A loop or a false length that arises while the validator runs may end it once. The next start deletes the file. `TestABranchThatComesToLoopInAnOpenFileEndsNoValidator` shows the loop.
+
+**A failed try.** Checking the branches before each lookup passes that test. But in a file of 95 MB a lookup then took 6.7 ms, and not 8 µs, and the record makes several for each block. It would fall behind in plain use, and lose hashes, to spare one restart after a disk's fault. It also leaves a gap between the check and the lookup. A cure needs a store that checks each page as it reads it.
