@@ -406,7 +406,7 @@ func (s *siege) holdsFor(span time.Duration) {
 		}
 		b, due := s.doomed[len(s.doomed)-1], time.Now()
 		s.doomed = s.doomed[:len(s.doomed)-1]
-		for replace(b); lowest.Load() > b.Number && time.Since(due) < giveUp; {
+		for replaceBranch(b); lowest.Load() > b.Number && time.Since(due) < giveUp; {
 			time.Sleep(2 * time.Millisecond)
 		}
 		note("notice", due)
