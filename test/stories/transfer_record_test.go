@@ -46,19 +46,21 @@ func (v *node) deliveriesIn(report api.TransactionReport) string {
 	return strings.Join(words, " ")
 }
 
+// hasSaved reports whether a validator has written a block's transactions.
+func (v *node) hasSaved(b *block) bool {
+	paths, _ := filepath.Glob(filepath.Join(v.config.TransfersDir(), "[bu]*.db"))
+	return slices.ContainsFunc(paths, func(path string) bool {
+		text, _ := os.ReadFile(path)
+		// A block's key ends with its number and its hash.
+		return strings.Contains(string(text), string([]byte{0, byte(b.Number)})+string(b.Hash[:]))
+	})
+}
+
 // saved waits until one of some validators has written the transactions of each of some blocks.
 func saved(validators []*node, blocks ...*block) {
 	for _, b := range blocks {
-		holds := func(path string) bool {
-			text, _ := os.ReadFile(path)
-			// A block's key ends with its number and its hash.
-			return strings.Contains(string(text), string([]byte{0, byte(b.Number)})+string(b.Hash[:]))
-		}
 		waitFor(validators[0].t, "the record of "+b.String(), func() bool {
-			return slices.ContainsFunc(validators, func(v *node) bool {
-				paths, _ := filepath.Glob(filepath.Join(v.config.TransfersDir(), "[bu]*.db"))
-				return slices.ContainsFunc(paths, holds)
-			})
+			return slices.ContainsFunc(validators, func(v *node) bool { return v.hasSaved(b) })
 		})
 	}
 }
@@ -202,6 +204,20 @@ func TestTransfer_OneNodeOfThreeCannotPutATransactionInTheRecord(t *testing.T) {
 	n.A.Forget(blocks...)
 	v.told("rollback A1: A0")
 	v.undid(1, "A6 A5 A4 A3 A2 A1")
+}
+
+func TestTransfer_OneThrottledNodeOfThreeDoesNotStopTheRecord(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	saysSlowDown(n.threeNodes(n.A, v)[1])
+	v.start().shows("cross-unsafe", n.A.Add(hello))
+	blocks := grow(n.A, 3)
+	v.shows("cross-unsafe", blocks...)
+	saved([]*node{v}, blocks...)
+	replaceBranch(blocks[0])
+	n.A.Forget(blocks...)
+	v.told("rollback A2: A1")
+	v.undid(1, "A4 A3 A2")
 }
 
 func TestTransfer_AWaitEndsAtItsLevel(t *testing.T) {
