@@ -12,6 +12,8 @@ type VoterRequest struct {
 	Name string `json:"name"`
 	// Replaces names a voter to remove first.
 	Replaces string `json:"replaces,omitempty"`
+	// DiskLost says that the disk of that voter, which has stopped, is gone for good, with any logs that only it had.
+	DiskLost bool `json:"diskLost,omitempty"`
 }
 
 // ChainRequest is the parameter of admin_addChain. It is safe to repeat.

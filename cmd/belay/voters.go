@@ -13,7 +13,7 @@ import (
 const unlist = "Now take %s out of `voters` in each configuration that lists it. Until then, if every voter stops, the cluster waits for it."
 
 func addVoterCommand() *cobra.Command {
-	return addingVoter(&cobra.Command{
+	return addingVoter(new(api.VoterRequest), &cobra.Command{
 		Use:   "add NAME",
 		Short: "Make a voter of a running reader",
 		Long: `Make a voter of a running reader, and wait until it votes.
@@ -26,7 +26,8 @@ A reader needs no command: it joins when it starts. Make one change at a time.`,
 }
 
 func replaceVoterCommand() *cobra.Command {
-	return addingVoter(&cobra.Command{
+	var request api.VoterRequest
+	cmd := addingVoter(&request, &cobra.Command{
 		Use:   "replace OLD NEW",
 		Short: "Make a voter of a running reader, in place of another",
 		Long: `Make a voter of a running reader, in place of another. The old voter may be dead.
@@ -35,11 +36,16 @@ A voter that has only lost its disk needs no replacing: start it, and it rejoins
 		Example: "  belay members replace validator-1 validator-3 --config belay.yaml",
 		Args:    cobra.ExactArgs(2),
 	})
+	return withDiskLost(cmd, &request.DiskLost)
+}
+
+func withDiskLost(cmd *cobra.Command, diskLost *bool) *cobra.Command {
+	cmd.Flags().BoolVar(diskLost, "disk-lost", false, "the stopped voter's disk is gone for good: give up any logs that only it had")
+	return cmd
 }
 
 // addingVoter makes a command whose last argument becomes a voter, in place of any before it.
-func addingVoter(cmd *cobra.Command) *cobra.Command {
-	var request api.VoterRequest
+func addingVoter(request *api.VoterRequest, cmd *cobra.Command) *cobra.Command {
 	return patient(commanding(cmd, func(ctx context.Context, admin *client.Admin, r *remote, args []string) error {
 		if request.Name = args[len(args)-1]; len(args) > 1 {
 			request.Replaces = args[0]
@@ -59,7 +65,8 @@ func addingVoter(cmd *cobra.Command) *cobra.Command {
 }
 
 func removeMemberCommand() *cobra.Command {
-	return patient(commanding(&cobra.Command{
+	var diskLost bool
+	cmd := patient(commanding(&cobra.Command{
 		Use:   "remove NAME",
 		Short: "Make a reader of a running voter, or shut out a member that has stopped",
 		Long: `Make a reader of a running voter, or shut out a member that has stopped.
@@ -70,7 +77,11 @@ The cluster refuses the name and certificates of a stopped member that is remove
 		Example: "  belay members remove validator-1 --config belay.yaml",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, admin *client.Admin, r *remote, args []string) error {
-		if err := admin.Call(ctx, nil, "admin_removeMember", args[0], attribution(r.cmd)); err != nil {
+		method := "admin_removeMember"
+		if diskLost {
+			method = "admin_removeLostMember"
+		}
+		if err := admin.Call(ctx, nil, method, args[0], attribution(r.cmd)); err != nil {
 			return err
 		}
 		return r.show(map[string]string{"removed": args[0]}, func() {
@@ -78,6 +89,7 @@ The cluster refuses the name and certificates of a stopped member that is remove
 			r.line(unlist, args[0])
 		})
 	}))
+	return withDiskLost(cmd, &diskLost)
 }
 
 func revokeMemberCommand() *cobra.Command {

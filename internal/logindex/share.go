@@ -9,20 +9,54 @@ import (
 // A node that has its chain's finalized head may have pruned older receipts. So the peers may have the only copies of a
 // living chain's logs too, and a validator that starts is not ready until the backfill has taken its share of those.
 
-// LacksShare reports whether this disk has yet to take its share of a served chain from the peers.
-// It has writes that failed tried again.
-func (f *Filler) LacksShare(chain message.ChainID) bool {
+// Share is how a disk stands with its share of a chain. The worst is the highest. Peers exchange these numbers.
+type Share int
+
+const (
+	// ShareHeld means that the disk has nothing more to take from its peers.
+	ShareHeld Share = iota
+	// ShareAwaited means that it may have.
+	ShareAwaited
+	// ShareRefused means that it is short of room, or that its writes fail.
+	ShareRefused
+)
+
+// ShareOf says whether this disk has taken its share of a chain from the live peers, and from one that is to leave,
+// whether or not that one is heard. It has what failed tried again.
+func (f *Filler) ShareOf(chain message.ChainID, leaving string) Share {
 	c := f.chain(chain)
 	switch {
-	case c == nil || f.index.isUnserved(chain):
-		return false
-	case f.index.shortage.squeezed.Load() || !f.hasPeersShare(c):
-		return true
+	case c == nil || !f.KnowsFinal(chain):
+		return ShareAwaited
+	case f.index.shortage.squeezed.Load():
+		return ShareRefused
+	case f.index.isUnserved(chain): // See also [Filler.Lacking].
+		if missed := c.missed.Load(); missed == nil || missed.overlooked([]string{leaving}) {
+			return ShareAwaited
+		}
+	case !f.hasPeersShare(c) || c.mayNeed(leaving):
+		c.backfill.wake.Send()
+		return ShareAwaited
 	case c.unsaved.Swap(false):
 		c.walkAgain()
-		return true
+		return ShareRefused
 	}
-	return false
+	return ShareHeld
+}
+
+// mayNeed reports whether the backfill is stuck or has old blocks left, and has not asked a peer for them.
+func (c *chainFiller) mayNeed(peer string) bool {
+	gaps, hole := c.backfill.remaining(), c.hole.Load()
+	if len(gaps) > 0 && hole != nil {
+		return hole.overlooked([]string{peer})
+	}
+	return len(gaps) > 0 && gaps[0].lowest == 0
+}
+
+// deniedBlock is a block at which the backfill is stuck. What its deniers have below it has been taken.
+type deniedBlock struct {
+	blockID
+	denials
 }
 
 func (c *chainFiller) walkAgain() {
@@ -35,18 +69,18 @@ func (c *chainFiller) walkAgain() {
 func (f *Filler) hasPeersShare(c *chainFiller) bool {
 	f.beginAgainIfDue()
 	gaps := c.backfill.remaining()
-	if f.index.wasEmpty && f.index.shortage.squeezed.Load() {
+	if f.index.wasNew && f.index.shortage.squeezed.Load() {
 		return false
 	}
 	if len(gaps) == 0 || gaps[0].lowest > 0 { // All has been walked that was final at the start.
 		return true
 	}
 	peers := f.peers()
-	if len(peers) == 0 || (f.index.wasEmpty && f.omitsAVoter(peers)) {
+	if len(peers) == 0 || (f.index.wasNew && f.omitsAVoter(peers)) {
 		return false
 	}
 	if hole := c.hole.Load(); hole != nil {
-		return !f.mayBeOnADisk(*hole, peers)
+		return !f.mayBeOnADisk(hole.blockID, peers)
 	}
 	next := gaps[0].nextID(c.id)
 	end, err := f.peersHeldBelow(peers, height{c.id, next.segment().first})

@@ -88,11 +88,11 @@ func TestANewDiskWaitsForAVoterThatIsDown(t *testing.T) {
 	})
 	n.setFinal(blocks[19])
 	eventually.Holds(t, "the live voter denies the block", func() bool { return n.chain(chainA).hole.Load() != nil })
-	if !n.LacksShare(chainA) {
+	if n.ShareOf(chainA, holder.addr) != ShareAwaited {
 		t.Error("it takes that for the word of all")
 	}
 	back.Store(1)
-	eventually.Holds(t, "it has its share", func() bool { return !n.LacksShare(chainA) })
+	eventually.Holds(t, "it has its share", func() bool { return n.ShareOf(chainA, holder.addr) == ShareHeld })
 	expectOnDisk(t, n.index, true, blocks...)
 }
 
@@ -128,4 +128,28 @@ func TestADeadChainsLastSegmentIsTakenAfterTheOthers(t *testing.T) {
 	blocks := run(chainA, 0, 2*segmentHeights+10, pageEntries)
 	store(t, x, blocks...)
 	expectOnDisk(t, x, true, blocks...)
+}
+
+// Only the voter that is down has the older blocks.
+func TestANewDiskThatRestartsInMidCopyStillWaitsForAVoterThatIsDown(t *testing.T) {
+	t.Parallel()
+	blocks, dirs := run(chainA, 0, 20, 1), []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	open(t, dirs[0], Options{}).Close()
+	finalizeIn(t, dirs[0], blocks[10:]...)
+	finalizeIn(t, dirs[2], blocks...)
+	other, holder := startNode(t, dirs[1], Options{}, new(fakeChain)), startNode(t, dirs[2], Options{}, new(fakeChain))
+	holder.setFinal(blocks[19])
+	voters := []Voter{{Name: "self", Self: true}, {Name: "other", Peer: other.addr}, {Name: "holder", Peer: holder.addr}}
+	var back atomic.Int32
+	n := startNodeWith(t, dirs[0], Options{Voters: func() []Voter { return slices.Clone(voters) }}, new(fakeChain), func(f *Filler) {
+		f.peers = func() []string { return []string{other.addr, holder.addr}[:1+back.Load()] }
+	})
+	n.setFinal(blocks[19])
+	eventually.Holds(t, "the live voter denies a block", func() bool { return n.chain(chainA).hole.Load() != nil })
+	if n.hasPeersShare(n.chain(chainA)) {
+		t.Fatal("it takes that for the word of all")
+	}
+	back.Store(1)
+	eventually.Holds(t, "the disk is no longer new", func() bool { return !n.index.disk.isNew() })
+	expectOnDisk(t, n.index, true, blocks...)
 }

@@ -29,8 +29,6 @@ type walk struct {
 	objectRead *segmentID
 	// The last run brought the blocks from ranTo to just below ranFrom. Any that the disk has not kept are fetched singly.
 	ranTo, ranFrom uint64
-	// belowHole has the peers that were asked for what lies below [chainFiller.hole].
-	belowHole denials
 }
 
 func (f *Filler) fillBack(c *chainFiller) {
@@ -66,7 +64,7 @@ func (w *walk) step(g *gap, at gap) bool {
 	} else if !passed {
 		return false
 	}
-	if hole := w.chain.hole.Load(); hole != nil && *hole == at.nextID(w.chain.id) {
+	if hole := w.chain.hole.Load(); hole != nil && hole.blockID == at.nextID(w.chain.id) {
 		w.chain.hole.Store(nil)
 	}
 	w.chain.backfill.passed(g, b, w.endsWalk(w.chain, b.Number, b.Time))
@@ -77,10 +75,9 @@ func (w *walk) step(g *gap, at gap) bool {
 func (w *walk) meetHole(at gap) {
 	id, peers := at.nextID(w.chain.id), w.peers()
 	last := w.chain.hole.Load()
-	isNew := last == nil || *last != id || w.belowHole.overlooked(peers)
+	isNew := last == nil || last.blockID != id || last.overlooked(peers)
 	if isNew && !w.index.isUnserved(id.chain) && w.fillBelowHole(id) {
-		w.belowHole = denials{lacked: true, deniers: peers}
-		w.chain.hole.Store(&id)
+		w.chain.hole.Store(&deniedBlock{id, denials{lacked: true, deniers: peers}})
 	}
 }
 

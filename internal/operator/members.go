@@ -48,7 +48,7 @@ func (o *Operator) addVoter(ctx context.Context, request api.VoterRequest) error
 		if err := o.CheckCopied(ctx, member); err != nil {
 			return err
 		}
-		if err := o.awaitShares(ctx, request.Replaces); err != nil {
+		if err := o.awaitLastCopies(ctx, request.Replaces, request.Name, request.DiskLost); err != nil {
 			return err
 		}
 	}
@@ -76,6 +76,15 @@ func (o *Operator) noRemovalIsUnfinished(except string) error {
 
 // removeMember makes a reader of a running voter, and shuts out any member that has stopped.
 func (o *Operator) removeMember(ctx context.Context, name string) error {
+	return o.remove(ctx, name, false)
+}
+
+// removeLostMember is removeMember with the operator's word that the member's disk is gone.
+func (o *Operator) removeLostMember(ctx context.Context, name string) error {
+	return o.remove(ctx, name, true)
+}
+
+func (o *Operator) remove(ctx context.Context, name string, diskLost bool) error {
 	switch member, found := o.member(name); {
 	case !found:
 		return rpc.Refused("there is no member named %q", name)
@@ -83,7 +92,7 @@ func (o *Operator) removeMember(ctx context.Context, name string) error {
 		if err := o.awaitOtherCopies(ctx, member); err != nil {
 			return err
 		}
-		if err := o.awaitShares(ctx, name); err != nil {
+		if err := o.awaitLastCopies(ctx, name, "", diskLost); err != nil {
 			return err
 		}
 		return o.changeMembers(ctx, func(ctx context.Context) error { return o.Log.RemoveVoter(ctx, name) })
@@ -113,22 +122,23 @@ func (o *Operator) awaitOtherCopies(ctx context.Context, leaving api.Member) (er
 	return err
 }
 
-// awaitShares refuses to let a running voter leave until each running one that stays holds its share of the logs.
-// The nodes may have pruned those, and the last change may have left the one that leaves with the only copy.
-func (o *Operator) awaitShares(ctx context.Context, leaving string) error {
-	if member, _ := o.member(leaving); !member.Voter || !member.Alive {
-		return nil
-	}
+// awaitLastCopies refuses to let a voter leave while it may have the last copy of a log. The nodes may have pruned that.
+// newcomer is the reader that takes its place, if any.
+func (o *Operator) awaitLastCopies(ctx context.Context, name, newcomer string, diskLost bool) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	for began := time.Now(); ; time.Sleep(retryPause) {
-		var err error
-		for _, m := range o.Node().Members {
-			if err == nil && m.Voter && m.Alive && m.Name != leaving {
-				err = o.CheckShare(ctx, m)
-			}
+		leaving, _ := o.member(name)
+		if !leaving.Voter || (diskLost && !leaving.Alive) {
+			return nil
 		}
-		if err == nil || time.Since(began) > sharesWait {
+		if _, err := o.Quorum.Read(ctx); err != nil {
+			return err
+		}
+		staying := slices.DeleteFunc(o.Node().Members, func(m api.Member) bool {
+			return !m.Alive || m.Name == name || (!m.Voter && m.Name != newcomer)
+		})
+		if err := o.CheckLeaving(ctx, leaving, staying); err == nil || time.Since(began) > sharesWait {
 			return err
 		}
 	}

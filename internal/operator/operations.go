@@ -13,6 +13,7 @@ import (
 func (o *Operator) ServeOperations(server *rpc.Server) {
 	server.HandleAdmin("admin_addVoter", command(o.addVoter))
 	server.HandleAdmin("admin_removeMember", command(o.removeMember))
+	server.HandleAdmin("admin_removeLostMember", command(o.removeLostMember))
 	server.HandleAdmin("admin_revokeMember", command(o.revokeMember))
 	server.HandleAdmin("admin_skipVoters", command(o.skipVoters))
 	server.HandleAdmin("admin_addChain", command(o.addChain))

@@ -57,8 +57,8 @@ type Options struct {
 	ChainNames func() []api.ChainName
 	// CheckCopied refuses a member that lacks logs which only its peers have.
 	CheckCopied func(context.Context, api.Member) error
-	// CheckShare refuses a voter that lacks its share of the other logs.
-	CheckShare func(context.Context, api.Member) error
+	// CheckLeaving refuses to let a voter leave with what may be the last copy of any other log.
+	CheckLeaving func(ctx context.Context, leaving api.Member, staying []api.Member) error
 }
 
 // Sources is what an [Operator] needs of the chains.

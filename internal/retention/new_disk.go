@@ -74,8 +74,6 @@ func expectsPeer(name string, members []raftlog.Member, running time.Duration) b
 const (
 	// CopyingPath gives a validator's stillCopying, as text. Its query is the index of the agreed log that the asker has applied.
 	CopyingPath = "/history/copying"
-	// SharePath is the same for its share of the chains that are served.
-	SharePath = "/history/share"
 	// copyingTimeout bounds the asker's wait.
 	copyingTimeout = 2 * time.Minute
 	// The validator waits for that index for up to catchUpWait, as it cannot copy blocks that it has yet to hear of.
@@ -96,16 +94,6 @@ func (k *Keeper) ServeCopying(w http.ResponseWriter, r *http.Request) {
 	_, _ = io.WriteString(w, k.stillCopying((*logindex.Filler).Lacking)) // The asker notices a short body.
 }
 
-// ServeShare answers a peer at [SharePath].
-func (k *Keeper) ServeShare(w http.ResponseWriter, _ *http.Request) {
-	_, _ = io.WriteString(w, k.stillCopying((*logindex.Filler).LacksShare)) // The asker notices a short body.
-}
-
-// CheckShare refuses while a voter lacks its share of the logs. A voter that leaves may have the only other copy.
-func (k *Keeper) CheckShare(ctx context.Context, member api.Member) error {
-	return k.askWhatItLacks(ctx, member, SharePath)
-}
-
 // CheckCopied refuses a new voter that lacks logs which cannot be fetched again. A voter that it replaces, now or in a second step, will take its copy away.
 func (k *Keeper) CheckCopied(ctx context.Context, member api.Member) error {
 	ctx, cancel := context.WithTimeout(ctx, copyingTimeout)
@@ -117,22 +105,11 @@ func (k *Keeper) CheckCopied(ctx context.Context, member api.Member) error {
 	if network == nil || !slices.ContainsFunc(network.Chains, k.mayHaveOnlyCopies) {
 		return nil
 	}
-	return k.askWhatItLacks(ctx, member, fmt.Sprintf("%s?%d", CopyingPath, k.Replica.Load().Index))
-}
-
-func (k *Keeper) askWhatItLacks(ctx context.Context, member api.Member, path string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, k.Transport.URL(member.Peer, path), nil)
+	response, err := k.get(ctx, member, fmt.Sprintf("%s?%d", CopyingPath, k.Replica.Load().Index))
 	if err != nil {
 		return err
 	}
-	response, err := k.Transport.Client.Do(request)
-	if err != nil {
-		return rpc.Refused("%s did not say whether it has copied every chain's logs; try again: %v", member.Name, err)
-	}
 	defer response.Body.Close()
-	if path == SharePath && response.StatusCode == http.StatusNotFound { // Release 659892ff cannot say.
-		return nil
-	}
 	if problem, err := io.ReadAll(io.LimitReader(response.Body, 1<<10)); err != nil || len(problem) > 0 {
 		return rpc.Refused("%s is not ready: %s; try again soon", member.Name, problem)
 	}

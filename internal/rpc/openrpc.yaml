@@ -428,10 +428,17 @@ methods:
           properties:
             name: { type: string }
             replaces: { type: string }
+            diskLost: { type: boolean }
       - { $ref: "#/components/contentDescriptors/attribution" }
     result: { $ref: "#/components/contentDescriptors/nothing" }
   - name: admin_removeMember
     summary: Makes a reader of a running voter, or shuts out a member that has stopped.
+    tags: [{ name: admin }]
+    paramStructure: by-position
+    params: [{ name: name, required: true, schema: { type: string } }, { $ref: "#/components/contentDescriptors/attribution" }]
+    result: { $ref: "#/components/contentDescriptors/nothing" }
+  - name: admin_removeLostMember
+    summary: Is admin_removeMember, on the operator's word that a stopped voter's disk is gone for good, with any logs that only it had.
     tags: [{ name: admin }]
     paramStructure: by-position
     params: [{ name: name, required: true, schema: { type: string } }, { $ref: "#/components/contentDescriptors/attribution" }]

@@ -17,3 +17,4 @@ Readiness now waits only for the chains that there were when the validator was f
 
 **Not covered.** The budget, and a shortage that lasts, still drop the oldest segments. Voters' lists of segments are up to 20 s old, so in a very fast filling a holder drops its oldest before its spare copies.
 A voter of 659892ff cannot say whether it holds its share, and is taken to. A removal does not ask whether the voters that stay have room for their larger shares.
+The rule for a voter that leaves was [mended further](a-voter-left-with-the-last-copy.md).

@@ -50,7 +50,7 @@ func TestArchive_AVoterIsNotRemovedUntilTheOthersHoldTheirShares(t *testing.T) {
 		if err == nil {
 			t.Fatal("the voter with the only copies was removed")
 		}
-		return strings.Contains(err.Error(), "still copying")
+		return strings.Contains(err.Error(), "may have the last copy")
 	})
 	makeRoom()
 	waitFor(t, "the removal", func() bool { return remove() == nil })

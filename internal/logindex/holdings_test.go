@@ -1,0 +1,58 @@
+package logindex
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/test/eventually"
+)
+
+// holdingsWith returns the holdings of a disk with a run of final blocks.
+func holdingsWith(t *testing.T, o Options, blocks []sample) (h Holdings) {
+	dir := t.TempDir()
+	finalizeIn(t, dir, blocks...)
+	n := startNode(t, dir, o, new(fakeChain))
+	n.setFinal(blocks[len(blocks)-1])
+	eventually.Holds(t, "it lists its blocks", func() bool {
+		marked := n.isFinal(blocks[0])
+		h, _ = n.Holdings()
+		return marked && h != nil
+	})
+	return h
+}
+
+func TestHoldingsNameABlockThatOnlyAnotherDiskHas(t *testing.T) {
+	t.Parallel()
+	blocks := run(chainA, 0, segmentHeights+20, 1)
+	whole, kept := holdingsWith(t, Options{}, blocks), holdingsWith(t, Options{}, blocks[101:])
+	kept.Add(holdingsWith(t, Options{}, blocks[:100]))
+	for _, leaving := range []Holdings{whole, kept.Everything()} {
+		if got, want := kept.Lacked(leaving), fmt.Sprint("block 100 of chain ", chainA); got != want {
+			t.Errorf("they lack %q, and not %q", got, want)
+		}
+	}
+	kept.Add(holdingsWith(t, Options{}, blocks[90:110]))
+	if got := kept.Lacked(whole) + kept.Lacked(kept.Everything()); got != "" {
+		t.Errorf("together they have all, yet lack %s", got)
+	}
+}
+
+func TestNoDiskNeedHoldWhatHasExpired(t *testing.T) {
+	t.Parallel()
+	blocks := run(chainA, 0, 200, 1)
+	window := time.Duration(blocks[199].Time-blocks[101].Time) * time.Second
+	kept := holdingsWith(t, Options{ExpiryWindow: window}, blocks[100:])
+	if got := kept.Lacked(kept.Everything()); got != "" {
+		t.Errorf("it lacks %s", got)
+	}
+}
+
+func TestALowDiskSaysThatWaitingWillNotFillIt(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, 2*segmentHeights, pageEntries), t.TempDir()
+	finalizeIn(t, dir, blocks...)
+	n := startNode(t, dir, Options{capacityBytes: fullSegmentBytes}, new(fakeChain))
+	n.setFinal(blocks[len(blocks)-1])
+	eventually.Holds(t, "it refuses its share", func() bool { return n.ShareOf(chainA, "") == ShareRefused })
+}

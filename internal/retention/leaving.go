@@ -1,0 +1,142 @@
+package retention
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/rpc"
+)
+
+const (
+	// SharePath gives a voter's worst [logindex.Share]. Its query has the address of the voter that is to leave.
+	SharePath = "/history/share"
+	// HoldingsPath gives a validator's [logindex.Holdings].
+	HoldingsPath     = "/history/holdings"
+	maxHoldingsBytes = 32 << 20
+)
+
+// ServeShare answers a peer at [SharePath].
+func (k *Keeper) ServeShare(w http.ResponseWriter, r *http.Request) {
+	share := logindex.ShareAwaited
+	if f := k.sources.Load(); f != nil {
+		share = logindex.ShareHeld
+		for _, spec := range k.Replica.Load().Network().Chains {
+			share = max(share, f.Filler.ShareOf(spec.ID, r.URL.Query().Get("leaving")))
+		}
+	}
+	_ = json.NewEncoder(w).Encode(share) // The asker notices a short body.
+}
+
+// ServeHoldings answers a peer at [HoldingsPath].
+func (k *Keeper) ServeHoldings(w http.ResponseWriter, _ *http.Request) {
+	if f := k.sources.Load(); f != nil && len(f.Chains()) >= len(k.Replica.Load().Network().Chains) {
+		if holdings, err := f.Filler.Holdings(); err == nil {
+			_ = json.NewEncoder(w).Encode(holdings) // The asker notices a short body.
+			return
+		}
+	}
+	w.WriteHeader(http.StatusServiceUnavailable)
+}
+
+// CheckLeaving refuses to let a voter leave with what may be the last copy of an unexpired log, which the nodes may
+// have pruned. staying has the other running voters, and any reader that is to take its place.
+//
+// It may leave once each voter that stays holds its share. If one has no room for that, or the leaving one has stopped,
+// waiting may not help. Then it is enough that those who stay, and the archive, have all that it may have.
+func (k *Keeper) CheckLeaving(ctx context.Context, leaving api.Member, staying []api.Member) error {
+	var cause string
+	for _, m := range staying {
+		share := logindex.ShareHeld
+		if m.Voter {
+			if err := k.ask(ctx, m, SharePath+"?leaving="+url.QueryEscape(leaving.Peer), &share); err != nil {
+				return err
+			}
+		}
+		switch {
+		case share == logindex.ShareRefused:
+			cause = fmt.Sprintf("the disk of %s is low or failing, and takes no more logs", m.Name)
+		case share == logindex.ShareAwaited && leaving.Alive:
+			return rpc.Refused("%s is still copying its share of the logs from its peers; try again soon", m.Name)
+		case share == logindex.ShareAwaited && cause == "":
+			cause = m.Name + " lacks its share of the logs"
+		}
+	}
+	if cause == "" {
+		return nil
+	}
+	switch block, err := k.lastCopyOn(ctx, leaving, staying); {
+	case err != nil || block == "":
+		return err
+	case leaving.Alive:
+		return rpc.Refused("%s may have the last copy of the logs of %s, and %s; free space there, "+
+			"or replace %[1]s with a reader that has room and has filled its history", leaving.Name, block, cause)
+	default:
+		return rpc.Refused("%s is stopped and may have the last copy of the logs of %s, and %s; start it, or wait until "+
+			"the others have filled their history. If its disk is gone for good, give --disk-lost", leaving.Name, block, cause)
+	}
+}
+
+// lastCopyOn names a block that only the leaving voter may have, or is empty.
+func (k *Keeper) lastCopyOn(ctx context.Context, leaving api.Member, staying []api.Member) (string, error) {
+	kept := logindex.Holdings{}
+	for _, m := range staying {
+		var holdings logindex.Holdings
+		if err := k.ask(ctx, m, HoldingsPath, &holdings); err != nil {
+			return "", err
+		}
+		kept.Add(holdings)
+	}
+	var taken logindex.Holdings
+	if leaving.Alive {
+		if err := k.ask(ctx, leaving, HoldingsPath, &taken); err != nil {
+			return "", err
+		}
+	}
+	if taken == nil {
+		taken = kept.Everything()
+	}
+	return kept.Lacked(taken), nil
+}
+
+// ask leaves the answer as it is if the member runs release 659892ff, which cannot say.
+func (k *Keeper) ask(ctx context.Context, member api.Member, path string, answer any) error {
+	response, err := k.get(ctx, member, path)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusNotFound:
+	case http.StatusOK:
+		err = json.NewDecoder(io.LimitReader(response.Body, maxHoldingsBytes)).Decode(answer)
+	default:
+		err = errors.New(response.Status)
+	}
+	if err != nil {
+		return didNotSay(member, err)
+	}
+	return nil
+}
+
+func (k *Keeper) get(ctx context.Context, member api.Member, path string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, k.Transport.URL(member.Peer, path), nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := k.Transport.Client.Do(request)
+	if err != nil {
+		return nil, didNotSay(member, err)
+	}
+	return response, nil
+}
+
+func didNotSay(member api.Member, err error) error {
+	return rpc.Refused("%s did not say whether it has copied every chain's logs; try again: %v", member.Name, err)
+}

@@ -1,0 +1,104 @@
+package stories
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/chaintest"
+)
+
+// withPrunedLogs returns three voters that hold a finalized block, whose receipts A's nodes have since pruned.
+func withPrunedLogs(t *testing.T) (n *network, voters []*node, old *block) {
+	n, voters = threeVoters(t)
+	a := n.finalize(3, hello)
+	for _, v := range voters {
+		v.shows("finalized", a[2])
+		for _, b := range a {
+			v.says(b.Message(0), "valid finalized")
+		}
+		v.hasFilled()
+	}
+	for _, v := range voters {
+		v.endpoints[n.A].Tamper(chaintest.Receipts, notFound)
+	}
+	return n, voters, a[0]
+}
+
+// newcomer starts a reader, whose node of A has pruned its receipts.
+func (n *network) newcomer() *node {
+	next := n.configure("validator-3")
+	next.endpoints[n.A].Tamper(chaintest.Receipts, notFound)
+	return next.start()
+}
+
+// withTheLastCopyStopped leaves the last copy of a log on the third voter, which is stopped. A reader is running.
+func withTheLastCopyStopped(t *testing.T) (voters []*node, old *block, replace api.VoterRequest) {
+	n, voters, old := withPrunedLogs(t)
+	voters[2].stop()
+	for _, v := range voters[:2] {
+		v.stop()
+		folders, _ := filepath.Glob(filepath.Join(v.config.DataDir, "index", "format-*", n.A.ID.String()))
+		must(t, os.RemoveAll(folders[0]))
+	}
+	launchAll(voters[:2]...)
+	waitFor(t, "the skip", func() bool {
+		return voters[0].admin.Call(t.Context(), nil, "admin_skipVoters", []string{voters[2].config.Name}) == nil
+	})
+	return voters, old, api.VoterRequest{Name: n.newcomer().config.Name, Replaces: voters[2].config.Name}
+}
+
+func (v *node) replaces(request api.VoterRequest) {
+	v.t.Helper()
+	waitFor(v.t, "the replacement", func() bool {
+		err := v.admin.Call(v.t.Context(), nil, "admin_addVoter", request)
+		if err != nil {
+			v.t.Log(err)
+		}
+		return err == nil
+	})
+}
+
+func TestMember_AStoppedVoterIsNotReplacedWhileItHasTheLastCopyOfALog(t *testing.T) {
+	voters, old, replace := withTheLastCopyStopped(t)
+	v := voters[0]
+	waitFor(t, "a refusal", func() bool {
+		err := v.admin.Call(t.Context(), nil, "admin_addVoter", replace)
+		if err == nil {
+			t.Fatal("the voter with the last copy was replaced")
+		}
+		return strings.Contains(err.Error(), "is stopped and may have the last copy")
+	})
+	voters[2].start()
+	v.replaces(replace)
+	voters[2].stop()
+	v.says(old.Message(0), "valid finalized")
+}
+
+func TestMember_AVoterWhoseDiskIsLostIsReplacedOnTheOperatorsWord(t *testing.T) {
+	voters, _, replace := withTheLastCopyStopped(t)
+	replace.DiskLost = true
+	voters[0].replaces(replace)
+}
+
+func TestMember_AVoterWhoseDiskIsLostIsRemovedOnTheOperatorsWord(t *testing.T) {
+	voters, _, replace := withTheLastCopyStopped(t)
+	waitFor(t, "the removal", func() bool {
+		return voters[0].admin.Call(t.Context(), nil, "admin_removeLostMember", replace.Replaces) == nil
+	})
+}
+
+func TestMember_ADiskThatTakesNoLogsHoldsUpNoReplacementThatLosesNone(t *testing.T) {
+	n, voters, old := withPrunedLogs(t)
+	v, full, goes := voters[0], voters[1], voters[2]
+	next := n.newcomer()
+	full.stop()
+	full.hasNoRoomFor(n.A)
+	full.launch()
+	full.shows("cross-unsafe", n.C.Add(hello))
+	v.replaces(api.VoterRequest{Name: next.config.Name, Replaces: goes.config.Name})
+	goes.stop()
+	next.says(old.Message(0), "valid finalized")
+}
