@@ -34,7 +34,7 @@ type renewal struct {
 func (w *Writer) keepWhole(ctx context.Context) {
 	for ctx.Err() == nil {
 		wanted, called := w.wanted.Watch()
-		if w.whole.Load().covers(wanted) && !w.doubtHoldsAReply() {
+		if w.whole.Load().covers(wanted) && !w.doubtHoldsAReply() && !w.lacksASignature() {
 			sleep.Unless(ctx, tailPace, called) // An audit may find that the whole log is gone.
 		} else {
 			w.persist(ctx, "could not renew the whole copy of the agreed log in the archive", &w.renewed, w.copyWhole)
@@ -57,6 +57,7 @@ func (w *Writer) keepTidy(ctx context.Context) {
 func (w *Writer) persist(ctx context.Context, warning string, last *outcome, work func(context.Context) error) {
 	for pause := tailPace; ; pause = min(2*pause, requestTimeout) {
 		began := time.Now()
+		last.triedAt.Store(began)
 		err := work(ctx)
 		if last.note(began, err); err == nil || ctx.Err() != nil {
 			return
@@ -65,9 +66,24 @@ func (w *Writer) persist(ctx context.Context, warning string, last *outcome, wor
 		if w.tailFails() {
 			_, _ = w.progress.Await(ctx, func(p progress) bool { return p.err == nil })
 		} else {
-			sleep.For(ctx, pause)
+			w.backOff(ctx, began, pause)
 		}
 	}
+}
+
+// backOff ends early once a reply waits, or the store has begun to take tails since some work began.
+func (w *Writer) backOff(ctx context.Context, began time.Time, pause time.Duration) {
+	for failed := time.Now(); sleep.For(ctx, tailPace); {
+		if time.Since(failed) >= pause || w.awaitedAt.Load().After(failed) || w.tailsTakenSince().After(began) {
+			return
+		}
+	}
+}
+
+// lacksASignature reports whether the last whole log is from before an upgrade let this voter sign.
+func (w *Writer) lacksASignature() bool {
+	owner := w.owner()
+	return owner != nil && owner.Signer != nil && w.wholeIsUnsigned.Load()
 }
 
 func (e extent) covers(other extent) bool {
@@ -84,12 +100,13 @@ func (w *Writer) copyWhole(ctx context.Context) error {
 		return errRejoining
 	}
 	name := part{owner.Restore, whole.History.Name, 0, whole.Index}
-	if err := w.store.folderOf(owner.Key).writePart(ctx, name, whole); err != nil {
+	if err := w.writePart(ctx, owner, name, whole); err != nil {
 		return err
 	}
 	w.untidy.Store(&renewal{owner, whole})
 	w.whole.Store(extent{whole.History.Name, whole.Index, whole.Bytes()})
 	w.renewedAt.Store(began)
+	w.wholeIsUnsigned.Store(owner.Signer == nil)
 	return nil
 }
 
@@ -174,7 +191,15 @@ func (w *Writer) holds(ctx context.Context, f *folder, s series, log *raftlog.Co
 	if err != nil && !isUnreadable(err) {
 		return false, err
 	}
-	held := err != nil || w.store.judge.Holds(log, other.Copy)
+	held, reach := true, uint64(0)
+	if err == nil {
+		held, reach = w.store.judge.Holds(log, other.Copy), other.Index
+	}
+	loose, err := f.recordsBeyond(ctx, s, reach)
+	if err != nil {
+		return false, err
+	}
+	held = held && (len(loose) == 0 || w.store.judge.Reflects(log, loose))
 	if w.held[s.end()] = held; !held {
 		w.Lost.Store(append(slices.Clip(w.Lost.Load()), s.name()))
 	}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
@@ -45,6 +46,8 @@ type Restoration struct {
 	// Approve is given the posted branches that the chains have left. They are voided if it returns nil, and otherwise nothing changes.
 	Approve func([]provision.Left) error
 
+	// recovers is set if the saved log is the voter's own, and no backup.
+	recovers bool
 	// sole is [safety.Restored.Sole]. It is known once the log has been chosen.
 	sole bool
 }
@@ -56,11 +59,13 @@ func (r Restoration) FromBackup(ctx context.Context, backup io.Reader) error {
 
 // FromVoter goes on from one voter's log after most voters are lost.
 func (r Restoration) FromVoter(ctx context.Context) (raftlog.Loss, error) {
+	r.recovers = true
 	return raftlog.Recover(ctx, r.fromLatestCopy(), r.amend(ctx, recoverMethod, "recovered from a lost majority"))
 }
 
 // PlanRecovery says what [Restoration.FromVoter] may lose, and changes nothing.
 func (r Restoration) PlanRecovery(ctx context.Context) (raftlog.Loss, error) {
+	r.recovers = true
 	return raftlog.PlanRecovery(ctx, r.fromLatestCopy())
 }
 
@@ -68,7 +73,7 @@ func (r *Restoration) amend(ctx context.Context, command, what string) raftlog.A
 	return func(saved raftlog.Contents) (raftlog.Contents, error) {
 		state, err := stateOf(saved)
 		if err == nil {
-			state = state.WithLatestRules()
+			state = state.WithLatestRules(uint64(time.Now().Unix()))
 			record := restoredRecord(state, quorum.Act(r.By, what+"; later halts and notices may be lost"))
 			record.Sole = r.sole && !state.TakenOver()
 			record.Provisional = r.Copy != "" || r.Config.Archive == nil

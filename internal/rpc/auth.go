@@ -48,8 +48,11 @@ func (s *Server) SetCredentials(all ...Credential) {
 func (s *Server) listAdmins(context.Context) ([]api.Admin, error) { return s.Admins(), nil }
 
 // Admins describes the credentials in force.
-func (s *Server) Admins() (admins []api.Admin) {
-	for _, credential := range s.credentials.Load() {
+func (s *Server) Admins() []api.Admin { return Describe(s.credentials.Load()) }
+
+// Describe returns what may be shown of each credential.
+func Describe(all []Credential) (admins []api.Admin) {
+	for _, credential := range all {
 		admins = append(admins, credential.Describe())
 	}
 	return admins
@@ -73,7 +76,7 @@ func (s *Server) authenticate(r *http.Request) (caller, error) {
 		return caller{}, err
 	}
 	s.metrics.adminRequests.WithLabelValues(credential.Name).Inc()
-	proven := &proof{Credential: credential, address: r.RemoteAddr, signedAt: claims.IssuedAt.Time}
+	proven := &proof{Credential: credential, address: r.RemoteAddr, signedAt: claims.IssuedAt.Time, arrivedAt: time.Now()}
 	return caller{admin: cmp.Or(claims.Caller, r.RemoteAddr, "admin"), proof: proven}, nil
 }
 
@@ -81,8 +84,8 @@ func (s *Server) authenticate(r *http.Request) (caller, error) {
 type proof struct {
 	Credential
 	address string
-	// signedAt is the time in its token, by the caller's clock.
-	signedAt time.Time
+	// signedAt is the time in its token, by the caller's clock. arrivedAt is by this one.
+	signedAt, arrivedAt time.Time
 	// failsafes has, by its number, when each halt that it began as the failsafe was acknowledged.
 	failsafes sync.Map
 }

@@ -26,10 +26,6 @@ func (s *stepScene) settlementCatchesUp() {
 }
 
 func TestASettlementNodeThatCatchesUpShowsNothingUnposted(t *testing.T) {
-	open := known.Table{
-		"restart":     {Bug: "trailing-node", Failure: `may have the batch, the gate gives`},
-		"fast-blocks": {Bug: "trailing-node", Failure: `may have the batch, the gate gives`},
-	}
 	for name, c := range map[string]struct {
 		pace     time.Duration
 		restarts bool
@@ -39,9 +35,6 @@ func TestASettlementNodeThatCatchesUpShowsNothingUnposted(t *testing.T) {
 		"fast-blocks": {pace: time.Second / 4},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if open.Bug(t) {
-				return
-			}
 			s := newStepScene(t, 0, c.pace)
 			s.post()
 			if s.look(); c.restarts {
@@ -73,5 +66,39 @@ func TestAForgeryIsRefutedInTimeThoughItsSourcesSequencerCatchesUp(t *testing.T)
 				refuted = s.stillRefutes(&seen) || refuted
 			}
 		}
+	}
+}
+
+// The node gets a block when the next is almost due, and gets no more.
+func TestASettlementNodeThatTrailsByUnderABlockShowsNothingUnposted(t *testing.T) {
+	s := newPacedScene(t)
+	s.givesNothing(settlementPace, "at first")
+	next := s.child(s.settlementHead, s.now)
+	s.givesNothing(settlementPace-2*MaxLag, "while the node trails")
+	s.settlementHead = next
+	s.record(next)
+	s.givesNothing(4*MaxLag, "once it has that block")
+	s.head = s.rival(3)
+	s.givesNothing(settlementPace, "while the block after it may have the batch")
+	s.post()
+	s.gives(tick)
+}
+
+func TestAFastClockCostsAWaitOnlyUntilItsOffsetIsKnown(t *testing.T) {
+	s := newStepScene(t, 0, settlementPace)
+	next := func() bool {
+		s.now = s.now.Add(settlementPace)
+		s.look()
+		s.settlementHead = s.child(s.settlementHead, s.now.Add(-time.Hour))
+		s.record(s.settlementHead)
+		s.look()
+		return s.settlement.IsRecorded(ForSupport(s.now))
+	}
+	if first, second := next(), next(); first || !second {
+		t.Fatalf("that settlement is read is %v after one block, and %v after two", first, second)
+	}
+	s.settlement.Readings[0] = &Reading{HeadBefore: s.settlement.Heads()[0], MovedBefore: s.settlement.Moves()[0]}
+	if s.look(); !s.settlement.IsRecorded(ForSupport(s.now)) {
+		t.Error("a restart begins the wait again")
 	}
 }

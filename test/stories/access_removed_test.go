@@ -13,14 +13,11 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/test/known"
 )
 
 func TestAccess_ACredentialThatMostVotersHaveDroppedHaltsAtNone(t *testing.T) {
-	if known.Bug(t, "missed-revocation", `it still halts`) {
-		return
-	}
 	voters := newNetwork(t).found(3)
 	for _, v := range voters {
 		withOnCall(v)
@@ -35,6 +32,87 @@ func TestAccess_ACredentialThatMostVotersHaveDroppedHaltsAtNone(t *testing.T) {
 	time.Sleep(15 * time.Second)
 	if _, err := voters[2].adminWith(onCallSecret).Halt(t.Context(), api.HaltRequest{Reason: "a story"}); err == nil {
 		t.Error("it still halts at the third voter")
+	}
+	for _, v := range voters {
+		v.warnsOf(api.TroubleCredentialsDiffer)
+	}
+}
+
+// letsIn reports whether a running validator takes a secret.
+func (v *node) letsIn(secret config.Secret) bool {
+	return v.adminWith(secret).Call(v.t.Context(), nil, "admin_admins") == nil
+}
+
+func TestAccess_AVoterThatWasDownForARevocationLearnsItAndKeepsIt(t *testing.T) {
+	voters := newNetwork(t).found(3)
+	for _, v := range voters {
+		withOnCall(v)
+	}
+	start(voters...)
+	others, missed := voters[:2], voters[2]
+	stopAll := func() {
+		for _, v := range voters {
+			v.stop()
+		}
+	}
+	missed.stop()
+	for _, v := range others {
+		v.config.Admins = nil
+		v.writeConfig()
+		waitFor(t, "the removal", func() bool { return !v.letsIn(onCallSecret) })
+	}
+	missed.launch()
+	onCall := missed.adminWith(onCallSecret)
+	waitFor(t, "the revocation", func() bool {
+		isUp := missed.admin.Call(t.Context(), nil, "admin_admins") == nil
+		if onCall.Call(t.Context(), nil, "admin_halt", api.HaltRequest{Reason: "a story"}) == nil {
+			t.Fatal("it halts at the voter that has just started")
+		}
+		return isUp && !missed.letsIn(onCallSecret)
+	})
+
+	missed.ready()
+	others[0].stop()
+	must(t, os.Remove(others[0].configPath+".memory.admins"))
+	others[0].start()
+	time.Sleep(2 * time.Second)
+	if missed.letsIn(onCallSecret) {
+		t.Error("a voter that lost its memory has brought the credential back")
+	}
+
+	stopAll()
+	missed.launch()
+	waitFor(t, "its admin listener", func() bool { return missed.admin.Call(t.Context(), nil, "admin_admins") == nil })
+	if missed.letsIn(onCallSecret) {
+		t.Error("a restart with no peers has brought the credential back")
+	}
+
+	withOnCall(others[0])
+	start(others...)
+	waitFor(t, "the credential that most voters list again", func() bool { return missed.letsIn(onCallSecret) })
+}
+
+func TestAccess_OneVoterCannotRevokeACredentialAtTheOthers(t *testing.T) {
+	voters := newNetwork(t).found(3)
+	for _, v := range voters {
+		withOnCall(v)
+	}
+	start(voters...)
+	voters[0].config.Admins = nil
+	voters[0].writeConfig()
+	voters[1].warnsOf(api.TroubleCredentialsDiffer)
+	if !voters[1].letsIn(onCallSecret) {
+		t.Error("the credential is refused")
+	}
+	halt := func() error {
+		return voters[1].adminWith(onCallSecret).Call(t.Context(), nil, "admin_halt", api.HaltRequest{Reason: "a story"})
+	}
+	waitFor(t, "its halt", func() bool { return halt() == nil })
+
+	voters[2].stop() // It may have dropped the credential too.
+	time.Sleep(2 * time.Second)
+	if voters[1].status(); halt() == nil {
+		t.Error("it halts, though the only other voter that runs has dropped it")
 	}
 }
 
@@ -92,13 +170,20 @@ func TestAccess_HaltsThatAreSentAtOnceKeepToTheCredentialsLimit(t *testing.T) {
 		})
 	}
 	senders.Wait()
+	waitFor(t, "a halt to be refused", func() bool { // Calls that timed out have left room.
+		_, err := v.adminWith(onCallSecret).Halt(t.Context(), api.HaltRequest{Reason: "a story"})
+		for k := 0; err == nil && k < 128; k++ {
+			_, err = v.adminWith(onCallSecret).Halt(t.Context(), api.HaltRequest{Reason: "a story"})
+		}
+		return client.IsRefusal(err)
+	})
 	var halts []api.Halt
 	waitFor(t, "the list of halts", func() bool {
 		var err error
 		halts, err = v.client.Halts(t.Context())
 		return err == nil
 	})
-	if len(halts) == 0 || len(halts) > 128 { // Some of the calls may have timed out.
+	if len(halts) != 128 {
 		t.Errorf("%d halts are in force", len(halts))
 	}
 }

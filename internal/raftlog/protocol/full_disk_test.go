@@ -76,3 +76,88 @@ func TestCleanRestartBesideAFullDiskIsServedAgain(t *testing.T) {
 		w.wantAll(v...)
 	}
 }
+
+// Only the full disk has the halt, as the others have gone back.
+func TestAllVotersStartFromTheLogOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	for _, voters := range []int{3, 5} {
+		w, v := serving(t, voters, 0)
+		old := w.copyDisks()
+		w.result(v[0].append("a halt"))
+		w.run(time.Second)
+		kill(v...)
+		for k := 1; k < voters; k++ {
+			v[k].disk = old[k]
+		}
+		v[0].diskFull, v[0].hasReserve = true, true
+		start(v...)
+		w.awaitServing(v[1:]...)
+		w.result(v[1].append("another"))
+		w.wantAll(v[1:]...)
+		kill(v...)
+		v[0].diskFull = false
+		start(v...)
+		w.wantAll(v...)
+	}
+}
+
+func TestABootstrapFromAFullDiskServesNothingUntilMostVotersHaveStoredIt(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 3, 0)
+	w.run(time.Second)
+	kill(v...)
+	for _, full := range v[:2] {
+		full.diskFull, full.hasReserve = true, true
+	}
+	start(v...)
+	if w.runUntil(15*time.Second, func() bool { return v[2].engine.View().Serving }) {
+		w.fail("v2 serves a log that only its own disk holds")
+	}
+	v[1].diskFull = false
+	w.awaitServing(v[1:]...)
+}
+
+func TestCleanRestartIsServedAgainThoughTheFullVoterIsHeardLate(t *testing.T) {
+	t.Parallel()
+	w, _ := serving(t, 3, 0)
+	leader, rest := w.leader()
+	full, restarted := rest[0], rest[1]
+	full.diskFull = true
+	w.result(leader.append("before"))
+	restarted.stop()
+	w.run(time.Second)
+	w.cutBetween(full, restarted)
+	start(restarted)
+	w.run(time.Second)
+	clear(w.cut)
+	w.result(leader.append("a halt"))
+}
+
+func TestAVoterThatCannotRejoinNamesTheFullDisk(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 3, 0)
+	v[0].diskFull = true
+	w.result(v[1].append("before"))
+	kill(v[1])
+	start(v[1])
+	w.run(5 * time.Second)
+	if problem := v[1].engine.View().Problem; !strings.Contains(problem, "The disk of v0 is full") {
+		w.fail("v1 says %q", problem)
+	}
+}
+
+func TestAllVotersStartThoughOneCanWriteNothing(t *testing.T) {
+	t.Parallel()
+	for readOnly := range 3 {
+		w, v := serving(t, 3, 0)
+		w.result(v[0].append("a halt"))
+		w.run(time.Second)
+		kill(v...)
+		v[readOnly].diskFull = true
+		start(v...)
+		rest := []*validator{v[(readOnly+1)%3], v[(readOnly+2)%3]}
+		w.awaitServing(rest...)
+		w.result(rest[0].append("another"))
+		w.wantAll(rest...)
+	}
+}
