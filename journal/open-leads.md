@@ -1,30 +1,30 @@
 # Open leads
 
 [The known issues](../README.md#known-issues) have the bugs that a test shows. These are suspicions, and ground that no testing model has covered.
+[Another page](traced-leads.md) has those that were traced. [`recorder.patch`](experiments/recorder.patch) has a harness, and a checker that shares no code with Belay's judges.
 
 ## Seen, and not traced
 
-- Two storms gave 65 and 151 needless `unconfirmed` retries. [`recorder.patch`](experiments/recorder.patch) has their harness, and a checker that shares no code with Belay's judges.
-- Beside a slow link, a fallen block was once reported live, and its chain was not told for 29 s.
-- A sequencer that rewinds, dies and stays on its low head once had its notice after 28 s.
-- A storm lost its quorum for good when one voter restarted beside a slow link, and another was then lost. That may be the known wait of a voter that crashes while another is dead.
-- About one simulated derived seed in 150 fails by lateness, such as 1000040001086. In most, an announced safe block seems to wait for its credit.
-- Seed 101 of the agent's chaos, from an earlier review, is untraced.
-- With [one patch](bugs/announced-and-valid.md), seed 8000003 has a validator call a fallen log valid just as it wakes with a stalled clock.
+- In one of 23 starts under load, a voter of a new cluster was "still copying" a chain for over 27 s.
+- In one of six runs with kills and a tight budget for the index, a dead chain's oldest log got retry everywhere, though filling was `done`.
+- One slow node of three makes some `invalid` answers take 1.6 s.
+- A derived chain stood on a sibling until its nodes counted as frozen, and the sibling then became safe. No notice came in 10 s.
+- After a restore with no archive, a dead chain's blocks that were finalized since the backup stall, though the index has them.
+- The halt for a late loss says that `belay recover` lists what was lost. It only asked for a copy's name.
+- `belay status` says that all is well while another voter's file does not load.
+- A reader with a stricter `auto_halt` halts the cluster as soon as it is made a voter.
+- Starved validators take on [ever more large fetches](bugs/unread-consumer.md). A healthy one that has lost a race overtakes nobody for 14 s.
+- Vast pushes once took an agent to 2.4 GB.
 
 ## By reading
 
-- A credit by tags alone can name a block of settlement that is earlier than a batch which was posted again.
-- A retirement while a batch is pending, or just after a restore, may halt logs that were posted before it.
-- Two chains may each leave a posted block, and wait for each other.
-- A restored voter may keep a review that has passed while it hears a leader, and later stop a serving cluster.
-- `Unsealed.Drop` can renumber acts, so that `HaltOnLoss` halts for no loss.
-- A copy that cannot be read counts as held, which could keep `HaltOnLoss` from halting.
-- A new disk that restarts in mid-copy no longer counts as empty, and stops waiting for a voter that is down.
-- The agent passes on a stale forkchoice whose block the node lacks. A sequencer that reuses its token defeats that guard altogether.
-- If `Adopt` gives up after `Build` has moved the head, the sequencer may start with no reset of op-node.
-- `init member` drops `listen.tls`, and an unreadable memory file counts as empty.
+- Two chains may each leave a posted block that names a block above the other's top, and wait for each other.
+- `awaitsSources` holds back all of a derived chain's new blocks while a source is silent.
+- A replica's agent that is down across a restore never reads the former notices. It follows only once the new branch is posted.
+- A halt that was never acknowledged, on a voter that was rightly skipped, halts every chain when that voter returns.
+- A returning voter logs only 20 lost acts, so a revocation can be left out.
+- The 256 blocks in which a withdrawal is sought may be too few on a fast settlement.
 
 ## Not tried
 
-Power cuts that lose unsynced writes; crashes while a segment is sealed; stepping back in mid-upgrade; TLS for clients; false receipts from an agent; half-open WebSockets to nodes; and readers whose `auto_halt` differs from the voters'.
+Torn writes; kills that are aimed at a seal or a checkpoint; several live sequencers through an election; followers across a takeover; readers and agents during an upgrade; distant voters; real faults of clocks; and file systems whose times of birth change.
