@@ -75,7 +75,7 @@ func TestAWrongKeyShowsInTheReplyAndTheMetrics(t *testing.T) {
 	t.Parallel()
 	path := newNetwork(t).shortFile(t)
 	background(t, "serve", "--config", path)
-	outcome{0, "VERSION"}.eventuallyOf(t, "members", "--config", path)
+	outcome{0, " NAME ROLE PEER APPLIED STATE VERSION"}.eventuallyOf(t, "members", "--config", path)
 	listen := load(t, path).Listen
 	for address, flagged := range map[string]string{listen.RPC: "true", listen.Admin: ""} {
 		call := strings.NewReader(`{"jsonrpc":"2.0","id":1,"method":"belay_node"}`)

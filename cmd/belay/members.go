@@ -49,7 +49,8 @@ func (o *output) members(node api.Node) {
 	if !node.Ready {
 		o.line("IT IS NOT READY: %s", node.Problem)
 	}
-	o.row("\nNAME", "ROLE", "PEER", "APPLIED", "STATE", "VERSION")
+	o.line("")
+	o.row("NAME", "ROLE", "PEER", "APPLIED", "STATE", "VERSION")
 	for _, member := range node.Members {
 		role, state := "reader", "NOT HEARD"
 		if member.Name == node.Leader {
