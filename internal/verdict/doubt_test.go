@@ -355,3 +355,12 @@ func TestARewindByWayOfASiblingSparesATargetWhoseChildNobodySaw(t *testing.T) {
 	s.head, s.now = s.rival(3), s.now.Add(modelBlockTime)
 	s.givesNothing(3*MaxLag, "while the chain may be on its way to block 3")
 }
+
+func TestBlocksAboveASiblingFallThoughTheChainKeepsBuildingAnother(t *testing.T) {
+	s := newScene(t, 3)
+	for range 3 {
+		s.shows(s.child(s.blocks[1], s.now), 2*MaxLag)
+		s.shows(s.blocks[1], MaxLag/2)
+	}
+	s.want(s.blocks[2], 1)
+}

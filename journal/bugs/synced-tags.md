@@ -12,7 +12,7 @@
 
 **The first cure stalled a chain.** Each new leap began the wait again, so tags that leapt every 200 ms never counted. `TestStockRollups` showed it. One leap is now judged at a time, and passes at once if finality already covers it.
 
-**What is left.** A validator that first asks after finality has passed the block's timestamp has two histories that look alike. In one the node synced to the block, and the batcher has been idle since. In the other the block was posted, and the batcher has been idle since. Waiting would be right in the first. In the second, a restored cluster would never finalize what it had finalized. A note of the sync in the agreed log would cover a restart, though not an outage, and was not built.
+**What is left.** A validator that first asks after finality has passed the block's timestamp has two histories that look alike. In one the node synced to the block, and the batcher has been idle since. In the other the block was posted, and the batcher has been idle since. Waiting would be right in the first. In the second, a restored cluster would never finalize what it had finalized. Each validator remembers only what it saw itself, so one that was paused or restarted is enough. A note of the sync in the agreed log would cover that, though not an outage of all. It was not built.
 
 **Tests.** `TestTagsThatAnExecutionLayerSyncHasSetPostNothing`, `TestSyncedTagsPostNothingThoughOneIsReadFirst`, `TestTagsThatLeapToAnOldBlockPostIt`, `TestTagsThatKeepLeapingPostTheirBlocks`. Three stories had a chain finalize before settlement did, and now finalize settlement first.
 
