@@ -13,6 +13,7 @@ import (
 func (o *Operator) ServeOperations(server *rpc.Server) {
 	server.HandleAdmin("admin_addVoter", command(o.addVoter))
 	server.HandleAdmin("admin_removeMember", command(o.removeMember))
+	server.HandleAdmin("admin_removeLostMember", command(o.removeLostMember))
 	server.HandleAdmin("admin_revokeMember", command(o.revokeMember))
 	server.HandleAdmin("admin_skipVoters", command(o.skipVoters))
 	server.HandleAdmin("admin_addChain", command(o.addChain))
@@ -45,6 +46,9 @@ func (o *Operator) serveBackup(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", "application/gzip")
 	index, err := o.Log.Backup(r.Context(), w)
+	if err == nil {
+		err = o.BackupUndone(w)
+	}
 	if err != nil {
 		o.Logger.Warn("a backup failed", "error", err)
 		panic(http.ErrAbortHandler) // so that what was sent is not taken for the whole
