@@ -10,6 +10,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/operator"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/retention"
 	"github.com/meridian-network/belay/internal/rpc"
@@ -86,7 +87,8 @@ func (v *Validator) HasArchived(chain message.ChainID) bool {
 }
 
 // Nobody changes a secret.
-func (v *Validator) keepAdmins(context.Context, *rpc.Server, [32]byte) func() error {
+func (v *Validator) keepAdmins(_ context.Context, server *rpc.Server, _ [32]byte) func() error {
+	v.peerMux.HandleFunc("GET "+operator.AdminsPath, (&admins{server: server}).serveAdmins)
 	return func() error { return nil }
 }
 
