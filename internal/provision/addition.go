@@ -72,11 +72,9 @@ func (s BatchSearch) search(ctx context.Context, settlement *ethrpc.Chain, inbox
 		return searched{}, err
 	}
 	found := searched{parent: header.Parent}
-	batches, err := settlement.Batches(ctx, header, inbox)
+	batches, err := settlement.SomeBatches(ctx, header, inbox, onlyOf(s.ChainID))
 	for _, batch := range batches {
-		if batch.ChainID == s.ChainID {
-			found.postings = append(found.postings, safety.Posting{Batch: safety.Batch{First: batch.First, Parent: batch.Parent, Hashes: batch.Hashes}, In: b})
-		}
+		found.postings = append(found.postings, safety.Posting{Batch: safety.Batch{First: batch.First, Parent: batch.Parent, Hashes: batch.Hashes}, In: b})
 	}
 	return found, err
 }

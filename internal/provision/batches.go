@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -92,7 +93,7 @@ func (s *settlementReader) read(ctx context.Context, newestFirst []ethrpc.Header
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readsAtOnce)
 	for i, header := range newestFirst {
-		group.Go(func() (err error) { found[i], err = s.Batches(ctx, header, s.inbox); return err })
+		group.Go(func() (err error) { found[i], err = s.batchesIn(ctx, header); return err })
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -106,6 +107,29 @@ func (s *settlementReader) read(ctx context.Context, newestFirst []ethrpc.Header
 		s.oldest = header
 	}
 	return nil
+}
+
+// batchesIn reads a block once for each chain, if its batches do not fit in the memory for one reply.
+func (s *settlementReader) batchesIn(ctx context.Context, header ethrpc.Header) ([]ethrpc.Batch, error) {
+	if all, err := s.Batches(ctx, header, s.inbox); !errors.Is(err, ethrpc.ErrOversize) {
+		return all, err
+	}
+	var all []ethrpc.Batch
+	oneOfEach, err := s.SomeBatches(ctx, header, s.inbox, func(message.ChainID) int { return 1 })
+	for _, first := range oneOfEach {
+		some, err := s.SomeBatches(ctx, header, s.inbox, onlyOf(first.ChainID))
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, some...)
+	}
+	return all, err
+}
+
+// onlyOf wants all of one chain's hashes, and none of another's.
+func onlyOf(chain message.ChainID) func(message.ChainID) int {
+	wanted := map[message.ChainID]int{chain: math.MaxInt}
+	return func(id message.ChainID) int { return wanted[id] }
 }
 
 // readEnough reads further back if need be, and reports whether it had read enough already: searchBlocks

@@ -102,6 +102,7 @@ func newSiege(t *testing.T, who attacker, before func(*network), prepare func(*s
 	pinSelf(s.home)
 	t.Cleanup(func() { pinSelf(cpus) })
 	s.launchAll()
+	s.allReady()
 	key, err := s.voters[0].admin.IssueKey(t.Context(), api.KeyRequest{Name: "honest", ChainID: s.B.ID})
 	must(t, err)
 	if s.honestKey = key.Key; who == anotherKey {
@@ -134,6 +135,9 @@ func (s *siege) launchAll() {
 	}
 	pin(0, s.home)
 	runtime.UnlockOSThread()
+}
+
+func (s *siege) allReady() {
 	for _, v := range s.voters {
 		v.ready()
 	}

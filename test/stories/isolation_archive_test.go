@@ -76,6 +76,7 @@ func besiegeTheArchive(t *testing.T, who attacker) (s *siege, past []*block) {
 		v.endpoints[s.A].Tamper(chaintest.Receipts, half) // The nodes have pruned the past.
 	}
 	s.launchAll()
+	s.allReady()
 	return s, past
 }
 

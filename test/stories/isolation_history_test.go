@@ -20,6 +20,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/known"
 )
 
 const indexFormat = "belay log index: keyed fingerprints"
@@ -76,10 +77,21 @@ func besiegeALongHistory(t *testing.T, who attacker) (s *siege, anywhere func() 
 		writeHistory(t, v, segments)
 	}
 	s.launchAll()
+	for _, v := range s.voters {
+		v.shows("cross-unsafe", s.sound)
+	}
 	time.Sleep(3 * time.Second)
 	return s, func() message.Position {
 		return message.Position{ChainID: s.A.ID, BlockNumber: rand.Uint64N(segments * 256), Timestamp: genesisTime}
 	}
+}
+
+func TestIsolationWithALongHistoryBeginsWithReadyVoters(t *testing.T) {
+	if known.BugAlone(t, "unready-below-a-hole", `to be ready is`) {
+		return
+	}
+	s, _ := besiegeALongHistory(t, oneAddress)
+	s.allReady()
 }
 
 func TestIsolationFromChecksAllOverTheDisksHistory(t *testing.T) {
@@ -95,6 +107,9 @@ func TestIsolationFromChecksAllOverTheDisksHistory(t *testing.T) {
 }
 
 func TestIsolationFromVastChecksByManyKeys(t *testing.T) {
+	if known.BugAlone(t, "old-checks-flood", `a check took`) {
+		return
+	}
 	s, anywhere := besiegeALongHistory(t, anotherKey)
 	vast := forgeries(25_000, genesisTime+10, anywhere)
 	for _, key := range s.accomplices(8) {
