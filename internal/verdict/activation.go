@@ -40,15 +40,26 @@ func (l Logs) found(c safety.Chain, b safety.Block, claim message.Claim) Finding
 	return Finding{Outcome: Found, Block: b}
 }
 
-// Executor returns the executing chain that [Admit] is to be given for a block with some number and timestamp.
-// It is none if the block's parent shows that it is past the activation block. 659892ff heeded no such chain's activation.
-func Executor(state *safety.State, chain int, number, time uint64) int {
-	c := state.Chain(chain)
-	hasParent := number > c.Height(api.Finalized) && number-1 <= c.Top()
-	if (time == c.Activation() && hasParent && c.At(number-1).Time == time) || state.MayHaveHadRules2(time) {
-		return safety.AnyDestination
+// AdmitIn is [Hit.Admit] for a message in a block, whose parent can show whether that is its chain's activation block.
+// 659892ff heeded no executing chain's activation.
+func (h *Hit) AdmitIn(state *safety.State, claim *message.Claim, chain int, parent api.Block, time uint64) (int, api.Reason) {
+	switch c := state.Chain(chain); {
+	case state.MayHaveHadRules2(time):
+	case !mayBeActivationBlock(c.Activation(), time) || !c.Has(parent) || c.At(parent.Number).Time == 0:
+		return h.Admit(state, claim, chain, time, 0)
+	case c.At(parent.Number).Time < c.Activation():
+		return 0, api.ReasonNotActivated
 	}
-	return chain
+	return h.Admit(state, claim, safety.AnyDestination, time, 0)
+}
+
+// AwaitsActivationBlock reports whether a check may be for the activation block of its executing chain, as that has not been seen.
+func AwaitsActivationBlock(state *safety.State, on int, executing uint64) bool {
+	if on == safety.AnyDestination {
+		return false
+	}
+	c := state.Chain(on)
+	return mayBeActivationBlock(c.Activation(), executing) && c.At(c.Height(api.LocalUnsafe)).Time < c.Activation()
 }
 
 // CompareFor is [Logs.Compare], for a message in a block with some timestamp. 659892ff accepted an activation block's logs.

@@ -14,6 +14,6 @@
 
 So it does for a block that executes a message, and shares the activation block's timestamp.
 
-**What is left.** An activation block that comes after the activation time may execute messages. Its parent would show that, but a check names none. To fell the block after a valid check would harm a sequencer that follows the guide. A cure must therefore also have checks say retry until the activation block has been seen. That has not been tried.
+An activation block that came after the activation time could still execute messages. Its parent now fells it too. A check names no parent, so in that minute it gets retry until the activation block has been seen. Otherwise a sequencer that follows the guide would lose a block (`TestOPStack_NoMessageExecutesInAnActivationBlockThatComesAfterItsTime`). If the parent's header is unread, the timestamp still decides.
 
 **Cost.** Logs of that minute get retry if no node or peer has their block's parent.

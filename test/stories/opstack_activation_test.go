@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // The OP Stack counts no log of the activation block, the first at or after the activation time, as a message.
@@ -57,18 +56,16 @@ func TestOPStack_NoMessageExecutesBeforeItsChainsActivation(t *testing.T) {
 }
 
 func TestOPStack_NoMessageExecutesInAnActivationBlockThatComesAfterItsTime(t *testing.T) {
-	if known.Bug(t, "executed-at-activation", `the activation block stands`) {
-		return
-	}
 	const activation = genesisTime + 1
 	n, v := alone(t, func(v *node) { v.follows(v.B).Activation = activation })
-	b1 := n.B.Move(n.B.Head().ChildAt(activation+1, consume(n.A.Add(hello).Message(0))))
-	var report api.BlockReport
-	waitFor(t, "its judgment", func() bool {
-		report, _ = v.client.BlockByHash(t.Context(), n.B.ID, b1.Hash)
-		return report.Standing == api.InvalidBlock || report.Level >= api.CrossUnsafe
-	})
-	if report.Standing != api.InvalidBlock {
-		t.Error("the activation block stands")
-	}
+	genesis, a1 := n.B.Head(), n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	check := checkOf(a1.Message(0), api.CrossUnsafe)
+	check.Executing.ChainID, check.Executing.Timestamp = n.B.ID, activation+2
+	v.answers(check, "retry not-seen")
+	v.shows("invalid", n.B.Move(genesis.ChildAt(activation+2, consume(a1.Message(0)))))
+
+	v.shows("cross-unsafe", n.B.Move(genesis.ChildAt(activation+1)))
+	v.answers(check, "valid cross-unsafe")
+	v.shows("cross-unsafe", n.B.Add(consume(a1.Message(0))))
 }
