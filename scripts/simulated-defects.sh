@@ -108,7 +108,6 @@ first=1000000000000 derived='derived chain|rollup nodes|under a batch|and a retu
 defect 'Cross-safe rests on a reading that is 1 s old' check/derived.go 'true, e.window(0))' 'true, e.window(verdict.BlockAllowance))' 'leaves the source'
 defect 'A stalled rollup node earns a credit' verdict/credit.go 'r.hasRead(l.settlement.Agreed, through) ||' 'through != unreadHeight ||' 'nodes stall'
 defect 'A safe block falls with no rival' verdict/derived.go 'if s.About.Number <= p.agreed.Posted {' 'if true {' "$derived"
-defect 'A block stands afresh by its sources as they were agreed' verdict/derived.go '!hope.borneOut(' 'false && !hope.borneOut(' 'has reappeared'
 defect 'A block that is due afresh is proof' verdict/hearing.go 'if !c.Has(lost) ||' 'if true ||' 'has reappeared'
 defect 'A rival un-posts nothing for 5 s' verdict/derived.go 'return unsent || noLongerSafe ||' 'return l.now.Sub(d.Since) > 5*time.Second && (unsent || noLongerSafe) || l.now.Sub(d.Since) > 5*time.Second &&' 'leaves the source'
 
@@ -129,4 +128,6 @@ tested "Belay's own outage counts as silence" ingest/watch/hearing.go 'silent[k]
 tested "A restore forgets the backup's fallen blocks" safety/restored.go 'c.Uncompared, c.ahead = true, nil' \
 	'c.Uncompared, c.ahead, c.voided = true, nil, nil; for it := c.gone.Iterator(); !it.Done(); { key, _, _ := it.Next(); c.gone = c.gone.Delete(key) }' \
 	internal/safety TestScripts
+tested 'A block stands afresh by its sources as they were agreed' verdict/derived.go '!hope.borneOut(' 'false && !hope.borneOut(' \
+	test/stories TestDerived_NoBlockStandsAfreshByALogThatHasGoneAgain
 exit "$survivors"
