@@ -133,8 +133,8 @@ It also found a loop in the digester that never waits, which is why the schedule
 
 ## Planted defects
 
-`scripts/simulated-defects.sh` puts 24 defects into the present Belay, one at a time. [The record of runs](test-runs-to-de916af3.md#the-simulation-of-whole-clusters) has the seeds that each took. Eight need a rare meeting
-of faults, and are searched for with only those. Eight it does not find. For each of those the script runs a test, which must pass without the defect and fail with it.
+`scripts/simulated-defects.sh` puts defects into the present Belay, one at a time. [The record of runs](test-runs-to-de916af3.md#the-simulation-of-whole-clusters) has the seeds that the older ones took. Many need a rare meeting
+of faults, and are searched for with only those. Ten it does not find. For each of those the script runs a test, which must pass without the defect and fail with it.
 
 | Defect | Why the simulation does not find it | Not found in | The test that does |
 |---|---|---|---|
@@ -144,8 +144,19 @@ of faults, and are searched for with only those. Eight it does not find. For eac
 | A refutation uses readings from before the block; evidence may be older than its suspicion | Probably because settlement is now read a second later, and the nodes are asked again meanwhile. It found both before that. | 400 seeds each | `TestARefutationNeedsALateReplyOfTheChainAsWellAsOfSettlement`, `TestANodeThatTrailsARollbackDoesNotUndoIt` |
 | Only the first two validators look at a block | Not traced. It made a cascade late before validators asked for each other. | 360 aimed seeds | `TestABlockGoesToEveryValidatorInTurnUntilOneCanDecideIt` |
 | Belay's own outage counts as silence | Not traced. It found this before the gate's new rules. | 360 aimed seeds | `TestSilenceCountsOnlyWhileTheValidatorRunsAndHearsSettlement` |
+| A block stands afresh by its sources as they were agreed | Not traced. One seed of 30 found it at 30ed157d. | 120 aimed seeds | `TestDerived_NoBlockStandsAfreshByALogThatHasGoneAgain` |
+| A restore forgets the backup's fallen blocks | Probably because the restore voids most of them again. | 20 aimed seeds | `TestScripts` |
 
-Those reasons are from reading the code and the judge, and a longer search may yet prove one wrong. One seed did fail with the fall's guard removed, and passed without the defect. But its trace showed
+The script has not been run whole since the judge became strict. Nine newer defects were tried:
+
+| Outcome | Defects |
+|---|---|
+| Found by the script | Settlement unread for 3 s; three blocks after a reorganization; a reading 1 s old; a stalled rollup node; a rival that un-posts late |
+| Found in 7 of 20 seeds, outside the script | A restore forgets the halts |
+| Found in one seed of 30, but not in the two that the script demands, within 80 or 120 of its 2,000 seeds | A safe block falls with no rival; a block that is due afresh is proof |
+| Moved to a test | A block stands afresh by its sources as they were agreed |
+
+The reasons in the first table are from reading the code and the judge, and a longer search may yet prove one wrong. One seed did fail with the fall's guard removed, and passed without the defect. But its trace showed
 a bug of the clean build, which the defect had only made likelier: `rollbacks/posted-after-its-source-fell`, among the core's scripts.
 
 ## Campaigns, and the cause of each failure

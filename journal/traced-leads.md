@@ -1,6 +1,6 @@
 # Leads that were traced, or did not repeat
 
-All runs are of 30ed157d, on real processes, with two cores for the whole network. That is far fewer than the first sightings had, so peak loads were scaled down.
+Unless it says otherwise, each run is of 30ed157d, on real processes, with two cores for the whole network. That is far fewer than the first sightings had, so peak loads were scaled down.
 
 ## Retries beside a slow link: repeated
 
@@ -29,6 +29,10 @@ de916af3 showed it in three of four runs of `cascades-leader.yaml` on a busy mac
 ## The audit's seeds 7 and 11: not repeated
 
 `audit -seed 7 -times 6` played only the scenes in which settlement drops batches or takes other blocks, and every validator crashes or restarts. All 53 rules that it examined held, over 85 notices and 248,170 checks.
+
+## Chaos
+
+Seed 576405 had no violation in ten runs. With the gate's later cures, nor had seeds 610001 to 610012.
 
 ## Traced elsewhere
 

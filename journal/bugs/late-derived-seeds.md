@@ -11,6 +11,8 @@ Each of the rest was traced. Most were also replayed with the judge's limit lift
 | The operator did not revive a dead derived chain whose consumers were cross-safe in the backup | 1001093 | It does. |
 
 Two later seeds added forms of listed bugs: a forgery of a slow chain's safe block, and a reorganization that is recorded together with settlement's next block.
+On the gate's later cures, 3 of 960 seeds failed. Two were Belay's: a forgery of a far block that was never refuted, and a low head that hid a conflict's rival. In the third a block was final before its own timestamp, which now counts as `late-credit`.
+One of CI's seeds then had a validator start with its wall clock an hour ahead. It vouched for nothing until settlement's second block, probably as the first looked old. That counts as `C-restart`. Neither form has a story of its own.
 Seeds 1000040001086 and 1000000000019 draw other runs at 30ed157d, and pass.
 
 **Tests.** Each class has a marked story in `test/stories/derived_late_test.go`. Each story brings about what Belay waits for, and fits its mark only if that ends the wait.
@@ -25,6 +27,6 @@ One did not, which showed a hang: a low head that waited for silent op-nodes hid
 
 - `C-dead-rival` began the clock again at any rival batch. It now needs a header that no node served.
 - Halts were resumed within a second, so none met a restore. Odd seeds now have one that is never resumed. Every status must have it, also after the restore of a later backup.
-- Two new faults take several steps: a chain leaves the source of a cross-safe block, and a chain posts the consumer of a log that comes and goes. They find four of [the planted defects](../simulation.md#planted-defects).
+- Two new faults take several steps: a chain leaves the source of a cross-safe block, and a chain posts the consumer of a log that comes and goes. They are aimed at four of [the planted defects](../simulation.md#planted-defects), and surely find two.
 
 One allowance stays. A restore may forget a verdict from after its backup, if the chains show no trace of it, as "a restore knows only its copy of the agreed log".
