@@ -14,6 +14,8 @@
 - `belay status` says that all is well while another voter's file does not load.
 - A reader with a stricter `auto_halt` halts the cluster as soon as it is made a voter.
 - Starved validators take on [ever more large fetches](bugs/unread-consumer.md). A healthy one that has lost a race overtakes nobody for 14 s.
+- The audit's seed 2, on three shared cores, failed 21 rules. After made-up announcements no validator agreed with the truth within 30 s, and in its floods halts took over 2 s.
+- Under heavy load, a block twice stayed at "needs receipts" for 60 s.
 - Vast pushes once took an agent to 2.4 GB.
 
 ## By reading

@@ -141,7 +141,13 @@ func TestANewDiskThatRestartsInMidCopyStillWaitsForAVoterThatIsDown(t *testing.T
 	holder.setFinal(blocks[19])
 	voters := []Voter{{Name: "self", Self: true}, {Name: "other", Peer: other.addr}, {Name: "holder", Peer: holder.addr}}
 	var back atomic.Int32
-	n := startNodeWith(t, dirs[0], Options{Voters: func() []Voter { return slices.Clone(voters) }}, new(fakeChain), func(f *Filler) {
+	var filler atomic.Pointer[Filler]
+	options := Options{
+		Voters:   func() []Voter { return slices.Clone(voters) },
+		Unserved: func(id message.ChainID) bool { return filler.Load() == nil || !filler.Load().KnowsFinal(id) }, // as in a validator
+	}
+	n := startNodeWith(t, dirs[0], options, new(fakeChain), func(f *Filler) {
+		filler.Store(f)
 		f.peers = func() []string { return []string{other.addr, holder.addr}[:1+back.Load()] }
 	})
 	n.setFinal(blocks[19])
