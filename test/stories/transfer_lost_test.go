@@ -31,15 +31,16 @@ func TestTransfer_ALargeBlocksTransactionsOutlastTheDiskOfItsReader(t *testing.T
 	if known.Bug(t, "undone-hashes-lost", `notice 1 undid \(1 unavailable\)`) {
 		return
 	}
-	n, voters := threeVoters(t)
+	n := newNetwork(t)
+	v := n.found(1)[0].start()
 	large := n.A.Add(slices.Repeat([]chaintest.Log{hello}, 2100)...)
-	voters[0].shows("cross-unsafe", large)
-	saved(voters, large)
-	lost := voters[slices.IndexFunc(voters, func(v *node) bool { return v.hasSaved(large) })]
-	passesUnstalled(t, time.Second) // for a peer to copy it
-	lost.stop()
-	must(t, os.RemoveAll(lost.config.TransfersDir()))
+	v.shows("cross-unsafe", large)
+	saved([]*node{v}, large)
+	n.configure("reader-0").start().shows("cross-unsafe", large) // It comes too late to read the block itself.
+	passesUnstalled(t, time.Second)
+	v.stop()
+	must(t, os.RemoveAll(v.config.TransfersDir()))
 	drop(large)
-	lost.start().shows("rolled-back", large)
-	lost.undid(1, "A1")
+	v.start().shows("rolled-back", large)
+	v.undid(1, "A1")
 }
