@@ -59,8 +59,14 @@ func automatically(ctx context.Context, method, reason string) context.Context {
 // recorded makes a change of the members. No entry can travel with that, so one is made first, as unfinished.
 // A crash may then leave an entry with no change, but never a change with no entry.
 func (o *Operator) recorded(ctx context.Context, change func(context.Context) error) error {
+	if err := rpc.Reauthorize(ctx); err != nil {
+		return err
+	}
 	call := o.Quorum.CallOf(ctx)
 	if err := o.note(ctx, call, true); err != nil {
+		return err
+	}
+	if err := rpc.Reauthorize(ctx); err != nil { // The note may have waited for a quorum, and so for the voters' word.
 		return err
 	}
 	if err := change(ctx); err != nil {

@@ -136,7 +136,7 @@ func (o *Operator) awaitLastCopies(ctx context.Context, name, newcomer string, d
 			return err
 		}
 		staying := slices.DeleteFunc(o.Node().Members, func(m api.Member) bool {
-			return !m.Alive || m.Name == name || (!m.Voter && m.Name != newcomer)
+			return m.Name == name || (!m.Voter && m.Name != newcomer)
 		})
 		if err := o.CheckLeaving(ctx, leaving, staying); err == nil || time.Since(began) > sharesWait {
 			return err

@@ -46,20 +46,22 @@ func (k *Keeper) ServeHoldings(w http.ResponseWriter, _ *http.Request) {
 }
 
 // CheckLeaving refuses to let a voter leave with what may be the last copy of an unexpired log, which the nodes may
-// have pruned. staying has the other running voters, and any reader that is to take its place.
+// have pruned. staying has the other voters, and any reader that is to take its place.
 //
-// It may leave once each voter that stays holds its share. If one has no room for that, or the leaving one has stopped,
+// It may leave once each voter that stays holds its share. If one has no room for that, or any has stopped,
 // waiting may not help. Then it is enough that those who stay, and the archive, have all that it may have.
 func (k *Keeper) CheckLeaving(ctx context.Context, leaving api.Member, staying []api.Member) error {
 	var cause string
 	for _, m := range staying {
 		share := logindex.ShareHeld
-		if m.Voter {
+		if m.Voter && m.Alive {
 			if err := k.ask(ctx, m, SharePath+"?leaving="+url.QueryEscape(leaving.Peer), &share); err != nil {
 				return err
 			}
 		}
 		switch {
+		case !m.Alive:
+			cause = m.Name + " is not running"
 		case share == logindex.ShareRefused:
 			cause = fmt.Sprintf("the disk of %s is low or failing, and takes no more logs", m.Name)
 		case share == logindex.ShareAwaited && leaving.Alive:
@@ -75,7 +77,7 @@ func (k *Keeper) CheckLeaving(ctx context.Context, leaving api.Member, staying [
 	case err != nil || block == "":
 		return err
 	case leaving.Alive:
-		return rpc.Refused("%s may have the last copy of the logs of %s, and %s; free space there, "+
+		return rpc.Refused("%s may have the last copy of the logs of %s, and %s; mend that, "+
 			"or replace %[1]s with a reader that has room and has filled its history", leaving.Name, block, cause)
 	default:
 		return rpc.Refused("%s is stopped and may have the last copy of the logs of %s, and %s; start it, or wait until "+
@@ -87,6 +89,9 @@ func (k *Keeper) CheckLeaving(ctx context.Context, leaving api.Member, staying [
 func (k *Keeper) lastCopyOn(ctx context.Context, leaving api.Member, staying []api.Member) (string, error) {
 	kept := logindex.Holdings{}
 	for _, m := range staying {
+		if !m.Alive {
+			continue
+		}
 		var holdings logindex.Holdings
 		if err := k.ask(ctx, m, HoldingsPath, &holdings); err != nil {
 			return "", err

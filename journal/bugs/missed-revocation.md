@@ -14,7 +14,7 @@
 
 **Weighed and dropped.** To refuse whatever most voters lack needs no memory. But a credential that only one voter lists works in 659892ff, and a new secret would be refused in mid-rotation. To let one voter's removal count would let one unreadable file lock out whoever is on call.
 
-**What a testing model found in the cure.** A voter that had been down took the old secret for half a second after its start, and lifted a halt with it. A change now waits for enough voters' recent word, for a second at most. A voter that lost its memory brought a credential back, so its peers now remember what it had. They ask at the path that 659892ff serves, as the word of a voter that went back to that release was otherwise kept for ever.
+**What a testing model found in the cure.** A voter that had been down took the old secret for half a second after its start, and lifted a halt with it. A change now waits for enough voters' recent word, for a second at most. Changes of members go by another way, which a second testing model found unguarded. A voter that lost its memory brought a credential back, so its peers now remember what it had. They ask at the path that 659892ff serves, as the word of a voter that went back to that release was otherwise kept for ever.
 
 If one of three voters has dropped a credential and another is silent, the third cannot know, and refuses its changes.
 

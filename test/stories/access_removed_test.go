@@ -47,6 +47,7 @@ func TestAccess_AVoterThatWasDownForARevocationLearnsItAndKeepsIt(t *testing.T) 
 	voters := newNetwork(t).found(3)
 	for _, v := range voters {
 		withOnCall(v)
+		v.config.Admins[0].Role = api.RoleAdmin
 	}
 	start(voters...)
 	others, missed := voters[:2], voters[2]
@@ -65,6 +66,9 @@ func TestAccess_AVoterThatWasDownForARevocationLearnsItAndKeepsIt(t *testing.T) 
 	onCall := missed.adminWith(onCallSecret)
 	waitFor(t, "the revocation", func() bool {
 		isUp := missed.admin.Call(t.Context(), nil, "admin_admins") == nil
+		if onCall.Call(t.Context(), nil, "admin_revokeMember", "a-reader") == nil {
+			t.Fatal("it shuts a member out at the voter that has just started")
+		}
 		if onCall.Call(t.Context(), nil, "admin_halt", api.HaltRequest{Reason: "a story"}) == nil {
 			t.Fatal("it halts at the voter that has just started")
 		}
@@ -87,7 +91,7 @@ func TestAccess_AVoterThatWasDownForARevocationLearnsItAndKeepsIt(t *testing.T) 
 		t.Error("a restart with no peers has brought the credential back")
 	}
 
-	withOnCall(others[0])
+	others[0].config.Admins = missed.config.Admins
 	start(others...)
 	waitFor(t, "the credential that most voters list again", func() bool { return missed.letsIn(onCallSecret) })
 }
