@@ -102,19 +102,3 @@ func TestAFastClockCostsAWaitOnlyUntilItsOffsetIsKnown(t *testing.T) {
 		t.Error("a restart begins the wait again")
 	}
 }
-
-func TestAFastClockKeepsNoValidatorFromAnsweringForTwoBlocks(t *testing.T) {
-	s := newStepScene(t, 0, settlementPace)
-	s.now, s.behind = s.now.Add(time.Hour), time.Hour
-	s.settlement.Readings = unread(1)
-	for range 2 {
-		s.post()
-		s.look()
-	}
-	if s.settlement.IsRecorded(ForSupport(s.now)) {
-		t.Error("settlement is read, though its node may be catching up")
-	}
-	if s.givesNothing(settlementPace/2+tick, "meanwhile"); !s.settlement.IsRecorded(ForSupport(s.now)) {
-		t.Error("it is not, once the head has lasted")
-	}
-}

@@ -8,10 +8,8 @@
 
 **The cure.** The usual age is zero until the node has kept its chain's pace for 3 s. A head of settlement that came late is also believed for that much less, as its next block was due sooner.
 
-**The first cure was too slow.** Answers too waited for the pace. With a fast clock and 12 s blocks, the simulation's seed 106 then missed the 20 s of a recovery. So after a reboot, an answer trusts a head that has lasted for half a block time. A node that stalls as it catches up passes that test, as it did before.
-
 **What cannot be told apart.** One node that imports old blocks at twice their pace sends the replies of a sequencer that builds them at twice their pace. A refutation is false in the first history, and due in the second. So it waits, which is the known issue `sequencer-off-pace`. Likewise a node that trails steadily sends the replies of a chain whose timestamps trail, or of a current node to a fast clock. Waiting there would never end.
 
 **Tests.** `TestASettlementNodeThatCatchesUpShowsNothingUnposted`, `TestASettlementNodeThatTrailsByUnderABlockShowsNothingUnposted`, `TestTakeover_AnOldVoterSaysNothingValidAsItsNodeCatchesUp`.
 
-**Cost.** A validator whose clock is fast proves nothing unposted after a reboot, until settlement has made two blocks at its pace. It says retry for up to a block and a half.
+**Cost.** A validator whose clock is fast says retry after a reboot, until settlement has made two blocks at its pace.

@@ -151,6 +151,16 @@ func (l lateness) afterRestart() listedBug {
 	return l.begunAgain(bugRestart, at, takes)
 }
 
+// awaitsSettlementsPace covers a validator that has started with its wall clock ahead. Settlement's heads look old to it
+// until two have come at their pace.
+func (m *machine) awaitsSettlementsPace() listedBug {
+	second := m.settlementGrewAfter(m.settlementGrewAfter(m.startedAt))
+	if m.wallClockAhead > m.settlement.blockTime && now() <= second+afterSign {
+		return bugRestart
+	}
+	return ""
+}
+
 // resumesWait reports whether a validator's last process had waited long enough to note that, and the present one has the note.
 // A note is too old once settlement's nodes could have moved and then frozen.
 func (l lateness) resumesWait(m *machine) bool {

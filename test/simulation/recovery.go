@@ -70,7 +70,7 @@ func (m *machine) judgeLack(l *lack) {
 	if now() <= m.storm.endsAt+takes {
 		return
 	}
-	if bug := m.putsOffRecovery(takes); bug != "" {
+	if bug := cmp.Or(m.putsOffRecovery(takes), m.awaitsSettlementsPace()); bug != "" {
 		m.meet(bug, "recovery", "%s: %s %s", l.rule, m.name, l.detail)
 	} else {
 		m.violate("recovery", l.rule, "%s %s", m.name, l.detail)
