@@ -35,6 +35,7 @@ type NodeStatus struct {
 	// LagBlocks is how far that is below the chain's agreed head.
 	LagBlocks hexutil.Uint64 `json:"lagBlocks"`
 	// Replacement is set while the chain owes a rebuild, if the node has another block in the place of its first.
+	// A node that has a rival of the block to rebuild on has none.
 	Replacement *Block `json:"replacement,omitempty"`
 }
 

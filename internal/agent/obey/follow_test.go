@@ -85,6 +85,27 @@ func TestAReplicaTakesOnlyTheSequencersReplacement(t *testing.T) {
 	})
 }
 
+func TestOneNodesOtherBlockDoesNotMakeAReplicaGiveUp(t *testing.T) {
+	for name, obey := range map[string]func(*rig) *config.AgentObey{"a replica": asReplica, "a standby": asStandby} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t, obey)
+			stale := api.NodeStatus{Replacement: &api.Block{Number: 2, Hash: common.Hash{9}}}
+			p.belaySees(stale)
+			for range 12 {
+				_ = p.itsAgent.pass(t.Context())
+			}
+			p.wantSecondOnOldHead()
+
+			p.settle()
+			p.belaySees(stale, api.NodeStatus{Replacement: new(p.replacement())})
+			eventually.Succeeds(t, func() error { return p.itsAgent.pass(t.Context()) })
+			if sealed := p.seal(); p.itsBlocks.Head().Hash != sealed.Hash {
+				t.Errorf("the second node is at %v, want %v", p.itsBlocks.Head().Block(), sealed.Block())
+			}
+		})
+	}
+}
+
 func TestANoticeBetweenTwoLeadersSkipsNoWaitForBatches(t *testing.T) {
 	r := newRig(t, patientWithBatches)
 	r.rollup.SetActive(false)

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
@@ -68,6 +69,8 @@ type Obeyer struct {
 	leftFor error
 	// orderIsLeft is set while the present order is for that block.
 	orderIsLeft bool
+	// unmatched, unless zero, is the last block that the agent built. It was not adopted, as another node had another.
+	unmatched common.Hash
 
 	rebuilds atomic.Uint64
 	failure  atomic.Pointer[failure]
@@ -183,6 +186,11 @@ func (o *Obeyer) pass(ctx context.Context) error {
 
 // mayTryAgain reports whether the reason for leaving a block may have ended.
 func (o *Obeyer) mayTryAgain(ctx context.Context) bool {
+	if o.orderIsLeft && errors.Is(o.leftFor, errGoneOn) && o.unmatched != (common.Hash{}) {
+		// The node that had another block may be stale, or lie.
+		shown, err := o.orders.replacementElsewhere(ctx, o.left, o.unmatched)
+		return err == nil && shown == o.unmatched
+	}
 	if !o.orderIsLeft || !errors.Is(o.leftFor, errPosted) {
 		return errors.Is(o.leftFor, errLost) // The node may have got it again.
 	}

@@ -118,21 +118,28 @@ func (o *orders) missed(ctx context.Context, fall order) (*order, error) {
 }
 
 // replacementElsewhere returns the block that another of the chain's nodes has in the place of one that is owed.
-// A marked sequencer's node is the first that Belay lists.
-func (o *orders) replacementElsewhere(ctx context.Context, owed api.Block) (common.Hash, error) {
+// That is the wanted one if any node has it, and otherwise the first. Belay lists a marked sequencer's node first.
+func (o *orders) replacementElsewhere(ctx context.Context, owed api.Block, wanted common.Hash) (common.Hash, error) {
 	status, err := o.belay.Status(ctx)
 	if err != nil {
 		return common.Hash{}, fmt.Errorf("asking Belay: %w", err)
 	}
+	var shown []common.Hash
 	for _, chain := range status.Chains {
 		if chain.ChainID != o.chain || chain.Rebuild == nil || chain.Rebuild.FirstReplaced != owed {
 			continue
 		}
 		for _, node := range chain.Nodes {
 			if node.Replacement != nil {
-				return node.Replacement.Hash, nil
+				shown = append(shown, node.Replacement.Hash)
 			}
 		}
+	}
+	if slices.Contains(shown, wanted) {
+		return wanted, nil
+	}
+	if len(shown) > 0 {
+		return shown[0], nil
 	}
 	return common.Hash{}, errors.New("its batch may be on its way, so Belay must first see the sequencer's node replace it")
 }

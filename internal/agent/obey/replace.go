@@ -40,7 +40,7 @@ func (o *Obeyer) carryOut(ctx context.Context, order order) error {
 		}
 	}
 	if !unsent && o.follows() && order.Agreed == (common.Hash{}) {
-		if order.Agreed, err = o.orders.replacementElsewhere(ctx, order.FirstReplaced); err != nil {
+		if order.Agreed, err = o.orders.replacementElsewhere(ctx, order.FirstReplaced, o.unmatched); err != nil {
 			return err
 		}
 	}
@@ -107,9 +107,10 @@ func (o *Obeyer) moveHead(ctx context.Context) error {
 		return err
 	}
 	if order.Agreed != (common.Hash{}) && payload.Block.Hash != order.Agreed {
+		o.unmatched = payload.Block.Hash
 		return goneOnWith(order.Agreed)
 	}
-	o.resetAt = time.Time{}
+	o.unmatched, o.resetAt = common.Hash{}, time.Time{}
 	if err := o.node.Adopt(ctx, o.mayAdopt(payload.Block), payload); err != nil {
 		return err
 	}
