@@ -229,6 +229,7 @@ func (r *Record) followNotices(state *safety.State, chains []*chain) {
 		r.lastNotice = 0
 	}
 	notices, _ := state.Notices(max(r.lastNotice, state.OldestNotice()-1))
+	notices = slices.Concat(state.AllFormerNotices(r.lastNotice), notices)
 	r.lastNotice = state.LatestNotice()
 	for _, notice := range notices {
 		for _, f := range notice.Chains {

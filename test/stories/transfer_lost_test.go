@@ -27,6 +27,26 @@ func TestTransfer_UndoneTransactionsOutlastARestore(t *testing.T) {
 	v.undid(1, "A1")
 }
 
+func TestTransfer_PeersCopyTheUndoneTransactionsOfARestore(t *testing.T) {
+	n := newNetwork(t)
+	v := n.found(1)[0].start()
+	source, backup := n.A.Add(hello), filepath.Join(t.TempDir(), "backup")
+	v.shows("cross-unsafe", source)
+	saved([]*node{v}, source)
+	drop(source)
+	v.shows("rolled-back", source)
+	v.followsTransaction(source, "rolled-back; sent rolled-back by 1")
+	v.saveBackup(backup)
+	v.stop()
+	v.restoreFrom(backup)
+	defer n.keepProducing(n.S, 300*time.Millisecond)()
+	v.start().confirm()
+	reader := n.configure("reader-0").start()
+	saved([]*node{reader}, source)
+	reader.undid(1, "A1")
+	reader.followsTransaction(source, "rolled-back; sent rolled-back by 1")
+}
+
 func TestTransfer_ALargeBlocksTransactionsOutlastTheDiskOfItsReader(t *testing.T) {
 	if known.Bug(t, "undone-hashes-lost", `notice 1 undid \(1 unavailable\)`) {
 		return
