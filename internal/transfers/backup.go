@@ -94,6 +94,8 @@ func (b *savedBlock) read(from *bufio.Reader, member *gzip.Reader) error {
 // If it returns [ErrBackupDamaged], it has added the blocks before the damage.
 func Restore(dir string, budgetBytes int64, from *bufio.Reader) error {
 	s := newStore(dir, budgetBytes)
+	// A running record can wait for room, or copy a block later. This may be the only copy.
+	s.undone.minFreeBytes = 0
 	_ = s.undone.open(s.paths()) // The backup may make up for what is lost.
 	err := s.restore(from)
 	if failure := errors.Join(s.undone.flush(), s.undone.close()); failure != nil {

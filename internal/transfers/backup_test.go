@@ -6,6 +6,7 @@ import (
 	"compress/gzip"
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"testing"
 
@@ -62,6 +63,20 @@ func TestABackupGivesBackItsUndoneBlocksUpToAnyDamage(t *testing.T) {
 		if !errors.Is(err, wantErr) || !slices.Equal(got, want) {
 			t.Errorf("the %s backup gives blocks of %v transactions, and %v", name, got, err)
 		}
+	}
+}
+
+func TestARestoreKeepsUndoneBlocksOnADiskWithLessThanTheReserve(t *testing.T) {
+	backup, usual := backupOf(t, 64), reservedBytes
+	reservedBytes = math.MaxUint64
+	defer func() { reservedBytes = usual }()
+	s, err := restored(t, t.TempDir(), backup)
+	if err != nil || !s.hasUndone(numbered(0)) {
+		t.Fatalf("the backup's block is missing, or the restore gave %v", err)
+	}
+	s.putUndone(numbered(1), s.contents(numbered(0)), Fate{})
+	if err := s.undone.flush(); !errors.Is(err, errNoRoom) {
+		t.Errorf("a write after the restore gave %v", err)
 	}
 }
 

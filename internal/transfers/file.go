@@ -24,14 +24,15 @@ import (
 
 const (
 	formatVersion = 1
-	// reservedBytes of the file system are left to the agreed log and the log index.
-	reservedBytes = 256 << 20
 	// bbolt rewrites a value whenever a neighbour is added, so a longer one gets a bucket to itself.
 	maxInlineBytes = 2048
 	checksumBytes  = 4
 )
 
 var (
+	// reservedBytes of the file system are left to the agreed log and the log index. Only tests change it.
+	reservedBytes uint64 = 256 << 20
+
 	errDamaged = errors.New("a file of the record of transfers is damaged")
 	errNoRoom  = fmt.Errorf("the disk has under %d MB free", reservedBytes>>20)
 	// errEnough is how a [visitor] ends a scan.
@@ -65,12 +66,12 @@ type file struct {
 	lengthsChecked bool
 }
 
-func prepareFolder(dir string) error {
+func prepareFolder(dir string, minFreeBytes uint64) error {
 	var disk unix.Statfs_t
 	if err := errors.Join(os.MkdirAll(dir, 0o700), unix.Statfs(dir, &disk)); err != nil {
 		return err
 	}
-	if disk.Bavail*uint64(disk.Bsize) < reservedBytes {
+	if disk.Bavail*uint64(disk.Bsize) < minFreeBytes {
 		return errNoRoom
 	}
 	return nil

@@ -25,6 +25,8 @@ type series struct {
 	// pattern gives a file's path from its number.
 	pattern     string
 	budgetBytes int64
+	// minFreeBytes is how much of the disk must be free for a flush to begin.
+	minFreeBytes uint64
 	// losses counts the files that have been deleted. damaged is set when one is for its damage.
 	losses   atomic.Uint64
 	damaged  atomic.Bool
@@ -39,7 +41,7 @@ type series struct {
 
 func newSeries(dir, name string, budgetBytes int64) *series {
 	pattern := filepath.Join(strings.ReplaceAll(dir, "%", "%%"), name+"-%09d.db")
-	return &series{pattern: pattern, budgetBytes: budgetBytes, unwritten: map[string][]byte{}}
+	return &series{pattern: pattern, budgetBytes: budgetBytes, minFreeBytes: reservedBytes, unwritten: map[string][]byte{}}
 }
 
 // open opens those of some files that are the series' own. The paths are in order.
@@ -195,7 +197,7 @@ func (s *series) flush() error {
 // fileFor returns the newest file if some more bytes fit in it, and else a new one.
 func (s *series) fileFor(size int64) (*file, error) {
 	next := fmt.Sprintf(s.pattern, s.lastFile+1)
-	if err := prepareFolder(filepath.Dir(next)); err != nil {
+	if err := prepareFolder(filepath.Dir(next), s.minFreeBytes); err != nil {
 		return nil, err
 	}
 	if files := s.list(); len(files) > 0 && files[len(files)-1].bytes.Load()+size <= s.fileBytes() {
