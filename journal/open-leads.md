@@ -16,6 +16,7 @@
 - Starved validators take on [ever more large fetches](bugs/unread-consumer.md). A healthy one that has lost a race overtakes nobody for 14 s.
 - The audit's seed 2, on three shared cores, failed 21 rules. After made-up announcements no validator agreed with the truth within 30 s, and in its floods halts took over 2 s.
 - Under heavy load, a block twice stayed at "needs receipts" for 60 s.
+- Five minutes after a disk ran low, it can again count as holding its share. A voter with the only sealed copies was then replaced at once, in two runs of four.
 - Vast pushes once took an agent to 2.4 GB.
 
 ## By reading
@@ -24,8 +25,18 @@
 - `awaitsSources` holds back all of a derived chain's new blocks while a source is silent.
 - A replica's agent that is down across a restore never reads the former notices. It follows only once the new branch is posted.
 - A halt that was never acknowledged, on a voter that was rightly skipped, halts every chain when that voter returns.
+- `members skip` and `found` do not ask whether the other voters have revoked their credential.
 - A returning voter logs only 20 lost acts, so a revocation can be left out.
 - The 256 blocks in which a withdrawal is sought may be too few on a fast settlement.
+
+## A second reader's objections that are not met
+
+- These have neither a proof nor a failed try, as waiting or refusing would cure them: `synced-tags`, `trailing-node`, `stopped-clock`, `rewind-by-a-sibling`, `keyless-backup`, `late-failsafe-call`, `orders-in-the-clear`, and revoked keys under `no-archive`. Nor has `spoiled-fingerprint`.
+- `unready-below-a-hole` seems to come from a cure, and no cure of it has been tried.
+- A chain whose timestamps mean nothing needs no sign of life, partly for the tests' sake. The twelve tests with `undated` therefore miss the path that real chains take.
+- In the simulation, `putsOffRecovery` excuses any lack on any chain, `safeTooSoonUntil` has no deadline, and derived seeds have no cap on listed runs. `needingTheDead` excuses more than it counts. `awaitsSettlementsPace` wants a name of its own among the known issues.
+- The simulation no longer finds the planted defect "stands afresh", and finds two others only seldom. `scripts/simulated-defects.sh` has not passed whole.
+- The mark on `TestIsolationFromVastChecksByManyKeys` also passes a run with late halts or notices.
 
 ## Not tried
 

@@ -12,6 +12,6 @@
 
 **A second cure.** A late call from the second in which the failsafe was set again still lifted it, and so did one from a fast clock. The halt's key now keeps the time in its setter's token, and a clearing token must be later than both that and the halt. The reply to `true` waits a second, so that a fresh call always is. The halt itself does not wait. `TestHalt_ALateFailsafeCallLiftsNoLaterFailsafe` shows it. A testing model then sent `true` on an old WebSocket, whose token told the time of its opening, so the socket's age is now added.
 
-**What is left, and why no cure is possible.** Two callers share a credential and a proxy, as the OP Stack's tools may. X sets the failsafe at time 10, and at 30 a `false` arrives whose token says 30. In one history caller Y signed it at 30, and it must lift the failsafe. In the other, Y's clock is 25 s ahead, and the call has been delayed since 5. The bytes and their times of arrival are the same, so waiting tells nothing. Only to refuse every `false` for a minute would do, and the OP Stack's tools could then not clear what they set. `TestHalt_ALateFailsafeCallWithAFastClockLiftsNoLaterFailsafe` is marked for that.
+**What is left.** Two callers share a credential and a proxy, as the OP Stack's tools may. X sets the failsafe at time 10, and at 30 a `false` arrives whose token says 30. In one history caller Y signed it at 30, and it must lift the failsafe. In the other, Y's clock is 25 s ahead, and the call has been delayed since 5. The bytes and their times of arrival are the same, so waiting tells nothing. Only to refuse every `false` for a minute would do, and the OP Stack's tools could then not clear what they set. `TestHalt_ALateFailsafeCallWithAFastClockLiftsNoLaterFailsafe` is marked for that.
 
 **A wrong guess.** At first a socket could lift every halt up to its own last. A model that was testing this cure sent `true` and `false` together, both late, and so lifted an operator's halt.

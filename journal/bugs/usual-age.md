@@ -13,3 +13,5 @@
 **Tests.** `TestASettlementNodeThatCatchesUpShowsNothingUnposted`, `TestASettlementNodeThatTrailsByUnderABlockShowsNothingUnposted`, `TestTakeover_AnOldVoterSaysNothingValidAsItsNodeCatchesUp`.
 
 **Cost.** A validator whose clock is fast says retry after a reboot, until settlement has made two blocks at its pace.
+
+**A try that was undone.** After a start with the wall clock ahead, recovery waits for two of settlement's blocks, and can miss its 20 s. To trust a head half a block time after it came ended that. A second reader showed that a node which is catching up could then let a given-up voter say valid. So the wait stays, and the simulation counts it under C-restart.
