@@ -106,9 +106,21 @@ That times only the newest block of each rise, and includes the wait for batches
 | new 2 | 68 | 12.10 | 35.04 | 866 | 99.10 | 3.95 | 1.22 | 632 | 2.57 |
 | new 3 | 78 | 15.77 | 40.58 | 746 | 98.70 | 3.46 | 1.05 | 661 | 2.27 |
 
+## The later cures
+
+The same method compared 659892ff with cad0435a. All twelve runs were valid, had no violation, and undid no more blocks than they had to.
+The later cures added no cost that three runs can show. In the first pair the virtual cores waited for their host for 829 and 521 s, and in the others for under 27 s.
+
+| Runs 1, 2, 3 | Worst cascade | Check p99 | Cores | MB |
+|---|---|---|---|---|
+| `peak`, old | 1,260, 1,168, 1,171 | 63.2, 22.2, 21.2 | 3.32, 2.89, 2.92 | 610, 600, 631 |
+| new | 1,231, 1,166, 1,163 | 43.8, 22.0, 22.9 | 3.17, 3.01, 3.03 | 631, 626, 608 |
+| `stock-peak`, old | 1,223, 678, 621 | 26.4, 10.7, 10.9 | 4.12, 3.60, 3.68 | 713, 632, 696 |
+| new | 745, 665, 622 | 21.2, 16.8, 16.8 | 4.01, 3.74, 3.81 | 677, 662, 649 |
+
 ## Not measured
 
-- The cures after ae673be6.
+- The time to cross-safe after ae673be6.
 - Which cure costs what, and whether the cost lies in the validator, the agent or the client.
 - Cross-safe checks apart, as the report does not split times by level. They are 5% of the checks.
 - Which retries were needless, and why attempts failed. The report only counts them.

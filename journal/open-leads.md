@@ -32,7 +32,7 @@
 ## A second reader's objections that are not met
 
 - These have neither a proof nor a failed try, as waiting or refusing would cure them: `synced-tags`, `trailing-node`, `stopped-clock`, `rewind-by-a-sibling`, `keyless-backup`, `late-failsafe-call`, `orders-in-the-clear`, and revoked keys under `no-archive`. Nor has `spoiled-fingerprint`.
-- `unready-below-a-hole` seems to come from a cure, and no cure of it has been tried.
+- `unready-below-a-hole` comes from a cure: `fillBelowHole` asks for one height at a time. A first try at longer strides still timed out, for an untraced reason.
 - A chain whose timestamps mean nothing needs no sign of life, partly for the tests' sake. The twelve tests with `undated` therefore miss the path that real chains take.
 - In the simulation, `putsOffRecovery` excuses any lack on any chain, `safeTooSoonUntil` has no deadline, and derived seeds have no cap on listed runs. `needingTheDead` excuses more than it counts. `awaitsSettlementsPace` wants a name of its own among the known issues.
 - The simulation no longer finds the planted defect "stands afresh", and finds two others only seldom. `scripts/simulated-defects.sh` has not passed whole.

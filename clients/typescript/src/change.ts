@@ -42,16 +42,19 @@ async function sendCopies(cluster: Cluster, body: string): Promise<Reply[]> {
   const fates: Reply[] = []
   const latest = new Map<Reply['from'], Reply>()
   const ended = new AbortController()
+  // A copy that is cut short has an unknown fate. So after a refusal those under way are left to end.
+  const decided = new AbortController()
   const timer = setTimeout(() => ended.abort(new Error('belay: no answer came in time')), tryForMs)
   // Each wait has a signal of its own, as Node warns of many listeners on one.
-  const lasts = (ms: number) => sleep(ms, true, { signal: AbortSignal.any([ended.signal]) }).catch(() => false)
+  const lasts = (ms: number) => sleep(ms, true, { signal: AbortSignal.any([ended.signal, decided.signal]) }).catch(() => false)
   const asking = cluster.validators.map(async (validator, k) => {
     for (let again = k === 0 || (await lasts(k * hedgeMs)); again; ) {
       const fate = await cluster.ask(validator, body, cluster.timeoutMs, ended.signal)
       fates.push(fate)
       const all = [...latest.set(validator, fate).values()]
       const mostRefuse = all.length === cluster.validators.length && all.filter(refused).length > all.filter(unknown).length
-      if (!fate.error || mostRefuse) ended.abort()
+      if (mostRefuse) decided.abort()
+      if (!fate.error || (mostRefuse && fates.some(unknown))) ended.abort()
       again = !refused(fate) && (await lasts(pauseMs))
     }
   })

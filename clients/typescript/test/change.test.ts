@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
+import { setTimeout as sleep } from 'node:timers/promises'
 import { codeOf, createBelayAdmin, createBelayClient, isRefusal } from '../src/index.js'
 import { cluster, refuses, says, type Script, silent } from './validator.js'
 
@@ -39,4 +40,16 @@ test("a gateway's own error stops no failover", async (t) => {
 test('an error that viem has wrapped still gives its code', async (t) => {
   const belay = createBelayClient((await cluster(t, refuses(-32602))).urls, { timeoutMs: 60_000 })
   assert.equal(await belay.request({ method: 'belay_block' }).catch(codeOf), -32602)
+})
+
+test('a copy that is still connecting as most refuse is not cut short', async (t) => {
+  const fetchItself = globalThis.fetch
+  let dials = 0
+  t.mock.method(globalThis, 'fetch', async (...[url, options]: Parameters<typeof fetch>) => {
+    if (!String(url).includes('127.0.0.2')) return fetchItself(url, options)
+    if (dials++ > 0) await sleep(1000, undefined, { signal: options?.signal ?? undefined })
+    throw new TypeError('fetch failed', { cause: Object.assign(new Error('ECONNREFUSED'), { syscall: 'connect' }) })
+  })
+  const { urls } = await cluster(t, refusal, (request) => ({ ...refusal(request), afterMs: 200 }))
+  await assert.rejects(createBelayAdmin(['http://127.0.0.2:1', ...urls], { secret, timeoutMs: 20_000 }).halt({ reason: 'a drill' }), isRefusal)
 })
