@@ -43,12 +43,13 @@ func TestAnnouncement_AConsumerThatCameDuringAnAnnouncementRisesOnceItIsDropped(
 // A drops six blocks, and announces that. It builds the very same first block again, and others on top, while one of its three nodes is dead.
 func TestAnnouncement_ADeadNodeRefutesNoConsumerOfABlockThatWasBuiltOnAnAnnouncedOne(t *testing.T) {
 	for name, c := range map[string]struct {
-		blockTime, pace time.Duration
-		stuck           bool
+		blockTime, pace   time.Duration
+		stuck, heardAfter bool
 	}{
-		"with a block time":             {2 * time.Second, 1500 * time.Millisecond, false},
-		"with none":                     {0, 1500 * time.Millisecond, false},
-		"or one that is stuck, for 8 s": {0, 2750 * time.Millisecond, true},
+		"with a block time":               {2 * time.Second, 1500 * time.Millisecond, false, false},
+		"that was heard after the notice": {2 * time.Second, 1500 * time.Millisecond, false, true},
+		"with none":                       {0, 1500 * time.Millisecond, false, false},
+		"or one that is stuck, for 8 s":   {0, 2750 * time.Millisecond, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t)
@@ -58,12 +59,21 @@ func TestAnnouncement_ADeadNodeRefutesNoConsumerOfABlockThatWasBuiltOnAnAnnounce
 			v.start()
 			a := grow(n.A, 6)
 			v.shows("cross-unsafe", a...)
+			isReadAgain := func() {
+				polls := nodes[0].Polls()
+				waitFor(t, "the sequencer's node is read again", func() bool { return nodes[0].Polls() > polls+2 })
+			}
 			n.A.Move(a[0].Parent)
+			if !c.stuck && !c.heardAfter {
+				isReadAgain()
+				nodes[0].Hold(chaintest.Everything)
+			}
 			must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a[0].Block, a[5].Block))
 			v.told("rollback A1: A0")
 			if c.stuck {
 				nodes[0].Lag(a[0])
-			} else {
+			} else if c.heardAfter {
+				isReadAgain()
 				nodes[0].Hold(chaintest.Everything)
 			}
 			source := n.A.Move(a[0].Child(emit("new")))
@@ -75,6 +85,13 @@ func TestAnnouncement_ADeadNodeRefutesNoConsumerOfABlockThatWasBuiltOnAnAnnounce
 				}
 			}
 			n.A.Add()
+			// If the sequencer's node was heard below A1 since the notice, the replicas must move again to show that they do not just trail it.
+			if c.heardAfter {
+				for range 2 {
+					v.outlasts(c.blockTime, consumer)
+					n.A.Add()
+				}
+			}
 			v.shows("cross-unsafe", source, consumer)
 		})
 	}
