@@ -11,8 +11,6 @@
 - A derived chain stood on a sibling until its nodes counted as frozen, and the sibling then became safe. No notice came in 10 s.
 - After a restore with no archive, a dead chain's blocks that were finalized since the backup stall, though the index has them.
 - The halt for a late loss says that `belay recover` lists what was lost. It only asked for a copy's name.
-- `belay status` says that all is well while another voter's file does not load.
-- A reader with a stricter `auto_halt` halts the cluster as soon as it is made a voter.
 - Starved validators take on [ever more large fetches](bugs/unread-consumer.md). A healthy one that has lost a race overtakes nobody for 14 s.
 - The audit's seed 2, on three shared cores, failed 21 rules. After made-up announcements no validator agreed with the truth within 30 s, and in its floods halts took over 2 s.
 - Under heavy load, a block twice stayed at "needs receipts" for 60 s.

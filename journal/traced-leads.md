@@ -34,6 +34,11 @@ de916af3 showed it in three of four runs of `cascades-leader.yaml` on a busy mac
 
 Seed 576405 had no violation in ten runs. With the gate's later cures, nor had seeds 610001 to 610012.
 
+## Two that work as the manual says
+
+- `belay status` at one voter says that all is well while another's file does not load. The list is one validator's view, and the other shows `config-ignored`. The manual now says to ask each.
+- A reader with a stricter `auto_halt` halts the cluster as soon as it is made a voter. Any voter that has a limit halts the cluster, and new limits count recent notices.
+
 ## Traced elsewhere
 
 [A starved cluster's late notice](bugs/unread-consumer.md), [a sequencer that rewinds and dies](bugs/rewinds-and-dies.md), and [the late derived seeds](bugs/late-derived-seeds.md).
