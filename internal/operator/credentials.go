@@ -8,7 +8,7 @@ import (
 	"github.com/meridian-network/belay/internal/rpc"
 )
 
-// AdminsPath gives a peer the admin credentials that a validator accepts, with fingerprints in place of secrets.
+// AdminsPath gives a peer the admin credentials that a validator's files list, with fingerprints in place of secrets.
 const AdminsPath = "/admins"
 
 // checkCredentials refuses a new voter that would let in somebody whom this one does not.

@@ -19,7 +19,7 @@ import (
 )
 
 // admins keeps the admin listener's credentials as the configuration and the secrets' files have them,
-// but for those that most voters have dropped.
+// but for those that the voters have revoked.
 type admins struct {
 	server *rpc.Server
 	logger *slog.Logger
@@ -88,13 +88,16 @@ func (a *admins) reread(cfg *config.Config) {
 	}
 	var listed []revocation.Entry
 	for _, credential := range all {
-		listed = append(listed, revocation.Entry{Admin: credential.Describe()})
+		if credential.Secret != [32]byte{} { // A reader may have no admin secret.
+			listed = append(listed, revocation.Entry{Admin: credential.Describe()})
+		}
 	}
 	a.ledger.Hear(a.name, listed, time.Now())
-	for _, d := range a.ledger.Differences(a.voters()) {
+	voters := a.voters()
+	for _, d := range a.ledger.Differences(voters) {
 		troubles = append(troubles, differenceTrouble(d))
-		all = slices.DeleteFunc(all, func(c rpc.Credential) bool { return d.Revoked && c.Describe() == d.Admin })
 	}
+	all = slices.DeleteFunc(all, func(c rpc.Credential) bool { return a.ledger.StandingOf(c.Describe(), voters).Revoked })
 	a.troubles.Store(troubles)
 	if !slices.Equal(all, a.inForce) {
 		a.inForce = all

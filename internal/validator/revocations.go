@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -24,10 +25,9 @@ const (
 
 // serveAdmins answers a peer at [operator.AdminsPath].
 func (a *admins) serveAdmins(w http.ResponseWriter, r *http.Request) {
-	var reply any = a.server.Admins()
-	if r.URL.Query().Has(withDropped) {
-		reply = a.ledger.Of(a.name)
-	}
+	reply := slices.DeleteFunc(slices.Clone(a.ledger.Of(a.name)), func(e revocation.Entry) bool {
+		return e.Dropped && !r.URL.Query().Has(withDropped)
+	})
 	_ = json.NewEncoder(w).Encode(reply) // The asker notices a short body.
 }
 
@@ -45,7 +45,7 @@ func (v *Validator) keepHearingRevocations(ctx context.Context, ledger *revocati
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	var busy sync.Map
-	for ok := !v.config.Reader(); ok; ok = sleep.For(ctx, rereadPace) {
+	for ok := true; ok; ok = sleep.For(ctx, rereadPace) {
 		for _, voter := range v.log.Members() {
 			if !voter.Voter || voter.Name == v.config.Name {
 				continue

@@ -57,11 +57,7 @@ func TestAccess_AVoterThatWasDownForARevocationLearnsItAndKeepsIt(t *testing.T) 
 		}
 	}
 	missed.stop()
-	for _, v := range others {
-		v.config.Admins = nil
-		v.writeConfig()
-		waitFor(t, "the removal", func() bool { return !v.letsIn(onCallSecret) })
-	}
+	dropOnCall(t, others...)
 	missed.launch()
 	onCall := missed.adminWith(onCallSecret)
 	waitFor(t, "the revocation", func() bool {

@@ -1,7 +1,7 @@
-// Package revocation carries the removal of an admin credential to a voter whose own files were missed.
+// Package revocation carries the removal of an admin credential to a validator whose own files were missed.
 //
 // Each voter has its own list of credentials. One that its peers merely lack may be new, so it works.
-// One that most voters once listed, and no longer do, is revoked.
+// One that most voters once listed, and no longer do, is revoked. So is a reader's that most voters lack, and none lists.
 package revocation
 
 import (
@@ -81,7 +81,7 @@ func (l *Ledger) Of(voter string) []Entry {
 type Standing struct {
 	api.Admin
 	ListedBy, LackedBy []string
-	// Revoked is set if most voters have dropped it. InDoubt is set if they may have, with those that were not heard lately.
+	// InDoubt is set if most voters may have dropped it, with those that were not heard lately.
 	Revoked, InDoubt bool
 	Drops            int
 }
@@ -107,7 +107,7 @@ func (l *Ledger) StandingOf(admin api.Admin, voters []string) Standing {
 			unheard++
 		}
 	}
-	s.Revoked = s.Drops > len(voters)/2
+	s.Revoked = s.Drops > len(voters)/2 || (len(s.ListedBy) == 0 && len(s.LackedBy) > len(voters)/2)
 	s.InDoubt = !s.Revoked && s.Drops+unheard > len(voters)/2
 	return s
 }

@@ -1,0 +1,71 @@
+package stories
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/config"
+)
+
+// dropOnCall removes the credential from some validators' files.
+func dropOnCall(t *testing.T, validators ...*node) {
+	for _, v := range validators {
+		v.config.Admins = nil
+		v.writeConfig()
+		waitFor(t, "the removal", func() bool { return !v.letsIn(onCallSecret) })
+	}
+}
+
+func TestAccess_AReaderRefusesACredentialThatTheVotersHaveDropped(t *testing.T) {
+	n := newNetwork(t)
+	voters, reader := n.found(3), n.configure("a-reader")
+	reader.config.Voters = n.voters
+	all := append(slices.Clone(voters), reader)
+	for _, v := range all {
+		withOnCall(v)
+	}
+	start(all...)
+	waitFor(t, "the reader takes the credential", func() bool { return reader.letsIn(onCallSecret) })
+	dropOnCall(t, voters...)
+	waitFor(t, "the reader refuses it", func() bool { return !reader.letsIn(onCallSecret) })
+	must(t, reader.admin.Call(t.Context(), nil, "admin_admins"))
+}
+
+// So it is once the voters that had the credential have all been replaced.
+func TestAccess_AReaderRefusesACredentialThatNoVoterEverHad(t *testing.T) {
+	n := newNetwork(t)
+	voters, reader := n.found(3), n.configure("a-reader")
+	reader.config.Voters = n.voters
+	withOnCall(reader)
+	start(append(voters, reader)...)
+	waitFor(t, "the reader refuses it", func() bool { return !reader.letsIn(onCallSecret) })
+	must(t, reader.admin.Call(t.Context(), nil, "admin_admins"))
+}
+
+func TestAccess_ANewVoterWhoseFileHasARevokedCredentialIsRefused(t *testing.T) {
+	n := newNetwork(t)
+	voters, next := n.found(3), n.configure("validator-3")
+	next.config.Voters = append(slices.Clone(n.voters), config.Voter{Name: next.config.Name, Peer: next.config.Listen.Peer})
+	for _, v := range append(slices.Clone(voters), next) {
+		withOnCall(v)
+	}
+	start(voters...)
+	dropOnCall(t, voters[:2]...)
+	next.start()
+	waitFor(t, "the newcomer hears of the revocation", func() bool { return !next.letsIn(onCallSecret) })
+
+	replace := func() error {
+		return voters[0].admin.Call(t.Context(), nil, "admin_addVoter", api.VoterRequest{Name: next.config.Name, Replaces: voters[2].config.Name})
+	}
+	waitFor(t, "the refusal", func() bool {
+		err := replace()
+		if err == nil {
+			t.Fatal("it has become a voter")
+		}
+		return strings.Contains(err.Error(), `the credential "on-call"`)
+	})
+	dropOnCall(t, next)
+	waitFor(t, "the replacement", func() bool { return replace() == nil })
+}
