@@ -142,7 +142,7 @@ func (s *scene) index(i int, b *testBlock, logs int) {
 	for log := range hashes {
 		hashes[log] = logHash(b, log)
 	}
-	s.logs.Filler.Share(logindex.Block{Chain: chainID(i), Number: b.Number, Hash: b.Hash, Parent: b.Parent, Time: b.Time}, hashes)
+	_ = s.logs.Filler.Share(logindex.Block{Chain: chainID(i), Number: b.Number, Hash: b.Hash, Parent: b.Parent, Time: b.Time}, ethrpc.LogsOf(hashes))
 }
 
 func claimOf(i int, b *testBlock, log int) message.Claim {

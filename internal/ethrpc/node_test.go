@@ -51,7 +51,7 @@ type block struct {
 
 func (b *block) want() Header {
 	h := b.header
-	want := Header{h.Number.Uint64(), h.Hash(), h.ParentHash, h.Time, h.ReceiptHash, ""}
+	want := Header{h.Number.Uint64(), h.Hash(), h.ParentHash, h.Time, h.ReceiptHash, "", h.Time}
 	if h.Bloom != (types.Bloom{}) {
 		want.bloom = string(h.Bloom[:])
 	}
@@ -334,5 +334,6 @@ func traffic(receipts, logsEach int) ([]testReceipt, *Logs) {
 	if len(want.Payloads) > MaxPayloads {
 		want.Payloads = nil
 	}
+	want.Parity = Parity(want.Hashes...)
 	return list, want
 }

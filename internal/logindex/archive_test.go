@@ -18,6 +18,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/bucket"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/eventually"
 	"github.com/meridian-network/belay/test/s3test"
@@ -410,7 +411,7 @@ func TestASecondReadingCorrectsTheArchive(t *testing.T) {
 	blocks, store := past()[:segmentHeights+1], s3test.Start(t)
 	wrong, head := blocks[3], blocks[segmentHeights]
 	writer := startArchiving(t, store.Archive, Options{}, &fakeChain{}, blocks[0], always(0))
-	writer.Share(wrong.Block, wrong.misread())
+	_ = writer.Share(wrong.Block, ethrpc.LogsOf(wrong.misread()))
 	for _, s := range blocks {
 		writer.index.MarkFinal(chainA, s.Number, s.put(writer.index).Hash)
 	}

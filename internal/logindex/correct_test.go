@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/test/eventually"
 )
 
@@ -20,7 +21,7 @@ func TestASecondReadingReplacesAWrongOneOnEveryValidator(t *testing.T) {
 	block := newSample(chainA, 5, 0, 70)
 	other := startNode(t, t.TempDir(), Options{}, &fakeChain{})
 	n := startNode(t, t.TempDir(), Options{}, &fakeChain{}, other.addr)
-	n.Share(block.Block, block.misread())
+	_ = n.Share(block.Block, ethrpc.LogsOf(block.misread()))
 	eventually.Holds(t, "the peer has the wrong reading", func() bool { return other.index.Match(block.Hash, block.claim(0)) == Differs })
 
 	if !n.Correct(block.Block, block.logHashes()) {

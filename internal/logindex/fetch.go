@@ -130,11 +130,17 @@ func (f *Filler) fromChain(ctx context.Context, c *chainFiller, purpose string, 
 func (f *Filler) withLogs(
 	ctx context.Context, c *chainFiller, purpose string, id blockID, header ethrpc.Header,
 ) (fetched, error) {
+	if header.Spoiled() {
+		return fetched{}, errSpoiled
+	}
 	logs, err := withinRation(ctx, c, purpose, func() (*ethrpc.Logs, error) { return c.logs(ctx, id, header) })
 	if err != nil {
 		return fetched{}, err
 	}
-	p := f.index.format.pack(c.blockOf(header), logs.Hashes)
+	p, err := f.index.format.packTwice(c.blockOf(header), logs)
+	if err != nil {
+		return fetched{}, err
+	}
 	return fetched{packed: p, from: "chain", cost: chainCost(p.logs)}, nil
 }
 

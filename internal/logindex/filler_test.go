@@ -62,7 +62,7 @@ func (c *fakeChain) Logs(ctx context.Context, h ethrpc.Header) (*ethrpc.Logs, er
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	return &ethrpc.Logs{Hashes: c.blocks[h.Number].logHashes()}, nil
+	return ethrpc.LogsOf(c.blocks[h.Number].logHashes()), nil
 }
 
 // node is an index and its filler, listening on loopback.
@@ -122,7 +122,7 @@ func TestShareReachesPeersPastAPausedOne(t *testing.T) {
 	paused := pausedPeer(t)
 	sender := startNode(t, t.TempDir(), Options{}, &fakeChain{}, paused, a.addr, b.addr)
 	for _, s := range run(chainA, 0, 2*maxPushesPerPeer, 70) {
-		sender.Share(s.Block, s.logHashes())
+		_ = sender.Share(s.Block, ethrpc.LogsOf(s.logHashes()))
 		s.expect(t, sender.index, Matches)
 		eventually.Holds(t, "the peers have the block", func() bool { return s.in(a.index) && s.in(b.index) })
 		s.expect(t, b.index, Matches)

@@ -55,6 +55,9 @@ func (s sample) claim(i int) message.Claim {
 	return message.Claim{Position: at, Checksum: at.Checksum(s.logHash(i))}
 }
 
+// put adds a block, unless it is in memory.
+func (x *Index) put(b Block, logHashes []common.Hash) { x.add(x.format.pack(b, logHashes)) }
+
 func (s sample) put(x *Index) sample {
 	x.put(s.Block, s.logHashes())
 	return s

@@ -129,7 +129,7 @@ func (w *walk) finalHeader(at height) (b Block, known bool) {
 	ctx, cancel := context.WithTimeout(w.ctx, fetchTimeout)
 	defer cancel()
 	header, err := w.chain.header(ctx, id)
-	return w.chain.blockOf(header), err == nil && header.Number == at.number
+	return w.chain.blockOf(header), err == nil && header.Number == at.number && !header.Spoiled()
 }
 
 // passBlock sees to it that a block is held and marked. It fetches some of the missing ones below with it.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/test/eventually"
 )
 
@@ -104,7 +105,7 @@ func TestNoChangeToAPeersAnswerGivesAnotherPage(t *testing.T) {
 func TestASecondReadingCorrectsAPeersPageAndItsHolder(t *testing.T) {
 	t.Parallel()
 	holder, s := startNode(t, t.TempDir(), Options{}, new(fakeChain)), newSample(chainA, 5, 0, 70)
-	holder.Share(s.Block, s.misread())
+	_ = holder.Share(s.Block, ethrpc.LogsOf(s.misread()))
 	n := startNode(t, t.TempDir(), Options{}, new(fakeChain), holder.addr)
 	eventually.Holds(t, "the wrong page comes", func() bool {
 		n.WantLog(s.Hash, s.claim(0).Position, Public)

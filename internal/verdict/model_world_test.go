@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
@@ -171,7 +172,7 @@ func (m *model) publish(how string, head *treeBlock) {
 func (m *model) bear(b *treeBlock) {
 	if b.born.IsZero() {
 		b.born = m.now
-		m.logs.Filler.Share(logindex.Block{Chain: m.state.Chain(0).ID(), Number: b.Number, Hash: b.Hash, Parent: b.Parent, Time: b.Time}, []common.Hash{b.log})
+		_ = m.logs.Filler.Share(logindex.Block{Chain: m.state.Chain(0).ID(), Number: b.Number, Hash: b.Hash, Parent: b.Parent, Time: b.Time}, ethrpc.LogsOf([]common.Hash{b.log}))
 	}
 }
 

@@ -12,9 +12,9 @@ import (
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
-// One validator spoils the first log's hash, or the first message, of every block that it reads.
+// One validator spoils both hashes of the first log alike, or the first message, of every block that it reads.
 func TestDigest_AValidatorThatFlipsBitsFellsNoSoundBlock(t *testing.T) {
-	for _, place := range []string{"log-hash", "claim"} {
+	for _, place := range []string{"both-hashes", "claim"} {
 		t.Run(place, func(t *testing.T) {
 			n := newNetwork(t)
 			voters := n.found(3)
@@ -37,7 +37,7 @@ func TestDigest_AValidatorThatFlipsBitsFellsNoSoundBlock(t *testing.T) {
 }
 
 func TestDigest_AValidatorAloneReadsAgainBeforeItRefutes(t *testing.T) {
-	for _, place := range []string{"log-hash:1", "claim:1"} {
+	for _, place := range []string{"both-hashes:1", "claim:1"} {
 		t.Run(place, func(t *testing.T) {
 			n := newNetwork(t)
 			v := n.configure("validator-0").start(flipAt(place))
@@ -58,7 +58,7 @@ func TestDigest_ASpoiledFingerprintIsRepaired(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t)
-			v := n.configure("validator-0").start(flipAt("log-hash:1"))
+			v := n.configure("validator-0").start(flipAt("both-hashes:1"))
 			a1 := n.A.Add(hello)
 			v.shows("cross-unsafe", a1)
 			notice(v, a1)
@@ -80,7 +80,7 @@ func withFaultyVoter(t *testing.T, place string) (n *network, faulty *node, othe
 
 func forEachFlip(t *testing.T, story func(t *testing.T, place string)) {
 	t.Parallel()
-	for _, place := range []string{"log-hash", "claim"} {
+	for _, place := range []string{"both-hashes", "claim"} {
 		t.Run(place, func(t *testing.T) { story(t, place) })
 	}
 }
@@ -153,7 +153,7 @@ func TestDigest_AFaultyValidatorThatAloneHearsTheChainsFellsOnlyAForgery(t *test
 
 // The faulty voter made the source's fingerprints, and only it gets that block's receipts. Another voter compares the message.
 func TestDigest_NoSoundBlockFallsOnAFaultyPeersReadingAlone(t *testing.T) {
-	n, faulty, others := withFaultyVoter(t, "log-hash")
+	n, faulty, others := withFaultyVoter(t, "both-hashes")
 	refusesReceipts(others[0].endpoints[n.A], others[1].endpoints[n.A], others[1].endpoints[n.B], faulty.endpoints[n.B])
 	source := n.A.Add(hello)
 	others[0].shows("cross-unsafe", source)
@@ -180,7 +180,7 @@ func TestDigest_AMisreadMessageFellsNoBlockThoughItsSourceIsAbandoned(t *testing
 
 // A forgery of that block looks just the same, and must fall within 10 s.
 func TestDigest_ASpoiledFingerprintFellsNoBlockThoughItsChainIsAbandoned(t *testing.T) {
-	v, consumer := withAbandonedSource(t, "log-hash")
+	v, consumer := withAbandonedSource(t, "both-hashes")
 	v.outlasts(patience, consumer)
 }
 

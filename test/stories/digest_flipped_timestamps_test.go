@@ -59,7 +59,7 @@ func TestDigest_TimestampThatIsMisreadInTheOldestIndexedBlockFellsNothing(t *tes
 		}
 		return reply
 	})
-	v.start(flipAt("second-timestamp")).says(source.Message(0), "invalid no-such-log") // A flipped bit may spoil a check.
+	v.start(flipAt("second-timestamp")).says(source.Message(0), "invalid no-such-log") // Both copies are spoiled alike.
 	consumer := n.B.Add(consume(source.Message(0)))
 	v.raisesAlarmAbout(consumer)
 	v.outlasts(time.Second, consumer)

@@ -45,7 +45,7 @@ func newAnnouncedScene(t *testing.T, consumes uint64, cameFirst bool) announcedS
 	consumer.noteAgreed(w.state, w.index)
 
 	at := message.Position{ChainID: w.state.Chain(0).ID(), BlockNumber: consumes, Timestamp: consumes}
-	filler.Share(logindex.Block{Chain: at.ChainID, Number: consumes, Hash: blockOf(0, consumes).Hash, Parent: blockOf(0, consumes-1).Hash, Time: consumes}, []common.Hash{logHash})
+	_ = filler.Share(logindex.Block{Chain: at.ChainID, Number: consumes, Hash: blockOf(0, consumes).Hash, Parent: blockOf(0, consumes-1).Hash, Time: consumes}, ethrpc.LogsOf([]common.Hash{logHash}))
 	header := ethrpc.Header{Number: 1, Hash: consumer.block.Hash, Parent: blockOf(1, 0).Hash, Time: consumes}
 	logs := &ethrpc.Logs{Consumed: []ethrpc.Consumed{{Claim: message.Claim{Position: at, Checksum: at.Checksum(logHash)}}}}
 	return announcedScene{w, d.newMatching(consumer, header, logs)}

@@ -52,7 +52,7 @@ func TestAnAuditOfOnePageDoesNotCountForTheWholeBlock(t *testing.T) {
 	misread := slices.Clone(logs.Hashes)
 	misread[spoiled][0] ^= 1
 	holdersIndex, holder, addr := startIndex(t)
-	holder.Share(indexBlock(d.Replica.Load().Chain(0), header), misread)
+	_ = holder.Share(indexBlock(d.Replica.Load().Chain(0), header), ethrpc.LogsOf(misread))
 	index, filler, _ := startIndex(t, addr)
 	filler.AddChain(chain.ID, nodes)
 	d.Logs.Index, d.Logs.Filler = index, filler

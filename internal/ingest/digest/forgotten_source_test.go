@@ -35,7 +35,7 @@ func TestAMatchWithABlockThatWasRolledBackAndForgottenCompletesNoDigest(t *testi
 	w.apply(&safety.Head{Chain: source, Base: blockOf(source, 0), Headers: []safety.Header{{Hash: lost.Hash, Time: 1}}})
 	w.publish(consumer, 1)
 	at := message.Position{ChainID: w.state.Chain(source).ID(), BlockNumber: 1, Timestamp: 1}
-	filler.Share(logindex.Block{Chain: at.ChainID, Number: 1, Hash: lost.Hash, Time: 1}, []common.Hash{logHash})
+	_ = filler.Share(logindex.Block{Chain: at.ChainID, Number: 1, Hash: lost.Hash, Time: 1}, ethrpc.LogsOf([]common.Hash{logHash}))
 	m := d.newMatching(&task{chain: consumer, block: b}, ethrpc.Header{Number: 1, Hash: b.Hash, Parent: blockOf(consumer, 0).Hash, Time: 1},
 		&ethrpc.Logs{Consumed: []ethrpc.Consumed{{Claim: message.Claim{Position: at, Checksum: at.Checksum(logHash)}}}})
 	if _, matched := m.advance(w.state); !matched {

@@ -45,7 +45,7 @@ func newCrowd(t *testing.T, blocks uint64) crowd {
 	d := New(Options{Replica: replica, Logs: logs, Chains: func() []Chain { return nil }}, http.NewServeMux())
 	d.planner.queues = w.validators[0].queues
 	at, logHash := message.Position{ChainID: w.state.Chain(0).ID(), BlockNumber: 1, Timestamp: 1}, common.Hash{7}
-	filler.Share(logindex.Block{Chain: at.ChainID, Number: 1, Hash: blockOf(0, 1).Hash, Time: 1}, []common.Hash{logHash})
+	_ = filler.Share(logindex.Block{Chain: at.ChainID, Number: 1, Hash: blockOf(0, 1).Hash, Time: 1}, ethrpc.LogsOf([]common.Hash{logHash}))
 	return crowd{w, d, ethrpc.Consumed{Claim: message.Claim{Position: at, Checksum: at.Checksum(logHash)}}}
 }
 

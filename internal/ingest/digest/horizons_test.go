@@ -32,7 +32,7 @@ func consuming(t *testing.T, w *world, source api.Block) *matching {
 
 	w.publish(1, 1)
 	at, logHash := message.Position{ChainID: w.state.Chain(0).ID(), BlockNumber: 1, Timestamp: 1}, common.Hash{7}
-	filler.Share(logindex.Block{Chain: at.ChainID, Number: 1, Hash: source.Hash, Time: 1}, []common.Hash{logHash})
+	_ = filler.Share(logindex.Block{Chain: at.ChainID, Number: 1, Hash: source.Hash, Time: 1}, ethrpc.LogsOf([]common.Hash{logHash}))
 	return d.newMatching(&task{chain: 1, block: blockOf(1, 1)}, ethrpc.Header{Number: 1, Hash: blockOf(1, 1).Hash, Parent: blockOf(1, 0).Hash, Time: 1},
 		&ethrpc.Logs{Consumed: []ethrpc.Consumed{{Claim: message.Claim{Position: at, Checksum: at.Checksum(logHash)}}}})
 }
