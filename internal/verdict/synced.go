@@ -13,32 +13,49 @@ import (
 //
 // Example: both tags leap to A900, which was built at 12:00. Settlement's finalized block is from 11:45, and cannot
 // have A900's batch. The tags count for nothing until they move, even once settlement's finality has passed 12:00.
+//
+// A validator that first asks after that can no longer tell. So tags that leapt unwatched must move too, unless
+// their block is over a day old. An op-node's safe head moves within 12 hours even with no batch, so that chain is dead,
+// and the wait would never end.
+
+// leapWatch is how closely a leap must have been watched: from the node's last reply before it, to the reading of
+// settlement's finality that clears it.
+const leapWatch = SupportAllowance
 
 // leap is a block to which a node's tags have leapt, with its timestamp.
 type leap struct {
 	to        api.Block
 	timestamp uint64
-	// at is when they did, until it has been judged.
-	at time.Time
+	// They did so after one time, which may be zero, and by another. at is zero once the leap has been judged.
+	after, at time.Time
 	// derived, unless zero, is the last such block that the node can have derived.
 	derived api.Block
 }
 
 // judge takes the leap for a sync only once settlement's nodes can no longer trail the rollup's.
 func (p *leap) judge(settlement *Nodes) {
-	finalTime := func(since time.Time) (uint64, bool) {
-		return settlement.highest(lastReplies, func(r *Reading) (uint64, bool) {
-			return r.FinalTime, r.FinalityAsked.After(since)
-		})
-	}
 	if p.at.IsZero() {
 		return
 	}
-	if final, _ := finalTime(time.Time{}); p.timestamp <= final {
+	dead := p.at.Sub(time.Unix(int64(p.timestamp), 0)) > maxMeaningfulAge
+	clears := func(r *Reading) bool {
+		watched := Age(p.after, r.Answered) <= leapWatch
+		return p.timestamp <= r.FinalTime && (watched || dead)
+	}
+	late := func(r *Reading) bool { return r.FinalityAsked.After(p.at.Add(MaxLag)) }
+	if settlement.Concur(lastReplies, clears) {
 		p.derived, p.at = p.to, time.Time{}
-	} else if _, late := finalTime(p.at.Add(MaxLag)); late {
+	} else if settlement.Concur(lastReplies, late) {
 		p.at = time.Time{}
 	}
+}
+
+// seesFinalMove reports whether the node's finalized head has changed between its last reply and another. A node that
+// is starting names no blocks, though it may have synced long before.
+func (r SafeReading) seesFinalMove(head ethrpc.SafeHead) bool {
+	differs := head.UnvettedTime != r.UnvettedTime || (head.Finalized != r.Finalized && !r.Lowered)
+	wasBelow := r.Posted != noBlock && r.Posted.Number < head.Finalized.Number
+	return differs && (r.Finalized != noBlock || wasBelow)
 }
 
 // leaptAfter returns the reading's leapt after one more reply, whose safe head has been noted.
@@ -63,8 +80,9 @@ func (l *look) derivedFinal(r SafeReading) api.Block {
 	if r.Finalized.Number <= l.agreed.Posted || (r.leapt.IsZero() && last.to != r.Finalized) {
 		return r.Finalized
 	}
-	if last.judge(l.settlement.Nodes); last.at.IsZero() && last.to != r.Finalized {
-		last.to, last.timestamp, last.at = r.Finalized, r.UnvettedTime, r.leapt
+	moved := last.to != r.Finalized || last.timestamp != r.UnvettedTime // Only the timestamp shows a lowered head move.
+	if last.judge(l.settlement.Nodes); last.at.IsZero() && moved {
+		last.to, last.timestamp, last.after, last.at = r.Finalized, r.UnvettedTime, r.finalMoved, r.leapt
 		last.judge(l.settlement.Nodes)
 	}
 	if !last.at.IsZero() {

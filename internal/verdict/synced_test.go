@@ -2,8 +2,10 @@ package verdict
 
 import (
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/test/known"
 )
 
@@ -42,13 +44,65 @@ func TestTagsThatLeapToAnOldBlockPostIt(t *testing.T) {
 }
 
 func TestSyncedTagsPostNothingAfterARestart(t *testing.T) {
-	if known.Bug(t, "synced-tags", `after a restart, the cross-safe head is 2`) {
-		return
-	}
 	s := newSyncedScene(t)
 	s.restart()
 	s.nodes.Safe.Readings[0] = SafeReading{}
 	s.settlesAt(api.CrossSafe, 0, "after a restart")
+	s.derives(s.blocks[3], nil)
+	s.finalizes(s.blocks[3])
+	s.settlesAt(api.CrossSafe, 3, "once the tags have moved")
+}
+
+// The node syncs while it is not served. It comes back with no tags at first.
+func TestSyncedTagsPostNothingAfterAnOutageOfTheirNode(t *testing.T) {
+	s := newDerivedScene(t)
+	s.passes(MaxLag)
+	s.now = s.now.Add(time.Hour)
+	s.safe, s.finalTime = new(ethrpc.SafeHead), uint64(s.now.Unix())
+	s.passes(MaxLag)
+	s.derives(s.blocks[2], nil)
+	s.finalizes(s.blocks[2])
+	s.settlesAt(api.CrossSafe, 0, "though finality has passed its timestamp")
+}
+
+// A validator that is far behind is given ancestors in the place of the tags. Those rise though the tags do not.
+func TestSyncedTagsPostNothingWhileTheValidatorCatchesUp(t *testing.T) {
+	s := newSyncedScene(t)
+	s.restart()
+	s.nodes.Safe.Readings[0] = SafeReading{}
+	for _, b := range s.blocks[1:4] {
+		s.derives(b, nil)
+		s.safe.Finalized, s.safe.UnvettedTime, s.safe.Lowered = b.Block(), s.finalTime-1, true
+		s.settlesAt(api.CrossSafe, 0, "while the tags stand still")
+	}
+	s.safe.UnvettedTime++
+	s.settlesAt(api.CrossSafe, 3, "once they have moved")
+}
+
+// The chain has posted nothing in the two days since the sync.
+func TestSyncedTagsPostNothingDaysLater(t *testing.T) {
+	if known.Bug(t, "synced-tags", `after a restart, the cross-safe head is 2`) {
+		return
+	}
+	s := newSyncedScene(t)
+	s.now = s.now.Add(48 * time.Hour)
+	s.restart()
+	s.nodes.Safe.Readings[0] = SafeReading{}
+	s.settlesAt(api.CrossSafe, 0, "after a restart")
+}
+
+// The validator gets the very replies of TestSyncedTagsPostNothingAfterARestart, but block 2 has a final batch.
+func TestBlocksThatBecameFinalUnwatchedArePostedInTime(t *testing.T) {
+	if known.Bug(t, "unwatched-leap", `20 s after a restart, the cross-safe head is 0`) {
+		return
+	}
+	s := newDerivedScene(t)
+	s.restart()
+	s.nodes.Safe.Readings[0], s.finalTime = SafeReading{}, uint64(s.now.Unix())
+	s.derives(s.blocks[2], nil)
+	s.finalizes(s.blocks[2])
+	s.passes(17 * time.Second)
+	s.settlesAt(api.CrossSafe, 2, "20 s after a restart")
 }
 
 // The two tags take a request each, so a reply may have one from before the sync.

@@ -12,8 +12,12 @@
 
 **The first cure stalled a chain.** Each new leap began the wait again, so tags that leapt every 200 ms never counted. `TestStockRollups` showed it. One leap is now judged at a time, and passes at once if finality already covers it.
 
-**What is left.** A validator that first asks after finality has passed the block's timestamp has two histories that look alike. In one the node synced to the block, and the batcher has been idle since. In the other the block was posted, and the batcher has been idle since. Waiting would be right in the first. In the second, a restored cluster would never finalize what it had finalized. Each validator remembers only what it saw itself, so one that was paused or restarted is enough. A note of the sync in the agreed log would cover that, though not an outage of all. It was not built.
+**A validator that was away** asked only after finality had passed the block's timestamp, and finalized it. That was so with op-nodes too. Settlement's finality now clears a leap only if it is read within 8 s of the node's last reply before the leap. Otherwise the tags must move. A note in the agreed log would have covered less: not an outage of all validators, nor a node that synced while it was not served.
 
-**Tests.** `TestTagsThatAnExecutionLayerSyncHasSetPostNothing`, `TestSyncedTagsPostNothingThoughOneIsReadFirst`, `TestTagsThatLeapToAnOldBlockPostIt`, `TestTagsThatKeepLeapingPostTheirBlocks`. Three stories had a chain finalize before settlement did, and now finalize settlement first.
+**A try that failed.** [The first form](../experiments/synced-tags-always-wait.patch) made no exception. Five of 105 stories failed. Three of them restore a chain that posts no more, such as `TestRestore_ARetiredDerivedChainIsReadUntilItIsAsFinalAsItWas`. What had been finalized was never finalized again, and only a void of those blocks would have ended the wait. In the other two, the chain's only batch was probably final before the validator first asked.
 
-**Cost.** A credit after such a leap can take a second more. If settlement's nodes then trail the rollup's in finality, it waits for the chain's next batch.
+**What is left.** So an unwatched leap still counts if its block is over a day old by the validator's clock. There are two histories with the same replies for ever: a dead chain's node synced to the block, or derived it. Most stories have timestamps of 2023, and take this path.
+
+**Tests.** `TestDerived_ASyncThatNoValidatorSawPostsNothing`, `TestSyncedTagsPostNothingAfterARestart`, `TestSyncedTagsPostNothingAfterAnOutageOfTheirNode`, `TestSyncedTagsPostNothingWhileTheValidatorCatchesUp`, `TestTagsThatAnExecutionLayerSyncHasSetPostNothing`, `TestSyncedTagsPostNothingThoughOneIsReadFirst`, `TestTagsThatLeapToAnOldBlockPostIt`, `TestTagsThatKeepLeapingPostTheirBlocks`. Three stories had a chain finalize before settlement did, and now finalize settlement first.
+
+**Cost.** A credit after such a leap can take a second more. If settlement's nodes then trail the rollup's in finality, it waits for the chain's next batch. So does a leap that nobody watched, which is the known issue `unwatched-leap`. After a restore, that can be hours for a chain that seldom posts.
