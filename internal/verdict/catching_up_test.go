@@ -46,6 +46,27 @@ func TestASettlementNodeThatCatchesUpShowsNothingUnposted(t *testing.T) {
 	}
 }
 
+// A voter and its node of settlement were both down for two days, in which a takeover may have been posted.
+func TestASettlementNodeThatIsDaysBehindIsNotCurrent(t *testing.T) {
+	s := newStepScene(t, 0, settlementPace)
+	built := time.Date(2027, time.February, 1, 0, 0, 0, 0, time.UTC)
+	s.restart()
+	s.now, s.settlement.Readings = built.Add(48*time.Hour), unread(1)
+	for range 10 {
+		built = built.Add(settlementPace)
+		s.settlementHead = s.child(s.settlementHead, built)
+		s.look()
+		s.record(s.settlementHead)
+		if s.look(); s.settlement.IsRecorded(ForSupport(s.now)) {
+			t.Fatal("settlement counts as read, so checks may be valid")
+		}
+	}
+	s.head = s.rival(3)
+	s.givesNothing(cascadeTime, "while a block that the node has yet to reach may have the batch")
+	s.post()
+	s.gives(3 * MaxLag)
+}
+
 // The node is at the true head. Its sequencer has stopped for a while, and builds at twice its pace.
 func TestAForgeryIsRefutedInTimeThoughItsSourcesSequencerCatchesUp(t *testing.T) {
 	if known.Bug(t, "sequencer-off-pace", `with blocks 1s apart, it is not refuted`) {

@@ -348,11 +348,37 @@ func TestADeepRollbackIsReportedInTimeThoughItsRivalHasNoChild(t *testing.T) {
 
 // The chain builds block 4 while the validator is paused, and then sets out for block 3.
 func TestARewindByWayOfASiblingSparesATargetWhoseChildNobodySaw(t *testing.T) {
+	for _, goesBack := range []bool{true, false} {
+		s := newStepScene(t, 0, 0)
+		s.head, s.now = s.rival(3), s.now.Add(modelBlockTime)
+		s.givesNothing(2*cascadeTime, "while the chain may be on its way to block 3")
+		if goesBack {
+			s.head = s.child(s.blocks[3], s.now)
+			s.givesNothing(cascadeTime, "once it has built on block 3")
+		} else {
+			s.head = s.child(s.head, s.now)
+			s.gives(2 * MaxLag)
+		}
+	}
+}
+
+func TestOnlyTheFirstSiblingAfterAGapIsADoubt(t *testing.T) {
+	s := newStepScene(t, 0, 0)
+	s.now = s.now.Add(modelBlockTime)
+	for range 2 {
+		s.givesNothing(MaxLag, "while the chain stands still")
+		s.head = s.rival(3)
+		s.apply(s.gives(2 * MaxLag))
+	}
+}
+
+// Block 4 comes and goes between two polls, or never reaches the node.
+func TestARewindByWayOfASiblingSparesATargetWhoseChildNoNodeShowed(t *testing.T) {
 	if known.Bug(t, "rewind-by-a-sibling", `on its way to block 3, the gate gives`) {
 		return
 	}
 	s := newStepScene(t, 0, 0)
-	s.head, s.now = s.rival(3), s.now.Add(modelBlockTime)
+	s.head = s.rival(3)
 	s.givesNothing(3*MaxLag, "while the chain may be on its way to block 3")
 }
 

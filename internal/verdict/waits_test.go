@@ -185,6 +185,16 @@ func TestAChainThatGoesBackToManyAnnouncedBlocksIsFollowedInTime(t *testing.T) {
 	}
 }
 
+// The low head has waited for settlement, whose next block then brings a batch of the chain's rival.
+func TestAPostedRivalIsReportedThoughALowHeadCameFirst(t *testing.T) {
+	s := newStepScene(t, 0, settlementPace)
+	s.head = s.blocks[2]
+	s.givesNothing(cascadeTime, "while settlement is overdue")
+	s.head = s.rival(3)
+	s.post(s.blocks[1], s.blocks[2], s.head)
+	s.gives(3 * MaxLag)
+}
+
 // The node answers every poll. Only its connection is replaced, just as its head comes down.
 func TestALowHeadIsReportedThoughItsConnectionWasCut(t *testing.T) {
 	if known.Bug(t, "C-cut-socket", `after a cut, the rollback is not reported`) {
