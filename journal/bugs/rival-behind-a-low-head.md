@@ -8,6 +8,8 @@
 
 **The cure.** A drop stands for another only if it needs no more.
 
-**Tests.** `TestDerived_ARivalIsReportedThoughALowHeadWaitsForTheRollupNode`.
+**It came back** on a chain with an inbox, in seed 52000202. A low head shows nothing once its rival's batch has landed, so the notice waited for settlement's next block. A low head's drop now stands for no rival's.
+
+**Tests.** `TestAPostedRivalIsReportedThoughALowHeadCameFirst`, `TestDerived_ARivalIsReportedThoughALowHeadWaitsForTheRollupNode`.
 
 **Cost.** None.

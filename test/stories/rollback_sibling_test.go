@@ -36,3 +36,24 @@ func TestRollback_APostedBlockProvesNothingOnceItsSourcesSequencerHasLeft(t *tes
 	v.neverSays(5*time.Second, "invalid", rebuilt.Message(0), api.LocalUnsafe)
 	v.shows("cross-unsafe", c1)
 }
+
+// While the validator is down, A builds A2, and then sets out for A1 by way of a sibling.
+func TestRollback_ASiblingThatCameUnwatchedIsOnlyADoubt(t *testing.T) {
+	withAndWithout(t, "the chain goes back", func(t *testing.T, goesBack bool) {
+		n, v := alone(t)
+		a1 := addNow(n.A, hello)
+		b1 := n.B.Add(consume(a1.Message(0)))
+		v.shows("cross-unsafe", b1)
+		v.stop()
+		n.A.Add()
+		n.A.Move(a1.Parent.ChildAt(a1.Time))
+		v.start().outlasts(3*time.Second, b1)
+		if !goesBack {
+			n.A.Add()
+			v.told("rollback A1: A0 B0")
+			return
+		}
+		v.shows("cross-unsafe", n.A.Move(a1.Child()), b1)
+		v.told()
+	})
+}
