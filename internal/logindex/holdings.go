@@ -15,6 +15,8 @@ type Holdings map[message.ChainID]chainHoldings
 
 type chainHoldings struct {
 	Held []span
+	// Unlinked has the heights with a block that may be final, though the disk cannot tell. So it is just after a start.
+	Unlinked []span
 	// Unexpired includes every final block that is not known to have expired, held or not.
 	Unexpired span
 }
@@ -46,7 +48,7 @@ func (f *Filler) holdingsOf(c *chainFiller) (h chainHoldings) {
 	}
 	h.Unexpired.End = final.Number + 1
 	for _, first := range x.disk.catalog.firsts(c.id) {
-		h.Held = append(h.Held, x.heldOf(segmentID{c.id, first})...)
+		h.addSegment(x, segmentID{c.id, first})
 	}
 	if len(h.Held) > 0 {
 		lowest := message.Position{ChainID: c.id, BlockNumber: h.Held[0].First}
@@ -68,19 +70,30 @@ func (f *Filler) holdingsOf(c *chainFiller) (h chainHoldings) {
 	return h
 }
 
-// heldOf returns the final blocks that the disk has of a segment.
-func (x *Index) heldOf(id segmentID) (held []span) {
+func (h *chainHoldings) addSegment(x *Index, id segmentID) {
 	if x.disk.catalog.mayBeSealed(id) {
-		return []span{{id.first, id.top() + 1}}
+		h.Held = append(h.Held, span{id.first, id.top() + 1})
+		return
 	}
 	for n := id.first; n <= id.top(); n++ {
+		at := height{id.chain, n}
 		if hash, known := x.Final(id.chain, n); known {
-			if _, r := x.disk.find(blockID{height{id.chain, n}, hash}); r != nil {
-				held = append(held, span{n, n + 1})
+			if _, r := x.disk.find(blockID{at, hash}); r != nil {
+				h.Held = withNumber(h.Held, n)
 			}
+		} else if n < h.Unexpired.End && x.disk.mayHaveBlockAt(at) {
+			h.Unlinked = withNumber(h.Unlinked, n)
 		}
 	}
-	return held
+}
+
+// withNumber adds a number that is above all the spans.
+func withNumber(spans []span, n uint64) []span {
+	if last := len(spans) - 1; last >= 0 && spans[last].End == n {
+		spans[last].End++
+		return spans
+	}
+	return append(spans, span{n, n + 1})
 }
 
 // Add adds another validator's holdings.
@@ -88,7 +101,7 @@ func (h Holdings) Add(other Holdings) {
 	for chain, theirs := range other {
 		own := h[chain]
 		unexpired := span{max(own.Unexpired.First, theirs.Unexpired.First), max(own.Unexpired.End, theirs.Unexpired.End)}
-		h[chain] = chainHoldings{slices.Concat(own.Held, theirs.Held), unexpired}
+		h[chain] = chainHoldings{Held: slices.Concat(own.Held, theirs.Held), Unexpired: unexpired}
 	}
 }
 
@@ -96,16 +109,16 @@ func (h Holdings) Add(other Holdings) {
 func (h Holdings) Everything() Holdings {
 	all := Holdings{}
 	for chain, own := range h {
-		all[chain] = chainHoldings{[]span{own.Unexpired}, own.Unexpired}
+		all[chain] = chainHoldings{Held: []span{own.Unexpired}, Unexpired: own.Unexpired}
 	}
 	return all
 }
 
-// Lacked names a block that the other has and h lacks, and that may not have expired. It is empty if there is none.
+// Lacked names a block that the other may have and h lacks, and that may not have expired. It is empty if there is none.
 func (h Holdings) Lacked(other Holdings) string {
 	for chain, theirs := range other {
 		own := slices.SortedFunc(slices.Values(h[chain].Held), func(a, b span) int { return cmp.Compare(a.First, b.First) })
-		for _, wanted := range theirs.Held {
+		for _, wanted := range slices.Concat(theirs.Held, theirs.Unlinked) {
 			next := max(wanted.First, theirs.Unexpired.First, h[chain].Unexpired.First)
 			for _, held := range own {
 				if held.First <= next {

@@ -56,3 +56,32 @@ func TestALowDiskSaysThatWaitingWillNotFillIt(t *testing.T) {
 	n.setFinal(blocks[len(blocks)-1])
 	eventually.Holds(t, "it refuses its share", func() bool { return n.ShareOf(chainA, "") == ShareRefused })
 }
+
+// No shortage begins here, as none does after a restart, or once one has lasted. The disk is just too small.
+func TestADiskThatStaysTooSmallDoesNotCountAsHoldingItsShare(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, 3*segmentHeights, pageEntries), t.TempDir()
+	finalizeIn(t, dir, blocks...)
+	holder := startNode(t, dir, Options{}, new(fakeChain))
+	holder.setFinal(blocks[len(blocks)-1])
+	n := startNode(t, t.TempDir(), Options{capacityBytes: 3 * fullSegmentBytes / 2}, new(fakeChain), holder.addr)
+	n.setFinal(blocks[len(blocks)-1])
+	eventually.Holds(t, "it has filled what it can", func() bool { return n.Progress()[0].Done })
+	if got := n.ShareOf(chainA, holder.addr); got != ShareRefused {
+		t.Errorf("its share is %d", got)
+	}
+}
+
+// The finalized head rose while the disk's validator was stopped, and the blocks in between have yet to be fetched.
+func TestADiskMayHaveTheLastCopyOfABlockThatItCannotYetTellToBeFinal(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, 30, 1), t.TempDir()
+	finalizeIn(t, dir, blocks[:20]...)
+	leaving := startNode(t, dir, Options{}, new(fakeChain))
+	leaving.setFinal(blocks[29])
+	var taken Holdings
+	eventually.Holds(t, "it lists its blocks", func() bool { taken, _ = leaving.Holdings(); return taken != nil })
+	if got, want := holdingsWith(t, Options{}, blocks[10:]).Lacked(taken), fmt.Sprint("block 0 of chain ", chainA); got != want {
+		t.Errorf("the others lack %q, and not %q", got, want)
+	}
+}

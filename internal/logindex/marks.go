@@ -126,19 +126,31 @@ func (x *Index) link(id blockID) {
 	}
 }
 
-// mayYetLink reports whether an ID asks for a final block that may be on the disk, with a mark that the first walk
-// of its dead chain has yet to reach. To deny it would let a new disk become ready without it.
+// mayYetLink reports whether an ID asks for a final block that may be on the disk, with a mark that no walk
+// has reached yet. To deny it would let a new disk become ready without it, or this voter leave with it.
 func (f *Filler) mayYetLink(id blockID) bool {
-	if !f.index.resolve(id).wantsFinal() || !f.index.isUnserved(id.chain) {
-		return false
+	return id.wantsFinal() && f.mayYetWalk(id.height) && f.index.resolve(id).wantsFinal() && f.index.disk.mayHaveBlockAt(id.height)
+}
+
+// mayYetWalk reports whether a height is ahead of the backfill, or of the first copying of a dead chain.
+func (f *Filler) mayYetWalk(at height) bool {
+	c, unserved := f.chain(at.chain), f.index.isUnserved(at.chain)
+	switch {
+	case c == nil:
+		return unserved
+	case !unserved:
+		return c.backfill.mayReach(at)
 	}
-	if c := f.chain(id.chain); c != nil {
-		if from := c.linkedFrom.Load(); c.markedBelow.Load() > 0 || (from != nil && id.number >= *from) {
-			return false
-		}
+	from := c.linkedFrom.Load()
+	return c.markedBelow.Load() == 0 && (from == nil || at.number < *from)
+}
+
+// mayHaveBlockAt is also true if too many segments are open to look.
+func (d *disk) mayHaveBlockAt(at height) bool {
+	if s := d.existing(at.segment()); s != nil {
+		return len(s.slot(at.number).blocks)+len(s.slot(at.number).damaged) > 0
 	}
-	s := f.index.disk.existing(id.segment())
-	return s != nil && len(s.slot(id.number).blocks)+len(s.slot(id.number).damaged) > 0
+	return d.catalog.mayHold(at.segment())
 }
 
 // reach notes the block that a walk is about to copy. If it cannot tell which that is, it must ask its peers, and

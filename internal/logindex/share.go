@@ -19,21 +19,22 @@ const (
 	ShareAwaited
 	// ShareRefused means that it is short of room, or that its writes fail.
 	ShareRefused
+	// ShareUnasked means that it has yet to ask the voter that is to leave for a dead chain's blocks. Not all of those are final.
+	ShareUnasked
 )
 
 // ShareOf says whether this disk has taken its share of a chain from the live peers, and from one that is to leave,
 // whether or not that one is heard. It has what failed tried again.
 func (f *Filler) ShareOf(chain message.ChainID, leaving string) Share {
-	c := f.chain(chain)
+	c, unserved := f.chain(chain), f.index.isUnserved(chain)
 	switch {
 	case c == nil || !f.KnowsFinal(chain):
-		return ShareAwaited
-	case f.index.shortage.squeezed.Load():
+		return ShareUnasked
+	case unserved && c.hasYetToAsk(leaving):
+		return ShareUnasked
+	case f.index.shortage.leavesItShort():
 		return ShareRefused
-	case f.index.isUnserved(chain): // See also [Filler.Lacking].
-		if missed := c.missed.Load(); missed == nil || missed.overlooked([]string{leaving}) {
-			return ShareAwaited
-		}
+	case unserved: // See also [Filler.Lacking].
 	case !f.hasPeersShare(c) || c.mayNeed(leaving):
 		c.backfill.wake.Send()
 		return ShareAwaited
@@ -42,6 +43,12 @@ func (f *Filler) ShareOf(chain message.ChainID, leaving string) Share {
 		return ShareRefused
 	}
 	return ShareHeld
+}
+
+// hasYetToAsk reports whether an unserved chain's copying may have missed a block that a peer has.
+func (c *chainFiller) hasYetToAsk(peer string) bool {
+	missed := c.missed.Load()
+	return missed == nil || missed.overlooked([]string{peer})
 }
 
 // mayNeed reports whether the backfill is stuck or has old blocks left, and has not asked a peer for them.
@@ -83,8 +90,8 @@ func (f *Filler) hasPeersShare(c *chainFiller) bool {
 		return !f.mayBeOnADisk(hole.blockID, peers)
 	}
 	next := gaps[0].nextID(c.id)
-	end, err := f.peersHeldBelow(peers, height{c.id, next.segment().first})
-	return err == nil && end == 0 && !f.mayBeOnADisk(next, peers)
+	ends, err := f.peersEndsBelow(peers, height{c.id, next.segment().first})
+	return err == nil && ends.held == 0 && !f.mayBeOnADisk(next, peers)
 }
 
 // omitsAVoter reports whether this validator is a voter, and another voter is not among some peers.
@@ -97,12 +104,13 @@ func (f *Filler) omitsAVoter(peers []string) bool {
 // fillBelowHole takes this validator's share of what the peers have below a block that is not to be had.
 // It reports whether every peer has answered.
 func (w *walk) fillBelowHole(hole blockID) bool {
-	for peers := w.peers(); !w.mayBeOnADisk(hole, peers); {
-		end, err := w.peersHeldBelow(peers, hole.height)
-		if err != nil || end == 0 {
+	for first, peers := hole, w.peers(); !w.mayBeOnADisk(hole, peers); {
+		w.chain.backfill.noteStuck(first)
+		ends, err := w.peersEndsBelow(peers, hole.height)
+		if err != nil || ends.served == 0 {
 			return err == nil
 		}
-		hole = blockID{height: height{hole.chain, end - 1}}
+		hole = blockID{height: height{hole.chain, ends.served - 1}}
 		w.copyPace.pay(w.ctx, peerCost(0))
 		top, err := w.fromAny(peers, hole)
 		if err != nil {

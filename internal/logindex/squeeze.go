@@ -17,9 +17,9 @@ type shortage struct {
 	// began is zero if there is none. heldBytes is the size that the files had then.
 	began     time.Time
 	heldBytes int64
-	// refillAboveBytes, unless zero, is the spare room at which to fetch again what a full file system has dropped.
-	refillAboveBytes int64
 
+	// refillAboveBytes, unless zero, is the spare room at which to fetch again what a full file system has dropped or refused.
+	refillAboveBytes atomic.Int64
 	// squeezed is set while the index has much less room than heldBytes.
 	squeezed atomic.Bool
 	// refills counts the times that the backfill has been due to begin again.
@@ -40,13 +40,16 @@ func (x *Index) followSpace() {
 		s.began = time.Time{}
 	}
 	squeezed := !s.began.IsZero() && total+spare < s.heldBytes-slackOf(reserve)
-	roomIsBack := s.refillAboveBytes > 0 && spare > s.refillAboveBytes
+	roomIsBack := s.refillAboveBytes.Load() > 0 && spare > s.refillAboveBytes.Load()
 	if !squeezed && (s.squeezed.Load() || roomIsBack) {
-		s.refillAboveBytes = 0
 		s.refills.Add(1)
+		s.refillAboveBytes.Store(0)
 	}
 	s.squeezed.Store(squeezed)
 }
+
+// leavesItShort reports whether the disk may lack some of its share until it is given more room.
+func (s *shortage) leavesItShort() bool { return s.squeezed.Load() || s.refillAboveBytes.Load() > 0 }
 
 func (s *shortage) hasLasted() bool { return time.Since(s.began) > squeezePatience }
 
@@ -63,8 +66,8 @@ func (x *Index) fitsInReserve(sizeBytes int64) bool {
 	return sizeBytes <= spare+reserve/2
 }
 
-// noteTrimmed says that a full file system has cost a segment. The room that this has made is no reason to fetch it again.
+// noteTrimmed says that a full file system has cost a segment or a block. The room that this has made is no reason to fetch it again.
 func (x *Index) noteTrimmed(sizeBytes int64) {
 	_, reserve := x.space()
-	x.shortage.refillAboveBytes = max(x.shortage.refillAboveBytes, 2*(reserve+sizeBytes))
+	x.shortage.refillAboveBytes.Store(max(x.shortage.refillAboveBytes.Load(), 2*(reserve+sizeBytes)))
 }

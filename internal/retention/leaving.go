@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,8 +9,10 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/rpc"
 )
@@ -20,11 +23,13 @@ const (
 	// HoldingsPath gives a validator's [logindex.Holdings].
 	HoldingsPath     = "/history/holdings"
 	maxHoldingsBytes = 32 << 20
+	// Those that stay are asked at holdingsPause, for holdingsWait, whether they have what the leaving voter had.
+	holdingsPause, holdingsWait = 250 * time.Millisecond, 5 * time.Second
 )
 
 // ServeShare answers a peer at [SharePath].
 func (k *Keeper) ServeShare(w http.ResponseWriter, r *http.Request) {
-	share := logindex.ShareAwaited
+	share := logindex.ShareUnasked
 	if f := k.sources.Load(); f != nil {
 		share = logindex.ShareHeld
 		for _, spec := range k.Replica.Load().Network().Chains {
@@ -48,10 +53,10 @@ func (k *Keeper) ServeHoldings(w http.ResponseWriter, _ *http.Request) {
 // CheckLeaving refuses to let a voter leave with what may be the last copy of an unexpired log, which the nodes may
 // have pruned. staying has the other voters, and any reader that is to take its place.
 //
-// It may leave once each voter that stays holds its share. If one has no room for that, or any has stopped,
-// waiting may not help. Then it is enough that those who stay, and the archive, have all that it may have.
+// It may leave once each voter that stays holds its share. That may take hours, or never be, if one has no room or has
+// stopped. So it is also enough that those who stay, and the archive, have all that it may have.
 func (k *Keeper) CheckLeaving(ctx context.Context, leaving api.Member, staying []api.Member) error {
-	var cause string
+	var cause, copying string
 	for _, m := range staying {
 		share := logindex.ShareHeld
 		if m.Voter && m.Alive {
@@ -64,50 +69,73 @@ func (k *Keeper) CheckLeaving(ctx context.Context, leaving api.Member, staying [
 			cause = m.Name + " is not running"
 		case share == logindex.ShareRefused:
 			cause = fmt.Sprintf("the disk of %s is low or failing, and takes no more logs", m.Name)
-		case share == logindex.ShareAwaited && leaving.Alive:
-			return rpc.Refused("%s is still copying its share of the logs from its peers; try again soon", m.Name)
-		case share == logindex.ShareAwaited && cause == "":
-			cause = m.Name + " lacks its share of the logs"
+		case share == logindex.ShareUnasked && leaving.Alive:
+			return stillCopying(m.Name)
+		case share != logindex.ShareHeld:
+			copying = m.Name
 		}
 	}
-	if cause == "" {
+	if cause == "" && copying == "" {
 		return nil
 	}
-	switch block, err := k.lastCopyOn(ctx, leaving, staying); {
+	switch block, err := k.lastCopyOn(ctx, leaving, staying, copying != ""); {
 	case err != nil || block == "":
 		return err
-	case leaving.Alive:
+	case !leaving.Alive:
+		return rpc.Refused("%s is stopped and may have the last copy of the logs of %s, and %s; start it, or wait until "+
+			"the others have filled their history. If its disk is gone for good, give --disk-lost",
+			leaving.Name, block, cmp.Or(cause, copying+" lacks its share of the logs"))
+	case cause == "":
+		return stillCopying(copying)
+	default:
 		return rpc.Refused("%s may have the last copy of the logs of %s, and %s; mend that, "+
 			"or replace %[1]s with a reader that has room and has filled its history", leaving.Name, block, cause)
-	default:
-		return rpc.Refused("%s is stopped and may have the last copy of the logs of %s, and %s; start it, or wait until "+
-			"the others have filled their history. If its disk is gone for good, give --disk-lost", leaving.Name, block, cause)
 	}
 }
 
+func stillCopying(name string) error {
+	return rpc.Refused("%s is still copying its share of the logs from its peers; try again soon", name)
+}
+
 // lastCopyOn names a block that only the leaving voter may have, or is empty.
-func (k *Keeper) lastCopyOn(ctx context.Context, leaving api.Member, staying []api.Member) (string, error) {
-	kept := logindex.Holdings{}
-	for _, m := range staying {
-		if !m.Alive {
-			continue
-		}
-		var holdings logindex.Holdings
-		if err := k.ask(ctx, m, HoldingsPath, &holdings); err != nil {
-			return "", err
-		}
-		kept.Add(holdings)
-	}
+//
+// One that is filling its history may always be ahead of the others. So those that are copying get a while to reach
+// where it was. What it reads meanwhile, the nodes still serve.
+func (k *Keeper) lastCopyOn(ctx context.Context, leaving api.Member, staying []api.Member, copying bool) (string, error) {
 	var taken logindex.Holdings
 	if leaving.Alive {
 		if err := k.ask(ctx, leaving, HoldingsPath, &taken); err != nil {
 			return "", err
 		}
 	}
-	if taken == nil {
-		taken = kept.Everything()
+	for began := time.Now(); ; {
+		kept, err := k.holdingsOf(ctx, staying)
+		if err != nil {
+			return "", err
+		} else if taken == nil {
+			return kept.Lacked(kept.Everything()), nil
+		}
+		block := kept.Lacked(taken)
+		if block == "" || !copying || time.Since(began) > holdingsWait || !sleep.For(ctx, holdingsPause) {
+			return block, nil
+		}
 	}
-	return kept.Lacked(taken), nil
+}
+
+// holdingsOf returns what the running ones of some members have together.
+func (k *Keeper) holdingsOf(ctx context.Context, members []api.Member) (logindex.Holdings, error) {
+	all := logindex.Holdings{}
+	for _, m := range members {
+		if !m.Alive {
+			continue
+		}
+		var holdings logindex.Holdings
+		if err := k.ask(ctx, m, HoldingsPath, &holdings); err != nil {
+			return nil, err
+		}
+		all.Add(holdings)
+	}
+	return all, nil
 }
 
 // ask leaves the answer as it is if the member runs release 659892ff, which cannot say.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/meridian-network/belay/api"
@@ -36,5 +37,40 @@ func TestAVoterThatIsDownDoesNotCountAsHoldingItsShare(t *testing.T) {
 	}
 	if err := k.CheckLeaving(t.Context(), leaving, []api.Member{holding("whole", 20), down}); err != nil {
 		t.Error(err)
+	}
+}
+
+// Each time that one is asked, both have filled ten more blocks. The one that leaves stays 25 ahead.
+func TestARunningVoterMayLeaveWhileTheHistoryIsBeingFilled(t *testing.T) {
+	transport, err := peer.New("test", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var filled atomic.Int64
+	filling := func(share logindex.Share, lead int64) api.Member {
+		mux := http.NewServeMux()
+		mux.HandleFunc(SharePath, func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprint(w, share) })
+		mux.HandleFunc(HoldingsPath, func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = fmt.Fprintf(w, `{"0x1":{"Held":[{"First":%d,"End":9000}],"Unexpired":{"End":9000}}}`, 9000-lead-filled.Add(10))
+		})
+		listener := httptest.NewUnstartedServer(nil).Listener
+		go func() { _ = transport.Serve(t.Context(), listener, mux) }()
+		return api.Member{Name: "voter", Peer: listener.Addr().String(), Voter: true, Alive: true}
+	}
+	k := new(Keeper)
+	k.Transport = transport
+	for name, c := range map[string]struct {
+		share   logindex.Share
+		lead    int64
+		refused bool
+	}{
+		"a little ahead":    {logindex.ShareAwaited, 25, false},
+		"far ahead":         {logindex.ShareAwaited, 5000, true},
+		"with a dead chain": {logindex.ShareUnasked, 0, true},
+	} {
+		err := k.CheckLeaving(t.Context(), filling(c.share, c.lead), []api.Member{filling(c.share, 0)})
+		if (err != nil) != c.refused || (c.refused && !strings.Contains(err.Error(), "still copying")) {
+			t.Errorf("%s, its leaving gives %v", name, err)
+		}
 	}
 }
