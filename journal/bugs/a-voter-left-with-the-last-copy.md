@@ -20,7 +20,7 @@ A new disk keeps the empty file `index/unfilled` until it has had its share.
 By reading, a voter that had yet to ask the returned one said that no live peer had anything more. Now each must have asked it.
 
 **What a testing model found in the cure.** A voter that was down counted as holding its share, so a running one left with the last copy (`TestAVoterThatIsDownDoesNotCountAsHoldingItsShare`).
-No running voter can be replaced during a first filling from the nodes either. That is open, with no test. To spare `mayNeed` a voter that has just been asked did not cure it, perhaps as the voters are never equally far.
+No running voter could be replaced during a first filling from the nodes either. That was [mended later](no-replacement-while-filling.md). To spare `mayNeed` a voter that has just been asked did not cure it, perhaps as the voters are never equally far.
 
 **Cost.** A dead voter's replacement is refused while the history is incomplete and a voter is still filling it, as in a cluster's first hours. So it is if some unexpired block is nowhere, and a voter has restarted since the death.
 The operator then waits, or gives `--disk-lost`.

@@ -5,7 +5,7 @@
 ## Two changes had broken the sieges
 
 - Each timed a rollback to a childless rival, which is no longer proof. The rival now has a child.
-- Beside a long history, the voters were still unready after 100 s. That history lies below a hole. A stack showed `fillBelowHole` asking the peers, and by reading it goes down one height at a time, as no peer has proved its marks. That is open as unready-below-a-hole, and `TestIsolationWithALongHistoryBeginsWithReadyVoters` shows it. The two sieges now wait for answers.
+- Beside a long history, the voters were still unready after 100 s. That history lies below a hole. A stack showed `fillBelowHole` asking the peers, and by reading it goes down one height at a time, as no peer has proved its marks. That was [mended later](unready-below-a-hole.md). The two sieges now wait for answers.
 
 ## Vast checks by many keys
 

@@ -87,9 +87,6 @@ func besiegeALongHistory(t *testing.T, who attacker) (s *siege, anywhere func() 
 }
 
 func TestIsolationWithALongHistoryBeginsWithReadyVoters(t *testing.T) {
-	if known.BugAlone(t, "unready-below-a-hole", `to be ready is`) {
-		return
-	}
 	s, _ := besiegeALongHistory(t, oneAddress)
 	s.allReady()
 }

@@ -1,0 +1,17 @@
+# A disk that stayed low counted as holding its share
+
+**Found by** a model that was trying to break [an earlier cure](a-voter-left-with-the-last-copy.md), as a lead.
+
+**How it showed.** Other files left one voter room for a third of its share. Five minutes later, a voter with the only sealed copies of some segments was replaced at once.
+
+**Cause.** `ShareOf` asked whether the index was *squeezed*, which compares it with its size when the shortage began. After five minutes, or a restart, the smaller size is the new measure.
+The backfill then ends where the room does, and a disk whose backfill has ended was taken to hold its share.
+
+**Cure.** A disk is short from when its file system costs it a segment or a block, until room returns and the backfill begins again. While it is, a voter leaves only if the others have all that it has.
+A block that was refused for want of room is now also fetched again when there is some.
+
+**Test.** `TestADiskThatStaysTooSmallDoesNotCountAsHoldingItsShare`.
+
+**Cost.** If the index fills its file system before its budget, a voter that has older logs than the others cannot leave until some disk has room for those.
+
+**Not covered.** A disk that is full to its budget still counts as holding its share. What is older than that makes room, as the budget says.
