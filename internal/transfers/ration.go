@@ -17,6 +17,7 @@ const (
 	// Copies from peers, and to the undone blocks, are paid for by the byte.
 	deliveriesBytesPerSecond, contentsBytesPerSecond = 8 << 20, 4 << 20
 	copiesAhead                                      = 500 * time.Millisecond
+	sparesBytesPerSecond                             = 2 << 20
 
 	// maxQueuedLogs and maxQueuedBlocks bound what the digester has handed over, and maxOutlineBytes what then waits
 	// for the transactions' hashes.

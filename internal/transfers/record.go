@@ -13,6 +13,7 @@
 //	coverage.go                    from when to where it lacks nothing; passive
 //	ration.go                      its share of the validator
 //	nodes.go, peers.go             getting what it lacks
+//	spares.go                      second copies of large blocks
 //	answers.go, troubles.go        what it tells clients and operators
 //	record.go                      the goroutines and the clock
 package transfers
@@ -135,6 +136,7 @@ func (r *Record) Run(ctx context.Context) {
 			r.noteWrite(r.store.each((*series).flush))
 		}
 	})
+	r.workers.Go(func() { r.keepSpares(ctx) })
 	ticker := time.NewTicker(pace)
 	defer ticker.Stop()
 	for r.step(ctx); ; {

@@ -25,6 +25,8 @@ type series struct {
 	// pattern gives a file's path from its number.
 	pattern     string
 	budgetBytes int64
+	// lender, unless nil, has the same budget. This series takes only what that one leaves of it.
+	lender *series
 	// minFreeBytes is how much of the disk must be free for a flush to begin.
 	minFreeBytes uint64
 	// losses counts the files that have been deleted. damaged is set when one is for its damage.
@@ -167,6 +169,9 @@ func (s *series) flush() error {
 	s.mu.Lock()
 	entries, size := maps.Clone(s.unwritten), s.unwrittenBytes
 	s.mu.Unlock()
+	if s.lender != nil {
+		s.trim()
+	}
 	if len(entries) == 0 {
 		return nil
 	}
@@ -180,9 +185,7 @@ func (s *series) flush() error {
 		}
 		return err
 	}
-	for files := s.list(); len(files) > 0 && s.diskBytes() > s.budgetBytes; files = files[1:] {
-		s.drop(files[0])
-	}
+	s.trim()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for key, value := range entries {
@@ -192,6 +195,20 @@ func (s *series) flush() error {
 		}
 	}
 	return nil
+}
+
+func (s *series) allowedBytes() int64 {
+	if s.lender != nil {
+		return s.budgetBytes - s.lender.diskBytes()
+	}
+	return s.budgetBytes
+}
+
+// trim deletes the oldest files, until the others fit.
+func (s *series) trim() {
+	for files := s.list(); len(files) > 0 && s.diskBytes() > s.allowedBytes(); files = files[1:] {
+		s.drop(files[0])
+	}
 }
 
 // fileFor returns the newest file if some more bytes fit in it, and else a new one.

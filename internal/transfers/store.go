@@ -24,12 +24,13 @@ import (
 //	deliveries   i | [sourceRange] | span     a mark: some block of that span consumes from that range
 //	deliveries   w | span                     a mark: some block of that span consumes from too many ranges to index
 //	blocks       c | block                    [Contents], which are kept in case the block falls
+//	spares       c | block                    the same, of large blocks that others have read
 //	undone       c | block                    [Contents]
 //	undone       f | block                    its [Fate]
 //	undone       p | block                    the first bytes of each transaction's hash
 type store struct {
-	dir                        string
-	deliveries, blocks, undone *series
+	dir                                string
+	deliveries, blocks, undone, spares *series
 }
 
 const (
@@ -54,14 +55,17 @@ type Fate struct {
 }
 
 func newStore(dir string, budgetBytes int64) *store {
-	return &store{
+	s := &store{
 		dir: dir, deliveries: newSeries(dir, "deliveries", budgetBytes/2),
 		blocks: newSeries(dir, "blocks", budgetBytes/4), undone: newSeries(dir, "undone", budgetBytes/4),
+		spares: newSeries(dir, "spares", budgetBytes/4),
 	}
+	s.spares.lender = s.undone
+	return s
 }
 
 func (s *store) each(do func(*series) error) error {
-	return errors.Join(do(s.undone), do(s.blocks), do(s.deliveries))
+	return errors.Join(do(s.undone), do(s.blocks), do(s.deliveries), do(s.spares))
 }
 
 func (s *store) paths() (paths []string) {
@@ -197,15 +201,26 @@ func (s *store) putContents(b api.ChainBlock, c *Contents) {
 	s.blocks.put(map[string][]byte{contentsKey + blockKey(b): encode(c, c.bytes())})
 }
 
+func (s *store) putSpare(b api.ChainBlock, c *Contents) {
+	s.spares.put(map[string][]byte{contentsKey + blockKey(b): encode(c, c.bytes())})
+}
+
+// takesSpares reports whether a spare would stay for a while.
+func (s *store) takesSpares() bool {
+	return s.spares.hasRoom() && s.spares.allowedBytes() > s.spares.fileBytes()
+}
+
 func (s *store) hasContents(b api.ChainBlock) bool {
-	return s.blocks.has(contentsKey+blockKey(b)) || s.hasUndone(b)
+	return s.blocks.has(contentsKey+blockKey(b)) || s.hasUndone(b) || s.spares.has(contentsKey+blockKey(b))
 }
 
 func (s *store) contents(b api.ChainBlock) *Contents {
-	if c := load[Contents](s.blocks, contentsKey+blockKey(b)); c != nil {
-		return c
+	for _, from := range []*series{s.blocks, s.undone, s.spares} {
+		if c := load[Contents](from, contentsKey+blockKey(b)); c != nil {
+			return c
+		}
 	}
-	return load[Contents](s.undone, contentsKey+blockKey(b))
+	return nil
 }
 
 func (s *store) putUndone(b api.ChainBlock, c *Contents, fate Fate) {

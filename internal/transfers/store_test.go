@@ -254,3 +254,22 @@ func TestALaterFormatIsRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestSparesTakeOnlyTheRoomThatUndoneBlocksLeave(t *testing.T) {
+	const budgetBytes, blocks = 16 << 20, 20
+	s, contents := openStore(t, t.TempDir(), budgetBytes), &Contents{Hashes: make([]byte, 64<<10)}
+	for number := range uint64(4 * blocks) {
+		s.putSpare(blockAt(1, number), contents)
+		must(t, s.each((*series).flush))
+	}
+	for number := range uint64(blocks) {
+		s.putUndone(blockAt(0, number), contents, Fate{})
+		must(t, s.each((*series).flush))
+		if taken := s.undone.diskBytes() + s.spares.diskBytes(); taken > budgetBytes/4 {
+			t.Fatalf("together they take %d bytes", taken)
+		}
+	}
+	if !s.hasUndone(blockAt(0, 0)) || s.contents(blockAt(1, 4*blocks-1)) == nil {
+		t.Error("an undone block is gone, or the newest spare")
+	}
+}

@@ -14,8 +14,21 @@ If only that part is damaged, the restore warns and goes on, as no verdict rests
 
 **Cost.** A backup grows by up to a quarter of `transfers_budget_mb`. To unpack it and pack it again drops the undone blocks.
 
+## A large block was on one disk
+
+Until a large block fell, only the validator that had read it kept its transactions. With that disk they were lost.
+
+**Cure.** The two validators that rank first for a block copy it from its reader (`internal/transfers/spares.go`). They never ask a node for it.
+
+To put those copies among the recent blocks would, by calculation, have halved the 12 minutes that these last at peak. A deep rollback would then have lost hashes with no fault at all.
+So spares have files of their own, in the room that undone blocks have yet to use. 659892ff serves them, and passes over those files.
+
+**Tests.** `TestTransfer_ALargeBlocksTransactionsOutlastTheDiskOfItsReader` and `TestSparesTakeOnlyTheRoomThatUndoneBlocksLeave`.
+
+**Cost.** Each validator copies and writes up to 2 MB more a second, and may hold 16 MB more in memory. The effect on checks at peak was not measured.
+
 ## What stays open
 
-A block that falls after the backup is lost with all the disks. The archive could hold it, and that was not tried.
+A block that falls after the backup is lost with all the disks: `TestTransfer_TransactionsThatAreUndoneAfterABackupOutlastARestore`. The backup could hold the blocks that stand, and the archive the later ones. Neither was tried.
 
-Until a large block falls, one validator has its transactions: `TestTransfer_ALargeBlocksTransactionsOutlastTheDiskOfItsReader`.
+There are no spares once undone blocks have filled their quarter of the budget, and they fall behind beyond their ration.

@@ -48,19 +48,34 @@ func TestTransfer_PeersCopyTheUndoneTransactionsOfARestore(t *testing.T) {
 }
 
 func TestTransfer_ALargeBlocksTransactionsOutlastTheDiskOfItsReader(t *testing.T) {
-	if known.Bug(t, "undone-hashes-lost", `notice 1 undid \(1 unavailable\)`) {
-		return
-	}
 	n := newNetwork(t)
 	v := n.found(1)[0].start()
 	large := n.A.Add(slices.Repeat([]chaintest.Log{hello}, 2100)...)
 	v.shows("cross-unsafe", large)
 	saved([]*node{v}, large)
-	n.configure("reader-0").start().shows("cross-unsafe", large) // It comes too late to read the block itself.
-	passesUnstalled(t, time.Second)
+	saved([]*node{n.configure("reader-0").start()}, large) // It comes too late to read the block itself.
 	v.stop()
 	must(t, os.RemoveAll(v.config.TransfersDir()))
 	drop(large)
 	v.start().shows("rolled-back", large)
 	v.undid(1, "A1")
+}
+
+// The block stands when the backup is taken.
+func TestTransfer_TransactionsThatAreUndoneAfterABackupOutlastARestore(t *testing.T) {
+	if known.Bug(t, "undone-hashes-lost", `undid \(1 unavailable\)`) {
+		return
+	}
+	n, v := alone(t)
+	source, backup := n.A.Add(hello), filepath.Join(t.TempDir(), "backup")
+	v.shows("cross-unsafe", source)
+	saved([]*node{v}, source)
+	v.saveBackup(backup)
+	v.stop()
+	v.restoreFrom(backup)
+	drop(source)
+	defer n.keepProducing(n.S, 300*time.Millisecond)()
+	v.start().confirm()
+	v.shows("rolled-back", source)
+	v.undid(uint64(v.status().Notice), "A1")
 }

@@ -48,7 +48,7 @@ func (v *node) deliveriesIn(report api.TransactionReport) string {
 
 // hasSaved reports whether a validator has written a block's transactions.
 func (v *node) hasSaved(b *block) bool {
-	paths, _ := filepath.Glob(filepath.Join(v.config.TransfersDir(), "[bu]*.db"))
+	paths, _ := filepath.Glob(filepath.Join(v.config.TransfersDir(), "[bsu]*.db"))
 	return slices.ContainsFunc(paths, func(path string) bool {
 		text, _ := os.ReadFile(path)
 		// A block's key ends with its number and its hash.
