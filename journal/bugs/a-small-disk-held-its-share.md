@@ -1,8 +1,9 @@
 # A disk that stayed low counted as holding its share
 
-**Found by** a model that was trying to break [an earlier cure](a-voter-left-with-the-last-copy.md), as a lead.
+**Found by** a model that was trying to break [an earlier cure](a-voter-left-with-the-last-copy.md), as a lead. One that was testing the operator's tools showed the loss.
 
-**How it showed.** Other files left one voter room for a third of its share. Five minutes later, a voter with the only sealed copies of some segments was replaced at once.
+**How it showed.** Other files left one voter room for a third of its share. Five minutes later, or once it had restarted, a voter with the only copies of some segments was replaced at once.
+The nodes had pruned those finalized logs, so they got retry from then on.
 
 **Cause.** `ShareOf` asked whether the index was *squeezed*, which compares it with its size when the shortage began. After five minutes, or a restart, the smaller size is the new measure.
 The backfill then ends where the room does, and a disk whose backfill has ended was taken to hold its share.

@@ -1,6 +1,6 @@
 # Logs that no disk takes are lost with their chain (open)
 
-**Found by** a model that was reading the documents for losses.
+**Found by** a model that was [examining full disks](../old-voters-and-full-disks.md).
 
 **How it shows.** No validator can write a chain's new blocks. They become final, the chain dies, and every validator restarts. Their logs then get retry for ever.
 
@@ -15,6 +15,6 @@ With [`wait-for-a-disk.patch`](../experiments/wait-for-a-disk.patch), a digester
 - It saves no log. In the marked test the block never gains a level, so Belay has not called it valid. But once the chain has died, nobody has its logs, just as before.
 - It stops a healthy chain for as long as the indexes cannot write, and so every chain that consumes from it. `TestDisk_LogsThatNobodyHasCostNoLevelAndFellNoBlock` failed, with a finalized block at "needs receipts".
   That breaks the rule that Belay carries on without what can be fetched again.
-- The other 19 ended as they did without it.
+- Of the other 19, three showed their own known bugs, and 16 passed.
 
-So it was not kept. To save the logs takes a place to put them. The archive could take single blocks, where there is one, and that was not tried.
+That bears out [an earlier argument](../what-no-system-can-do.md), so it was not kept. To save the logs takes a place to put them. The archive could take single blocks, where there is one, and that was not tried.
