@@ -30,9 +30,16 @@ func (c *Client) change(ctx context.Context, result any, method string, params .
 	defer stop()
 	defer context.AfterFunc(c.closing, stop)()
 
+	sending, sendNoMore := context.WithCancel(ctx)
+	defer sendNoMore()
+
 	fates := fates{latest: map[*validator]copyFate{}}
-	for fate := range c.sendCopies(ctx, body) {
-		if fates.note(fate, ctx.Err() != nil); fates.made != nil || fates.refusedBy(c.validators) {
+	for fate := range c.sendCopies(ctx, sending, body) {
+		if fates.note(fate, ctx.Err() != nil); fates.refusedBy(c.validators) {
+			sendNoMore()
+		}
+		// A copy that is cut short has an unknown fate. So those under way are heard out, while all may yet be refused.
+		if fates.made != nil || (sending.Err() != nil && fates.doubt.err != nil) {
 			stop() // The copies that are under way still have their fates noted.
 		}
 	}
@@ -55,9 +62,9 @@ type copyFate struct {
 
 func (f copyFate) unknown() bool { return f.sent && f.err != nil && !IsRefusal(f.err) }
 
-// sendCopies brings in one validator after another, and asks each until it takes or refuses the call.
-// The channel is closed once no copy is under way, and no more will be sent.
-func (c *Client) sendCopies(ctx context.Context, body []byte) <-chan copyFate {
+// sendCopies brings in one validator after another, and asks each until it takes or refuses the call, or sending
+// ends. The channel is closed once no copy is under way, and no more will be sent.
+func (c *Client) sendCopies(ctx, sending context.Context, body []byte) <-chan copyFate {
 	fates := make(chan copyFate)
 	go func() {
 		var asking sync.WaitGroup
@@ -66,10 +73,10 @@ func (c *Client) sendCopies(ctx context.Context, body []byte) <-chan copyFate {
 				for again := true; again; {
 					fate := v.callOnce(ctx, c.options.Timeout, body)
 					fates <- fate
-					again = fate.err != nil && !IsRefusal(fate.err) && sleep(ctx, adminInterval)
+					again = fate.err != nil && !IsRefusal(fate.err) && sleep(sending, adminInterval)
 				}
 			})
-			if !sleep(ctx, changeHedge) {
+			if !sleep(sending, changeHedge) {
 				break
 			}
 		}

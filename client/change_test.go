@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -79,6 +80,35 @@ func TestAChangeIsCalledRefusedOnlyIfEveryCopyWas(t *testing.T) {
 				t.Errorf("the halt is %s, want %s: %v", got, c.want, err)
 			}
 		})
+	}
+}
+
+// The first validator is restarting: its first connection fails, and it has the second copy as the other refuses.
+func TestACopyThatIsUnderWayAsMostRefuseIsHeardOut(t *testing.T) {
+	refuses := failsWith(http.StatusOK, api.CodeRefused)
+	underWay, arrive := context.WithCancel(t.Context())
+	defer arrive()
+	restarting := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		arrive()
+		time.Sleep(200 * time.Millisecond)
+		refuses(w, r)
+	}))
+	var up atomic.Bool
+	restarting.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		if !up.Swap(true) {
+			return nil, http.ErrServerClosed
+		}
+		return restarting.TLS, nil
+	}}
+	restarting.StartTLS()
+	defer restarting.Close()
+	other := serveEach(t, func(w http.ResponseWriter, r *http.Request) { <-underWay.Done(); refuses(w, r) })
+	trust := restarting.Client().Transport.(*http.Transport).TLSClientConfig
+	admin, err := client.NewAdminTLS([]string{restarting.URL, other[0]}, rpctest.Secret, trust)
+	must(t, err)
+	defer admin.Close()
+	if _, err = admin.Halt(t.Context(), api.HaltRequest{}); !client.IsRefusal(err) {
+		t.Errorf("both have refused, but the halt gives: %v", err)
 	}
 }
 
