@@ -26,6 +26,8 @@ const (
 	unreadTimes = 6
 	// maxBytes bounds the frames that are kept. It has room for two blocks of a million logs.
 	maxBytes = 512 << 20
+	// frameOverheadBytes covers a frame's place in its block's list, as that grows.
+	frameOverheadBytes = 128
 	// maxFilling bounds the blocks that are arriving, and blockTimeout how long one may take to arrive or to be sent.
 	maxFilling   = 64
 	blockTimeout = time.Minute

@@ -92,6 +92,15 @@ func TestABadPushLeavesNothing(t *testing.T) {
 	}
 }
 
+func TestTinyFramesCountForTheMemoryThatTheyTake(t *testing.T) {
+	cache := New(t.Context(), nil)
+	cache.maxBytes = 300_000
+	frames := bytes.Repeat(append(record(nil), record([]byte{1})...), cache.maxBytes/10)
+	if err := cache.push(frames, hashRecord(1)); !errors.Is(err, errNoRoom) {
+		t.Errorf("the frames' slices alone take over twice the room, but the push gives %v", err)
+	}
+}
+
 func TestWholeBlocksMakeRoomAndExpire(t *testing.T) {
 	cache := New(t.Context(), nil)
 	cache.maxBytes, cache.keptFor = 1500, time.Hour
