@@ -28,6 +28,9 @@ type Script struct {
 	Gate    api.Gate
 	Answer  api.Answer
 	Notices []api.Notice
+	// Former are the notices from before the numbers leapt to Leap.
+	Former []api.Notice
+	Leap   hexutil.Uint64
 	// Nodes are those of chain 901, in the status.
 	Nodes []api.NodeStatus
 	// Blocks has reports by the hash or the number, in hex.
@@ -38,8 +41,13 @@ type Script struct {
 
 // Notify adds a notice.
 func (s *Script) Notify(falls ...api.Fall) {
-	s.Notices = append(s.Notices, api.Notice{Number: hexutil.Uint64(len(s.Notices) + 1), Chains: falls})
+	s.Notices = append(s.Notices, api.Notice{Number: s.lastNotice() + 1, Chains: falls})
 }
+
+func (s *Script) lastNotice() hexutil.Uint64 { return s.Leap + hexutil.Uint64(len(s.Notices)) }
+
+// Restore makes the notices' numbers leap, as a restore does. It can be called once.
+func (s *Script) Restore() { s.Former, s.Notices, s.Leap = s.Notices, nil, 1<<40 }
 
 // NewBelay starts a validator. At first it calls every message valid at cross-unsafe.
 func NewBelay(t testing.TB) *Belay {
@@ -67,7 +75,7 @@ func (b *Belay) handle(c optest.Call) (any, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s := &b.script
-	notice := hexutil.Uint64(len(s.Notices))
+	notice := s.lastNotice()
 	switch c.Method {
 	case "belay_gate":
 		gate := s.Gate
@@ -76,12 +84,22 @@ func (b *Belay) handle(c optest.Call) (any, error) {
 	case "belay_status":
 		chain := api.ChainStatus{ChainID: message.ChainIDFromUint64(901), Rebuild: s.Gate.Rebuild}
 		chain.Nodes = s.Nodes
-		return map[string]any{"chains": []api.ChainStatus{chain}}, nil
+		status := map[string]any{"chains": []api.ChainStatus{chain}, "oldestNotice": s.Leap + 1}
+		if len(s.Former) > 0 {
+			status["formerNotices"] = []api.NoticeRange{{First: 1, Last: hexutil.Uint64(len(s.Former))}}
+		}
+		return status, nil
 	case "belay_check":
 		s.Checks, s.Answer.Notice = append(s.Checks, optest.Param[api.Check](c, 0)), notice
 		return s.Answer, nil
 	case "belay_notices":
-		return slices.Clone(s.Notices[optest.Param[hexutil.Uint64](c, 0):]), nil
+		after := optest.Param[hexutil.Uint64](c, 0)
+		if after < s.Leap {
+			return nil, &api.Error{Code: api.CodeCursorTooOld, Message: "the cursor is too old"}
+		}
+		return slices.Clone(s.Notices[after-s.Leap:]), nil
+	case "belay_formerNotices":
+		return slices.Clone(s.Former[optest.Param[hexutil.Uint64](c, 0):]), nil
 	case "belay_block":
 		return s.Blocks[optest.Param[string](c, 1)], nil
 	case "belay_declareLinks":

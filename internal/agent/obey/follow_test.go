@@ -19,6 +19,7 @@ type pair struct {
 	*rig
 	second    *optest.Node
 	itsBlocks *optest.Execution
+	itsConfig config.Agent
 	itsAgent  *Obeyer
 }
 
@@ -34,10 +35,11 @@ func newPair(t *testing.T, obey func(*rig) *config.AgentObey) *pair {
 		r.conductors[0], r.conductors[1] = optest.NewConductor(t, r.rollup, p.second), optest.NewConductor(t, p.second, r.rollup)
 		r.config.Obey.Conductors = []string{r.conductors[0].URL, r.conductors[1].URL}
 	})
-	p.itsAgent = p.open(config.Agent{
+	p.itsConfig = config.Agent{
 		Chain: chain, RollupNode: p.second.URL, DataDir: t.TempDir(), Obey: obey(p.rig),
 		Engine: &config.AgentEngine{URL: p.itsBlocks.URL, JWTSecretFile: p.config.Engine.JWTSecretFile},
-	})
+	}
+	p.itsAgent = p.open(p.itsConfig)
 	return p
 }
 
@@ -103,6 +105,15 @@ func TestOneNodesOtherBlockDoesNotMakeAReplicaGiveUp(t *testing.T) {
 				t.Errorf("the second node is at %v, want %v", p.itsBlocks.Head().Block(), sealed.Block())
 			}
 		})
+	}
+}
+
+func TestAReplicaWhoseAgentWasDownAcrossARestoreCatchesUp(t *testing.T) {
+	r, execution, _, obeyer := replicaRig(t, (*rig).replacement)
+	r.belay.With((*agenttest.Script).Restore)
+	eventually.Succeeds(t, func() error { return obeyer.pass(t.Context()) })
+	if sealed := r.seal(); execution.Head().Hash != sealed.Hash {
+		t.Errorf("the replica is at %v, want %v", execution.Head().Block(), sealed.Block())
 	}
 }
 

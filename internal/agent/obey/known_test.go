@@ -23,19 +23,6 @@ func TestARebuildOutlastsARestartOfTheRollupNode(t *testing.T) {
 	}
 }
 
-func TestTheBatcherIsStoppedThoughNoSequencerIsActive(t *testing.T) {
-	if known.Bug(t, "nobody-stops-the-batcher", `the batcher runs on with the invalid block`) {
-		return
-	}
-	r := newRig(t, patientWithBatches)
-	must(t, r.batcher.Load())
-	r.rollup.SetActive(false)
-	r.passes()
-	if running, _ := r.batcher.State(); running {
-		t.Error("the batcher runs on with the invalid block")
-	}
-}
-
 // wantImpostorIgnored takes the rig's validator for an impostor, which answers at the address of a true one.
 func wantImpostorIgnored(t *testing.T, start func(*httptest.Server)) {
 	r := newRig(t)

@@ -155,6 +155,9 @@ func (o *orders) readUpTo(ctx context.Context, newest uint64) error {
 			if err != nil {
 				return err
 			}
+			if err := o.readFormer(ctx, status.FormerNotices); err != nil {
+				return err
+			}
 			o.read = max(o.read+2, uint64(status.OldestNotice)) - 1
 			continue
 		}
@@ -163,16 +166,34 @@ func (o *orders) readUpTo(ctx context.Context, newest uint64) error {
 		}
 		for _, notice := range notices {
 			o.keep(notice)
+			o.read = uint64(notice.Number)
+		}
+	}
+	return nil
+}
+
+// readFormer reads the notices from before their numbers leapt, as in a restore.
+func (o *orders) readFormer(ctx context.Context, ranges []api.NoticeRange) error {
+	for _, kept := range ranges {
+		for after := kept.First - 1; after < kept.Last; {
+			notices, err := o.belay.FormerNotices(ctx, uint64(after))
+			if len(notices) == 0 {
+				return err
+			}
+			for _, notice := range notices {
+				o.keep(notice)
+				after = notice.Number
+			}
 		}
 	}
 	return nil
 }
 
 func (o *orders) keep(notice api.Notice) {
-	o.read = uint64(notice.Number)
 	for _, fall := range notice.Chains {
 		if fall.ChainID == o.chain && fall.FirstReplaced != nil && fall.RebuildOn != nil {
-			o.falls = append(o.falls, order{FirstReplaced: *fall.FirstReplaced, RebuildOn: *fall.RebuildOn})
+			hint := order{FirstReplaced: *fall.FirstReplaced, RebuildOn: *fall.RebuildOn}
+			o.falls = append(slices.DeleteFunc(o.falls, func(kept order) bool { return kept == hint }), hint)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"reflect"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/agent/engine"
 	"github.com/meridian-network/belay/internal/base/durable"
 	"github.com/meridian-network/belay/internal/base/format"
@@ -32,6 +33,8 @@ type plan struct {
 	Leader raftServer `json:"leader,omitzero"`
 	// BatcherUnsure is set if a call to stop the batcher has had no reply. An operator may have stopped it before.
 	BatcherUnsure bool `json:"batcherUnsure,omitempty"`
+	// StoodInFor is the last block for which the agent, as a standby's, has seen the batcher stopped.
+	StoodInFor api.Block `json:"stoodInFor,omitzero"`
 	// Order and Recipe are set once the agent begins to move the head, as the node may then forget the old blocks.
 	Order  order          `json:"order,omitzero"`
 	Recipe *engine.Recipe `json:"recipe,omitempty"`

@@ -79,6 +79,8 @@ type batchWait struct {
 	stoppedAt time.Time
 	// landedBy, unless nil, is settlement's head once batch_wait had passed.
 	landedBy *uint64
+	// passes counts those in which a standby's agent has waited for the sequencer's.
+	passes int
 }
 
 // stopsBatcher is false beside a replica. Of several sequencers, only the agent of the active one stops the batcher.

@@ -40,6 +40,9 @@ func (o *Obeyer) finish(ctx context.Context) error {
 	if err == nil {
 		err = o.startSequencer(ctx)
 	}
+	if err == nil {
+		err = o.awaitOtherSequencer(ctx)
+	}
 	switch {
 	case err == nil:
 		o.restarting = patience{}
@@ -79,8 +82,10 @@ func (o *Obeyer) mayRelease(ctx context.Context) error {
 	holdsNothing := !o.plan.stoppedAny() && o.holdback == nil
 	irreplaceable := (owed == o.left || (o.orderIsLeft && o.left.Number < owed.Number)) &&
 		o.leftFor != nil && !errors.Is(o.leftFor, errGoneOn)
+	// A standby that cannot build the chain's block may get it only from a batch.
+	needsBatch := o.plan.standsIn() && owed == o.left && errors.Is(o.leftFor, errGoneOn)
 	switch {
-	case o.plan.Left || holdsNothing || irreplaceable || o.config.DryRun:
+	case o.plan.Left || holdsNothing || irreplaceable || needsBatch || o.config.DryRun:
 		return nil
 	case owed == (api.Block{}): // The plan is of 659892ff, so only Belay knows what it was for.
 		order, err := o.orders.current(ctx, o.underWay)

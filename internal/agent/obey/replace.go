@@ -41,7 +41,7 @@ func (o *Obeyer) carryOut(ctx context.Context, order order) error {
 	}
 	if !unsent && o.follows() && order.Agreed == (common.Hash{}) {
 		if order.Agreed, err = o.orders.replacementElsewhere(ctx, order.FirstReplaced, o.unmatched); err != nil {
-			return err
+			return errors.Join(o.standIn(ctx), err)
 		}
 	}
 	if err := o.refuseIfPosted(ctx, order); err != nil {
