@@ -20,6 +20,9 @@ const failsafeKey = "failsafe-%d-%s"
 // tokenTick is the unit in which a token tells the time.
 const tokenTick = time.Second
 
+// clockSlack is how much further ahead a token must be than another to show that they are from two clocks.
+const clockSlack = 2 * tokenTick
+
 // networkHalts returns the halts in force that cover every chain. Only they count
 // as the failsafe, on which a client drops all its cross-chain transactions.
 func (s *Server) networkHalts(ctx context.Context) ([]api.Halt, error) {
@@ -69,7 +72,7 @@ func (s *Server) clearFailsafe(ctx context.Context, from *proof) error {
 	for _, halt := range halts {
 		told, own := from.failsafes.Load(halt.Number)
 		setBefore := own && !told.(time.Time).After(arrived)
-		if !setBefore && from.signedAt.Before(earliestClearing(halt)) {
+		if !setBefore && from.signedAt.Before(earliestClearing(halt, from)) {
 			return Refused("halt %d may have begun after this call was sent, so none was lifted; "+
 				"lift it with `belay resume %[1]d`", halt.Number)
 		}
@@ -83,11 +86,15 @@ func (s *Server) clearFailsafe(ctx context.Context, from *proof) error {
 }
 
 // earliestClearing is the least time that a token must show to lift a halt unnamed. A tool may clear the failsafe
-// as soon as it has set it. For any other halt, its clock is taken to be as far ahead as the listener allows.
-func earliestClearing(halt api.Halt) time.Time {
+// as soon as it has set it, unless its clock is seen to be ahead of both the setter's and this one.
+// Otherwise its clock is taken to be as far ahead as the listener allows.
+func earliestClearing(halt api.Halt, from *proof) time.Time {
 	var signed int64
 	if _, err := fmt.Sscanf(halt.Key, failsafeKey, &signed, new(string)); err == nil {
-		return time.Unix(max(signed, halt.At.Unix()), 0).Add(tokenTick)
+		set := time.Unix(max(signed, halt.At.Unix()), 0)
+		if from.signedAt.Sub(from.arrivedAt) <= max(set.Sub(halt.At), 0)+clockSlack {
+			return set.Add(tokenTick)
+		}
 	}
 	return halt.At.Add(maxTokenAge)
 }

@@ -27,7 +27,10 @@ The cost is that an operator must delete that file. With no `rollup_node`, and a
 ## Orders in the clear
 
 Over plain HTTP the agent's only secret is a bearer key, which the path sees. So whoever is on the path can send every byte that a validator could. Nor can the agent check an order, as the reason lies on another chain.
-Only a signature or TLS helps. `https` does: see `TestNoImpostorOrdersARebuildOverHTTPS`. To refuse `http` off loopback would stop configurations that start today, on private networks too.
+Only a signature or TLS helps. `https` does: see `TestNoImpostorOrdersARebuildOverHTTPS`.
+
+**A try that was not kept.** [`orders-only-by-tls.patch`](../experiments/orders-only-by-tls.patch) refuses to obey over `http` off loopback. An agent with `http://10.0.0.1:9650` in `belay.urls` starts under 659892ff, and with the patch it did not.
+`belay init` writes such URLs, as `listen.tls` is off by default. So the upgrade would stop every agent that was set up by the documents, on private networks too, and with `engine.listen` its chain. To start and not obey would let invalid blocks be posted.
 
 The listeners for the batcher, the sequencer's pushes and the pool have no password, and `belay init` puts them on loopback. A stranger there gets no wrong answer out of Belay by the first two: pushes are checked against the header, and a read only makes more blocks count as sent.
 It can throttle the sequencer, as the batcher does. At the filter it can use up a raise of the failsafe, which matters only while the pool's own polls fail.

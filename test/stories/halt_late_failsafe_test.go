@@ -85,11 +85,7 @@ func TestHalt_ALateFailsafeCallLiftsNoLaterFailsafe(t *testing.T) {
 
 // The late call's clock is ahead, so its token shows a time after the halt's.
 func TestHalt_ALateFailsafeCallWithAFastClockLiftsNoLaterFailsafe(t *testing.T) {
-	open := known.Table{"two-clocks": {Bug: "late-failsafe-call", Failure: `the later failsafe was lifted`}}
 	withAndWithout(t, "two-clocks", func(t *testing.T, two bool) {
-		if open.Bug(t) {
-			return
-		}
 		_, v := alone(t)
 		secret, err := client.ReadSecret(v.config.JWTSecretFile)
 		must(t, err)
@@ -108,6 +104,23 @@ func TestHalt_ALateFailsafeCallWithAFastClockLiftsNoLaterFailsafe(t *testing.T) 
 			t.Errorf("the later failsafe was lifted: %s", reply)
 		}
 	})
+}
+
+// The late call is delayed for as long as its clock is ahead, so its token shows the time at which it arrives.
+func TestHalt_ALateFailsafeCallWhoseDelayHidesItsFastClockLiftsNoLaterFailsafe(t *testing.T) {
+	if known.Bug(t, "late-failsafe-call", `the later failsafe was lifted`) {
+		return
+	}
+	_, v := alone(t)
+	secret, err := client.ReadSecret(v.config.JWTSecretFile)
+	must(t, err)
+	v.status() // It waits for a quorum.
+	if reply := setFailsafe(t, v.adminSocketAt(secret, time.Now()), true); len(v.status().Halts) == 0 {
+		t.Fatalf("the failsafe was not set: %s", reply)
+	}
+	if reply := setFailsafe(t, v.adminSocketAt(secret, time.Now()), false); len(v.status().Halts) == 0 {
+		t.Errorf("the later failsafe was lifted: %s", reply)
+	}
 }
 
 func setFailsafe(t *testing.T, socket *websocket.Conn, enabled bool) (reply []byte) {
