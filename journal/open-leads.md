@@ -17,13 +17,11 @@
 - The audit's seed 2, on three shared cores, failed 21 rules. After made-up announcements no validator agreed with the truth within 30 s, and in its floods halts took over 2 s.
 - Under heavy load, a block twice stayed at "needs receipts" for 60 s.
 - Five minutes after a disk ran low, it can again count as holding its share. A voter with the only sealed copies was then replaced at once, in two runs of four.
-- Vast pushes once took an agent to 2.4 GB.
 
 ## By reading
 
 - Two chains may each leave a posted block that names a block above the other's top, and wait for each other.
 - `awaitsSources` holds back all of a derived chain's new blocks while a source is silent.
-- A replica's agent that is down across a restore never reads the former notices. It follows only once the new branch is posted.
 - A halt that was never acknowledged, on a voter that was rightly skipped, halts every chain when that voter returns.
 - `members skip` and `found` do not ask whether the other voters have revoked their credential.
 - A returning voter logs only 20 lost acts, so a revocation can be left out.
