@@ -43,9 +43,9 @@ func (w *world) judgeRetirement(k claim) {
 func (w *world) compareDeadDerived(c *chain, reported api.ChainStatus) *lack {
 	switch {
 	case reported.Heads.At(api.Finalized) == nil:
-		return &lack{"a validator cannot vouch for a head", c.name}
+		return &lack{"a validator cannot vouch for a head", c.name, c, []*block{c.settled}}
 	case !reported.Retired && len(w.restoration.backups) == 0:
-		return &lack{"a dead derived chain is not retired", c.name}
+		return &lack{"a dead derived chain is not retired", c.name, c, []*block{c.settled}}
 	}
 	return nil
 }

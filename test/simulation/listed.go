@@ -27,6 +27,9 @@ const (
 	bugLateCredit     listedBug = "late-credit"
 	bugSlowDerived    listedBug = "slow-derived-chain"
 	bugAnnouncedSafe  listedBug = "announced-safe-block"
+	bugFastClock      listedBug = "fast-clock"
+	bugRestoredRivals listedBug = "A-reprieve-waits"
+	bugDeadDerived    listedBug = "restored-derived-chain"
 )
 
 // meet notes that the run has met a listed bug.

@@ -6,26 +6,34 @@ import (
 	"github.com/meridian-network/belay/api"
 )
 
-// maxWaitsInARow bounds the blocks of a slow chain for which a recovery may wait, or notices without end would pass for that.
-const maxWaitsInARow = 4
+const (
+	// maxWaitsInARow bounds the blocks of a slow chain for which a recovery may wait, or notices without end would pass for that.
+	maxWaitsInARow = 4
+	// nextBatchWithin bounds the wait for a batch after the last fault. A chain posts every 12 s or sooner, on average.
+	nextBatchWithin = time.Minute
+)
 
-// putsOffRecovery returns the listed bug for which a recovery that may take so long has yet to end, or none.
-func (w *world) putsOffRecovery(takes time.Duration) listedBug {
+// putsOffRecovery returns the listed bug for which a lack outlasts a recovery that may take so long, or none.
+func (m *machine) putsOffRecovery(l *lack, takes time.Duration) listedBug {
+	if l.chain == nil {
+		return ""
+	}
 	// A reorganization ends for Belay only with settlement's next block.
-	if turned := w.settlement.reorganizedAt; turned > 0 && now() <= w.settlementGrewAfter(turned)+takes {
+	if turned := m.settlement.reorganizedAt; turned > 0 && now() <= m.settlementGrewAfter(turned)+takes {
 		return bugOverdue
 	}
-	for _, c := range w.chains {
+	for _, c := range m.chains {
 		switch {
+		case !c.derived || !l.restsOn(c):
 		case now() <= c.awaitedUntil+takes:
 			return c.awaited
-		case c.derived && w.awaitsNextBlock(c):
+		case m.awaitsNextBlock(c):
 			return bugSlowDerived
-		case c.derived && now() <= c.safeTooSoonUntil()+takes:
+		case !c.dead() && now() <= min(c.safeTooSoonUntil(), m.storm.endsAt+nextBatchWithin)+takes:
 			return bugLateCredit
 		}
 	}
-	return ""
+	return m.awaitsSettlementsPace()
 }
 
 // safeTooSoonUntil returns when a chain's safe head was last a block that was posted before its own time. Its nodes

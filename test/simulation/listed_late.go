@@ -156,7 +156,7 @@ func (l lateness) afterRestart() listedBug {
 func (m *machine) awaitsSettlementsPace() listedBug {
 	second := m.settlementGrewAfter(m.settlementGrewAfter(m.startedAt))
 	if m.wallClockAhead > m.settlement.blockTime && now() <= second+afterSign {
-		return bugRestart
+		return bugFastClock
 	}
 	return ""
 }

@@ -13,7 +13,26 @@ import (
 )
 
 // lack is how a validator has yet to agree with the truth.
-type lack struct{ rule, detail string }
+type lack struct {
+	rule, detail string
+	// chain is the one whose status is wrong, if any. disputed has its blocks that the validator has yet to judge rightly.
+	chain    *chain
+	disputed []*block
+}
+
+// restsOn reports whether the lack is of a chain, or of blocks that draw on it by way of any that are not finalized.
+func (l *lack) restsOn(c *chain) bool {
+	seen := map[*block]bool{}
+	var rests func(*block) bool
+	rests = func(b *block) bool {
+		if b.chain == c || b.parent == nil || b.level == api.Finalized || seen[b] {
+			return b.chain == c
+		}
+		seen[b] = true
+		return rests(b.parent) || slices.ContainsFunc(b.sources(), rests)
+	}
+	return l.chain == c || slices.ContainsFunc(l.disputed, rests)
+}
 
 // endStorm demands that each validator come to agree with the truth, once the last fault has ended.
 func (w *world) endStorm() {
@@ -23,10 +42,10 @@ func (w *world) endStorm() {
 }
 
 func (w *world) demandRecovery() {
-	lacking := map[*machine]*lack{}
+	lacking := map[*machine][]*lack{}
 	for _, m := range w.machines {
 		if !m.retired {
-			lacking[m] = &lack{"a validator does not answer", ""}
+			lacking[m] = []*lack{{rule: "a validator does not answer"}}
 		}
 	}
 	var look func()
@@ -47,14 +66,16 @@ func (w *world) demandRecovery() {
 }
 
 // lookForRecovery asks again each validator that lacked something, and reports whether none did.
-func (w *world) lookForRecovery(lacking map[*machine]*lack) (recovered bool) {
+func (w *world) lookForRecovery(lacking map[*machine][]*lack) (recovered bool) {
 	recovered = len(w.judge.appeals) == 0
 	for _, m := range w.machines {
 		if lacking[m] == nil || m.retired {
 			continue
 		}
 		recovered = false
-		m.judgeLack(lacking[m])
+		for _, l := range lacking[m] {
+			m.judgeLack(l)
+		}
 		m.client(func(m *machine) {
 			if found := m.compareWithTruth(); lacking[m] != nil {
 				lacking[m] = found
@@ -70,24 +91,24 @@ func (m *machine) judgeLack(l *lack) {
 	if now() <= m.storm.endsAt+takes {
 		return
 	}
-	if bug := cmp.Or(m.putsOffRecovery(takes), m.awaitsSettlementsPace()); bug != "" {
+	if bug := m.putsOffRecovery(l, takes); bug != "" {
 		m.meet(bug, "recovery", "%s: %s %s", l.rule, m.name, l.detail)
 	} else {
 		m.violate("recovery", l.rule, "%s %s", m.name, l.detail)
 	}
 }
 
-// compareWithTruth says how a validator's status differs from the truth, if it does.
-func (m *machine) compareWithTruth() *lack {
+// compareWithTruth says how a validator's status differs from the truth, for each chain, as one's excuse is not another's.
+func (m *machine) compareWithTruth() (lacks []*lack) {
 	asked := now()
 	status, err := m.readStatus()
 	switch m.lastShown = m.holding(status, asked); {
 	case err != nil:
-		return &lack{"a validator does not answer", err.Error()}
+		return []*lack{{rule: "a validator does not answer", detail: err.Error()}}
 	case status.AwaitsConfirmation:
-		return &lack{"a restored cluster's chains cannot be confirmed", ""}
+		return []*lack{{rule: "a restored cluster's chains cannot be confirmed"}}
 	case len(status.Chains) < len(m.chains) || m.changing != nil:
-		return &lack{"a chain cannot be added, or the voters changed", ""}
+		return []*lack{{rule: "a chain cannot be added, or the voters changed"}}
 	}
 	status.Halts = slices.DeleteFunc(slices.Clone(status.Halts), isLasting)
 	for _, halt := range status.Halts {
@@ -97,25 +118,33 @@ func (m *machine) compareWithTruth() *lack {
 		m.resume(uint64(halt.Number)) // Nobody learned its number, or its resume is under way.
 	}
 	if len(status.Halts) > 0 {
-		return &lack{"a halt stays", ""}
+		return []*lack{{rule: "a halt stays"}}
 	}
 	m.followAdvice(status)
 	var waits *lack
+	var stalled []*chain
 	for _, reported := range status.Chains {
 		c := m.chainWith(reported.ChainID)
-		found := m.compareChain(c, reported)
-		if found != nil && !m.waitsForTheDead(c, reported) {
-			return found
+		switch found := m.compareChain(c, reported); {
+		case found == nil:
+		case !m.waitsForTheDead(c, reported):
+			lacks = append(lacks, found)
+		default:
+			waits, stalled = cmp.Or(waits, found), append(stalled, c)
 		}
-		waits = cmp.Or(waits, found)
 	}
-	if waits == nil && m.lacksNotedDigest() {
-		return &lack{"a digest of the archive that was noted stays lost", ""}
-	}
-	if waits != nil && now() > m.storm.endsAt+deadLogsWaitShows && asksForOperator(status) {
+	switch {
+	case lacks != nil:
+		return lacks
+	case waits == nil && m.lacksNotedDigest():
+		return []*lack{{rule: "a digest of the archive that was noted stays lost"}}
+	case waits == nil:
+		return nil
+	case now() > m.storm.endsAt+deadLogsWaitShows && asksForOperator(status):
+		m.countStalls(stalled)
 		sched.At(0, m.reviveTheDead)
 	}
-	return waits
+	return []*lack{waits}
 }
 
 func (w *world) compareChain(c *chain, reported api.ChainStatus) *lack {
@@ -123,13 +152,14 @@ func (w *world) compareChain(c *chain, reported api.ChainStatus) *lack {
 	case c.dead() && c.derived:
 		return w.compareDeadDerived(c, reported)
 	case c.dead() && !reported.Abandoned:
-		return &lack{"a dead chain is not abandoned", c.name}
+		return &lack{"a dead chain is not abandoned", c.name, c, nil}
 	case c.dead():
 		return w.compareHeads(c, c.settled, reported, api.CrossSafe)
 	case c.stuck():
-		return &lack{"the diagnosis does not lead past a posted block that no node serves", c.settled.String()}
+		return &lack{"the diagnosis does not lead past a posted block that no node serves", c.settled.String(), c, nil}
 	case c.head.fallen() || reported.Rebuild != nil || reported.Abandoned:
-		return &lack{"a chain is doomed, owes a rebuild, or stays abandoned", fmt.Sprintf("%v owes %+v; abandoned: %t", c.head, reported.Rebuild, reported.Abandoned)}
+		detail := fmt.Sprintf("%v owes %+v; abandoned: %t", c.head, reported.Rebuild, reported.Abandoned)
+		return &lack{"a chain is doomed, owes a rebuild, or stays abandoned", detail, c, []*block{c.head}}
 	}
 	return w.compareHeads(c, c.head, reported, api.LocalUnsafe)
 }
@@ -143,10 +173,14 @@ func (w *world) compareHeads(c *chain, top *block, reported api.ChainStatus, low
 		}
 		got := reported.Heads.At(level)
 		if got == nil {
-			return &lack{"a validator cannot vouch for a head", fmt.Sprintf("%s's %v", c.name, level)}
+			return &lack{"a validator cannot vouch for a head", fmt.Sprintf("%s's %v", c.name, level), c, []*block{top}}
 		}
 		if b := w.named(*got); b != want && (!want.holds(b) || want.at(b.Number+1).reached(level) < now()-freshWithin-w.creditTakes(level)) {
-			return &lack{fmt.Sprintf("a %v head is not the true one", level), fmt.Sprintf("has %v, and not %v", b, want)}
+			disputed := []*block{b, want}
+			if want.holds(b) {
+				disputed = []*block{want.at(b.Number + 1)}
+			}
+			return &lack{fmt.Sprintf("a %v head is not the true one", level), fmt.Sprintf("has %v, and not %v", b, want), c, disputed}
 		}
 	}
 	return nil

@@ -64,32 +64,55 @@ func (w *world) reorganizedSince(at time.Duration) bool {
 	return false
 }
 
-// needingTheDead returns the chains with a block that a restored cluster can judge only by a dead chain's logs, which no simulated
-// validator keeps through a restart. "A block whose sources' logs nobody has waits for an operator."
-func (w *world) needingTheDead() (stalled []*chain) {
+// needingTheDead returns the chains that a restored cluster cannot show until a dead chain's nodes are back.
+func (w *world) needingTheDead() []*chain {
 	if w.restoration.count == 0 {
 		return nil
 	}
-	kept := w.kept
-	// "A dead derived chain shows no heads, and its consumers wait", even those that were cross-safe.
-	if slices.ContainsFunc(w.chains, func(c *chain) bool { return c.dead() && c.derived }) {
-		kept = func(b *block) bool { return w.restoration.from.final[b.chain.index].holds(b) }
-	}
-	for more := slices.ContainsFunc(w.chains, (*chain).dead); more; {
+	return slices.Concat(w.stalledBy((*chain).dead, w.hasPostedRivals, w.kept), w.needingDeadDerived())
+}
+
+// needingLostLogs returns those that the promises let wait: "that block waits for an operator if nobody has its
+// sources' logs". No simulated validator keeps a dead chain's through a restart.
+func (w *world) needingLostLogs() []*chain {
+	return w.stalledBy((*chain).dead, func(*chain) bool { return false }, w.kept)
+}
+
+// needingDeadDerived follows "a dead derived chain shows no heads, and its consumers wait", even those that were cross-safe.
+func (w *world) needingDeadDerived() []*chain {
+	dead := func(c *chain) bool { return c.dead() && c.derived }
+	return w.stalledBy(dead, dead, func(b *block) bool { return w.restoration.from.final[b.chain.index].holds(b) })
+}
+
+// stalledBy returns the dead chains that stall anyway, and the chains with a block that was not kept, and needs a dead or stalled one.
+func (w *world) stalledBy(dead, anyway func(*chain) bool, kept func(*block) bool) (stalled []*chain) {
+	lost := func(source *block) bool { return dead(source.chain) || slices.Contains(stalled, source.chain) }
+	needs := func(b *block) bool { return !kept(b) && (dead(b.chain) || slices.ContainsFunc(b.sources(), lost)) }
+	for more := slices.ContainsFunc(w.chains, dead); more; {
 		more = false
-		lost := func(source *block) bool { return source.chain.dead() || slices.Contains(stalled, source.chain) }
-		needs := func(b *block) bool { return !kept(b) && (b.chain.dead() || slices.ContainsFunc(b.sources(), lost)) }
 		for _, c := range w.chains {
 			blocks := c.settled.above(c.anchor)
 			if !c.dead() {
 				blocks = append(blocks, c.head.above(c.anchor)...)
 			}
-			if !slices.Contains(stalled, c) && (slices.ContainsFunc(blocks, needs) || c.dead() && (c.derived || w.hasPostedRivals(c))) {
+			if !slices.Contains(stalled, c) && (slices.ContainsFunc(blocks, needs) || dead(c) && anyway(c)) {
 				stalled, more = append(stalled, c), true
 			}
 		}
 	}
 	return stalled
+}
+
+// countStalls is called as the operator steps in. A run is not clean if a chain needed that for a listed bug.
+func (w *world) countStalls(stalled []*chain) {
+	for _, c := range stalled {
+		switch {
+		case slices.Contains(w.needingDeadDerived(), c):
+			w.meet(bugDeadDerived, "recovery", "%s waits for a dead derived chain", c.name)
+		case !slices.Contains(w.needingLostLogs(), c):
+			w.meet(bugRestoredRivals, "recovery", "%s waits for a dead chain that has posted rivals", c.name)
+		}
+	}
 }
 
 // waitsForTheDead reports whether that explains why a chain has not recovered. A dead one must be abandoned even so, unless Belay cannot tell which of its batches count.

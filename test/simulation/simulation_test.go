@@ -13,7 +13,7 @@ import (
 	"testing"
 )
 
-// mostOfOneBug is how many of the 200 seeds may meet one listed bug. The commonest is met by one, on average.
+// mostOfOneBug is how many seeds of one search may meet one listed bug. The commonest is met by one, on average.
 const mostOfOneBug = 6
 
 // The simulation is a program of its own, for it needs the overlay. It has one thread, and so no use for the race detector.
@@ -37,10 +37,7 @@ func TestSimulation(t *testing.T) {
 		t.Parallel()
 		report := string(run(t, "-seeds", "200", "-cores", cores))
 		t.Log("\n" + report)
-		// About one seed in a hundred meets a listed bug. Without a bound, a new bug could hide under an old one's name.
-		if !regexp.MustCompile(` (19\d|200) clean,`).MatchString(report) {
-			t.Error("over ten seeds met a listed bug")
-		}
+		wantMostlyClean(t, report, 190)
 		wanted := []string{
 			"answer: valid, finalized", "answer: invalid, rolled-back", "answer: retry, no-quorum", "notice: cycle", "notice: settlement-conflict",
 			"path: a halt is acknowledged", "path: a checkpoint is written", "fault: write cut short",
@@ -59,11 +56,6 @@ func TestSimulation(t *testing.T) {
 		for _, f := range slices.Concat(clusterFaults, nodeFaults, chainFaults, ordinaryFaults) {
 			wanted = append(wanted, "fault: "+f.name)
 		}
-		for _, met := range regexp.MustCompile(`(\d+)  LISTED (.*)`).FindAllStringSubmatch(report, -1) {
-			if seeds, _ := strconv.Atoi(met[1]); seeds > mostOfOneBug {
-				t.Errorf("%d seeds met %s, so it has become commoner", seeds, met[2])
-			}
-		}
 		wantOften(t, report, wanted)
 	})
 
@@ -71,9 +63,7 @@ func TestSimulation(t *testing.T) {
 		t.Parallel()
 		report := string(run(t, "-seed", fmt.Sprint(firstWordSeed), "-seeds", "60", "-cores", cores))
 		t.Log("\n" + report)
-		if !regexp.MustCompile(` (5[4-9]|60) clean,`).MatchString(report) {
-			t.Error("over six seeds met a listed bug")
-		}
+		wantMostlyClean(t, report, 54)
 		wantOften(t, report, []string{
 			"path: a word is false", "path: a consumer flaps", "path: a consumer is published as its source falls",
 			"fault: word: brief rival",
@@ -84,6 +74,7 @@ func TestSimulation(t *testing.T) {
 		t.Parallel()
 		report := string(run(t, "-seed", fmt.Sprint(firstIndexSeed), "-seeds", "40", "-cores", cores))
 		t.Log("\n" + report)
+		wantMostlyClean(t, report, 35)
 		wantOften(t, report, []string{
 			"path: a sealed segment is read by address", "path: a page comes from a peer", "path: a spare copy makes room",
 			"path: a run of blocks comes from a peer", "fault: " + indexFaults[0].name,
@@ -94,6 +85,7 @@ func TestSimulation(t *testing.T) {
 		t.Parallel()
 		report := string(run(t, "-seed", fmt.Sprint(firstDerivedSeed), "-seeds", "20", "-cores", cores))
 		t.Log("\n" + report)
+		wantMostlyClean(t, report, 15)
 		wantOften(t, report, []string{"path: a rival un-posts a block", "path: a safe block is judged afresh"})
 	})
 
@@ -101,6 +93,7 @@ func TestSimulation(t *testing.T) {
 		t.Parallel()
 		report := string(run(t, "-seed", fmt.Sprint(firstRouteSeed), "-seeds", "16", "-cores", cores))
 		t.Log("\n" + report)
+		wantMostlyClean(t, report, 12)
 		wantOften(t, report, []string{"path: a route's level is acknowledged", "answer: retry, halted"})
 	})
 
@@ -116,6 +109,18 @@ func TestSimulation(t *testing.T) {
 			})
 		}
 	})
+}
+
+// About one seed in a hundred meets a listed bug. Without a bound, a new bug could hide under an old one's name.
+func wantMostlyClean(t *testing.T, report string, least int) {
+	if clean, _ := strconv.Atoi(regexp.MustCompile(`(\d+) clean,`).FindStringSubmatch(report)[1]); clean < least {
+		t.Errorf("only %d seeds met no listed bug, and %d should", clean, least)
+	}
+	for _, met := range regexp.MustCompile(`(\d+)  LISTED (.*)`).FindAllStringSubmatch(report, -1) {
+		if seeds, _ := strconv.Atoi(met[1]); seeds > mostOfOneBug {
+			t.Errorf("%d seeds met %s, so it has become commoner", seeds, met[2])
+		}
+	}
 }
 
 func wantOften(t *testing.T, report string, wanted []string) {

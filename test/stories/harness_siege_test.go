@@ -424,6 +424,7 @@ func (s *siege) holdsFor(span time.Duration) {
 		(used-cpu).Seconds()/span.Seconds(), peakMB, s.metric(s.voters[0], "belay_log_leader_changes_total")-elections)
 	defer func() { s.t.Log("figures:", figures) }()
 	limits := map[string]time.Duration{"check": 50 * time.Millisecond, "newcomer": time.Second, "halt": s.haltWithin, "notice": 2 * time.Second}
+	var late []string
 	for _, what := range []string{"own lag", "check", "newcomer", "gate", "halt", "notice"} {
 		all := times[what]
 		slices.Sort(all)
@@ -431,6 +432,10 @@ func (s *siege) holdsFor(span time.Duration) {
 		figures += fmt.Sprintf(", %s %d", what, p99.Milliseconds())
 		if limit, promised := limits[what]; promised && p99 > limit {
 			s.t.Errorf("a %s took %v, and is promised within %v", what, p99.Round(time.Millisecond), limit)
+			late = append(late, what)
 		}
+	}
+	if late != nil {
+		s.t.Logf("late: %s, and no more", strings.Join(late, " and ")) // A mark can so name all that its bug explains.
 	}
 }

@@ -107,7 +107,7 @@ func TestIsolationFromChecksAllOverTheDisksHistory(t *testing.T) {
 }
 
 func TestIsolationFromVastChecksByManyKeys(t *testing.T) {
-	if known.BugAlone(t, "old-checks-flood", `a check took`) {
+	if known.BugAlone(t, "old-checks-flood", `late: check, and no more`) {
 		return
 	}
 	s, anywhere := besiegeALongHistory(t, anotherKey)
