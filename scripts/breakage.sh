@@ -29,7 +29,7 @@ try() {
 	mkdir "$own"
 	printf '%s\n' "$3" >"$own/mutant.go"
 	printf '{"Replace": {"%s": "%s"}}' "$PWD/$2" "$own/mutant.go" >"$own/overlay.json"
-	if go test -c -vet=off -ldflags '-s -w' -tags "$tags" -overlay "$own/overlay.json" -o "$own/tests" "./$4"; then
+	if go test -c -vet=off -gcflags=-dwarf=false -ldflags '-s -w' -tags "$tags" -overlay "$own/overlay.json" -o "$own/tests" "./$4"; then
 		failed=$(cd "$4" && notices "${@:5}" || true)
 	else
 		otherwise='**it does not build**'
@@ -42,7 +42,7 @@ try() {
 # first_failure FLAG... names the first test that fails, and fails itself if there is none.
 first_failure() {
 	"$own/tests" -test.failfast -test.timeout 5m "$@" >"$own/output" 2>&1 || true
-	grep -m1 -oP '^--- FAIL: \K\S+' "$own/output"
+	grep -m1 -aoP '^--- FAIL: \K\S+' "$own/output"
 }
 
 finish() {
