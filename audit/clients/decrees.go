@@ -3,6 +3,7 @@ package clients
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -42,7 +43,21 @@ func (cs *Clients) VoidFinal(ctx context.Context, b *truth.Block) {
 
 // Confirm ends the wait after a restore.
 func (cs *Clients) Confirm(ctx context.Context) error {
-	return cs.decree(ctx, record.Decree{Method: record.Confirm}, func() {}, object{"votersStopped": true})
+	return cs.decree(ctx, record.Decree{Method: record.Confirm}, func() {}, &confirmation{VotersStopped: true})
+}
+
+// confirmation vouches for the keys once it is asked to, and accepts no other loss.
+type confirmation struct {
+	VotersStopped bool     `json:"votersStopped"`
+	GiveUp        []string `json:"giveUp,omitempty"`
+}
+
+var keysCode = regexp.MustCompile(`To keep all of these, add --give-up (\w+)`)
+
+func (c *confirmation) heed(refusal error) {
+	if code := keysCode.FindStringSubmatch(refusal.Error()); code != nil {
+		c.GiveUp = code[1:]
+	}
 }
 
 // decree changes the truth, and then tells the voters.

@@ -65,8 +65,14 @@ func (cs *Clients) insist(ctx context.Context, result any, method string, params
 	c := pick(cs.voters)
 	return c.timed(ctx, func(ctx context.Context) error {
 		for ; ; time.Sleep(100 * time.Millisecond) {
-			if err := c.admin.CallContext(ctx, result, method, params...); err == nil || ctx.Err() != nil {
+			err := c.admin.CallContext(ctx, result, method, params...)
+			if err == nil || ctx.Err() != nil {
 				return err
+			}
+			for _, param := range params {
+				if request, heeds := param.(*confirmation); heeds {
+					request.heed(err)
+				}
 			}
 		}
 	})

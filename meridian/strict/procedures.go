@@ -121,13 +121,7 @@ func (o *operator) goBack(backup string, cursor uint64, run, beforeConfirm func(
 		beforeConfirm()
 	}
 	e.Lifted = history.Now()
-	o.insist(ruleCommands, "belay "+strings.Join(confirm, " "), func() error {
-		err := o.runFor(o.seats[0], confirm...)
-		for _, code := range losses.Codes(err) {
-			confirm = append(confirm, "--give-up", code)
-		}
-		return err
-	})
+	o.insist(ruleCommands, "belay "+strings.Join(confirm, " "), o.confirming(o.seats[0], confirm...))
 	time.Sleep(2 * sec)
 	o.write(deed{Do: reopened, Sent: history.Now()})
 	o.resumeAll()
@@ -322,4 +316,15 @@ func (o *operator) hedge(v int) {
 func (o *operator) rollBackUnposted(depth int) {
 	o.await(func() bool { return o.A.head.below(depth + 1).covers(o.A.posted) })
 	o.rollBack(depth)
+}
+
+// confirming returns one try at a confirmation. Each accepts what the earlier ones were refused for.
+func (o *operator) confirming(v int, command ...string) func() error {
+	return func() error {
+		err := o.runFor(v, command...)
+		for _, code := range losses.Codes(err) {
+			command = append(command, "--give-up", code)
+		}
+		return err
+	}
 }

@@ -79,7 +79,7 @@ func (o *operator) expectHeirWaits(heir int, until moment) {
 	defer a.Close()
 	var group sync.WaitGroup
 	for what, try := range map[string]func() error{
-		"the confirmation": func() error { return o.runFor(heir, "chains", "confirm", "--yes") },
+		"the confirmation": o.confirming(heir, "chains", "confirm", "--yes"),
 		"a halt": func() error {
 			ctx, cancel := context.WithTimeout(context.Background(), patience)
 			defer cancel()
