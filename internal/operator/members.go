@@ -168,6 +168,9 @@ func (o *Operator) revokeMember(ctx context.Context, name string) error {
 
 // skipVoters ends the wait for some dead voters, after a crash of another.
 func (o *Operator) skipVoters(ctx context.Context, names []string) error {
+	if err := rpc.Reauthorize(ctx); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, skipTimeout)
 	defer cancel()
 	if rpc.CallerLeft(ctx) {
@@ -186,6 +189,9 @@ func (o *Operator) skipVoters(ctx context.Context, names []string) error {
 
 // found makes a founder of this voter, which has started on an empty data folder.
 func (o *Operator) found(ctx context.Context) (any, error) {
+	if err := rpc.Reauthorize(ctx); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, skipTimeout)
 	defer cancel()
 	if err := o.Log.Found(ctx); err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/operator"
 	"github.com/meridian-network/belay/internal/operator/revocation"
 )
@@ -32,12 +33,23 @@ func (a *admins) serveAdmins(w http.ResponseWriter, r *http.Request) {
 }
 
 func (v *Validator) voterNames() (names []string) {
-	for _, member := range v.log.Members() {
-		if member.Voter {
-			names = append(names, member.Name)
-		}
+	for _, voter := range v.knownVoters() {
+		names = append(names, voter.Name)
 	}
 	return names
+}
+
+// knownVoters goes by the configuration while the log names none.
+func (v *Validator) knownVoters() (voters []config.Voter) {
+	for _, member := range v.log.Members() {
+		if member.Voter {
+			voters = append(voters, config.Voter{Name: member.Name, Peer: member.Peer})
+		}
+	}
+	if len(voters) == 0 {
+		return v.config.Voters
+	}
+	return voters
 }
 
 // keepHearingRevocations has one request at a time on its way to each other voter.
@@ -46,8 +58,8 @@ func (v *Validator) keepHearingRevocations(ctx context.Context, ledger *revocati
 	defer asking.Wait()
 	var busy sync.Map
 	for ok := !v.config.Reader(); ok; ok = sleep.For(ctx, rereadPace) {
-		for _, voter := range v.log.Members() {
-			if !voter.Voter || voter.Name == v.config.Name {
+		for _, voter := range v.knownVoters() {
+			if voter.Name == v.config.Name {
 				continue
 			}
 			if _, isAsked := busy.Swap(voter.Name, true); !isAsked {

@@ -204,3 +204,60 @@ func TestAccess_AConfigurationThatIsNotAppliedShowsInTheStatus(t *testing.T) {
 		v.warnsOf(api.TroubleConfigIgnored)
 	})
 }
+
+// Two voters drop a credential while the third is down. One of them dies, and the other crashes.
+func TestAccess_ACredentialThatWasRevokedSkipsNoVoter(t *testing.T) {
+	voters := newNetwork(t).found(3)
+	for _, v := range voters {
+		withOnCall(v)
+		v.config.Admins[0].Role = api.RoleAdmin
+	}
+	start(voters...)
+	crashed, dead, missed := voters[0], voters[1], voters[2]
+	missed.stop()
+	dropOnCall(crashed, dead)
+	killAll(crashed, dead)
+	launchAll(crashed, missed)
+	missed.notesARemoval()
+	err := missed.adminWith(onCallSecret).Call(t.Context(), nil, "admin_skipVoters", []string{dead.config.Name})
+	wantCode(t, err, api.CodeUnauthorized)
+	waitFor(t, "a skip by the admin secret", func() bool {
+		return missed.admin.Call(t.Context(), nil, "admin_skipVoters", []string{dead.config.Name}) == nil
+	})
+}
+
+// The voters run on empty folders. Two of them drop a credential, and one of those is then paused.
+func TestAccess_ACredentialThatWasRevokedFoundsNoCluster(t *testing.T) {
+	voters := newNetwork(t).found(3)
+	for _, v := range voters {
+		withOnCall(v)
+		v.config.Admins[0].Role = api.RoleAdmin
+		must(t, os.RemoveAll(v.config.DataDir))
+	}
+	launchAll(voters[:2]...)
+	dropOnCall(voters[:2]...)
+	voters[1].pause()
+	defer voters[1].wake()
+	missed := voters[2]
+	missed.launch()
+	missed.notesARemoval()
+	wantCode(t, missed.adminWith(onCallSecret).Call(t.Context(), nil, "admin_found"), api.CodeUnauthorized)
+}
+
+func dropOnCall(voters ...*node) {
+	for _, v := range voters {
+		waitFor(v.t, "the credential", func() bool { return v.letsIn(onCallSecret) })
+		v.config.Admins = nil
+		v.writeConfig()
+		waitFor(v.t, "the removal", func() bool { return !v.letsIn(onCallSecret) })
+		v.notesARemoval()
+	}
+}
+
+// notesARemoval waits until a running voter knows that some voter has dropped a credential.
+func (v *node) notesARemoval() {
+	waitFor(v.t, "a note of the removal", func() bool {
+		note, _ := os.ReadFile(v.configPath + ".memory.admins")
+		return bytes.Contains(note, []byte("dropped")) && v.admin.Call(v.t.Context(), nil, "admin_admins") == nil
+	})
+}
