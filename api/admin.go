@@ -38,8 +38,8 @@ type ChainRequest struct {
 	// Voided lists blocks that the chain has posted since its anchor, and has left. They are skipped.
 	Voided []common.Hash `json:"voided,omitempty"`
 	// NewAnchor lets a restored cluster add a chain before its confirmation, though the validator knows no anchor that
-	// the chain had. It is off by default: if the cluster did have the chain, with another anchor, finalized blocks may
-	// become invalid. Set it only if every record of the anchor is lost. See journal/bugs/anchor-after-a-restore.md.
+	// the chain had. It is off by default, as the validator then reads every block above the anchor, and refuses if one
+	// is unsound. Set it only if every record of the anchor is lost. See journal/bugs/new-anchor.md.
 	NewAnchor bool `json:"newAnchor,omitempty"`
 }
 
@@ -67,7 +67,7 @@ const (
 		"Start the rest, or copy another validator's *.memory.chains file to this one, or put the chain's old entry in this one's file and restart it. " +
 		"If the cluster never had the chain, add it after the confirmation. Only if every record of its anchor is lost, give --new-anchor"
 	// StillReading begins the message of the retry that admin_addChain gives while it reads a long history. The same request goes on from there.
-	StillReading = "the validator is reading what the chain has consumed from retired chains"
+	StillReading = "the validator is reading what the chain has consumed"
 )
 
 // AbandonRequest is the parameter of admin_abandonChain, which gives the number of the notice.
@@ -112,7 +112,8 @@ type ConfirmRequest struct {
 	// VotersStopped is the operator's word that every voter which the restore gave up has stopped.
 	// Without it, the cluster is confirmed only after its takeover has been posted on settlement.
 	VotersStopped bool `json:"votersStopped,omitempty"`
-	// GiveUp accepts the loss of acts and notices that another log holds. A refusal lists those, and gives their codes.
+	// GiveUp accepts the loss of acts and notices that another log holds, or of any revocation of the keys in force.
+	// A refusal lists those, and gives their codes.
 	GiveUp []string `json:"giveUp,omitempty"`
 
 	Reason string `json:"reason,omitempty"`

@@ -44,10 +44,15 @@ func (v *lone) refuses(text, format string, args ...any) {
 	outcome{exitFailed, text}.of(v.t, on(v.path)(format, args...)...)
 }
 
-func (v *lone) restore() {
+func (v *lone) restore() { v.restoreWithout() }
+
+// restoreWithout loses some more files than the data folder.
+func (v *lone) restoreWithout(files ...string) {
 	must(v.t, v.process.Process.Signal(os.Interrupt))
 	v.process.wait()
-	must(v.t, os.RemoveAll(load(v.t, v.path).DataDir))
+	for _, path := range append(files, load(v.t, v.path).DataDir) {
+		must(v.t, os.RemoveAll(path))
+	}
 	v.says("comes up HALTED", "restore %s --copy none", v.backup)
 	v.start()
 	v.comesToSay("restored from a backup", "halts")

@@ -116,5 +116,11 @@ func (o *Operator) verifyChain(ctx context.Context, request api.ChainRequest, st
 	if err := provision.RestsOnFinal(ctx, nodes, anchor, finalizedTime, []config.Chain{chainspec.Config(spec)}, finalizedTime); err != nil {
 		return spec, err
 	}
-	return spec, o.restsOnRetired(ctx, state, nodes, anchor)
+	if err := o.restsOnRetired(ctx, state, nodes, anchor); err != nil {
+		return spec, err
+	}
+	if _, known := state.IndexOf(spec.ID); known || state.Confirmation() == nil {
+		return spec, nil
+	}
+	return spec, o.isSoundAbove(ctx, state, nodes, spec)
 }

@@ -23,10 +23,10 @@ import (
 // unless that log is finalized: its block may have fallen with the retired chain's. They may be too many for one call, so the next goes on from there.
 
 const (
-	// retiredReadingTurn is how long one call reads them.
-	retiredReadingTurn = 2 * time.Second
-	// maxRetiredReadings bounds the chains whose reading can be under way at once.
-	maxRetiredReadings = 256
+	// readingTurn is how long one call reads them.
+	readingTurn = 2 * time.Second
+	// maxReadings bounds the chains whose reading can be under way at once.
+	maxReadings = 256
 	// maxSourceBlocks bounds the source blocks that one call keeps, of those that the log index lacks.
 	maxSourceBlocks = 64
 )
@@ -48,9 +48,8 @@ func (o *Operator) restsOnRetired(ctx context.Context, state *safety.State, node
 	if last, begun := o.retiredReadings.Get(anchor.Hash); begun && maps.Equal(last.heads, reading.heads) {
 		reading = last
 	}
-	sources := finalLogs{o.sources.Load(), state, lru.NewBasicLRU[sourceHeight, sourceBlock](maxSourceBlocks)}
-	began, errTurnOver := time.Now(), errors.New("the turn is over")
-	err = provision.EachConsumed(ctx, nodes, reading.next, from, func(header ethrpc.Header, consumed []ethrpc.Consumed) error {
+	sources := o.finalLogsOf(state)
+	reading.next, err = readForATurn(ctx, nodes, reading.next, from, func(header ethrpc.Header, consumed []ethrpc.Consumed) error {
 		for _, m := range consumed {
 			if head, retired := reading.heads[m.ChainID]; retired && !m.Malformed && m.BlockNumber > head {
 				return fmt.Errorf("its block %d consumes from block %d of chain %v, which is retired, and finalized only up to block %d. "+
@@ -67,17 +66,37 @@ func (o *Operator) restsOnRetired(ctx context.Context, state *safety.State, node
 					"The chain can be added only once it has replaced its block %[1]d", header.Number, m.BlockNumber, m.ChainID)
 			}
 		}
-		if header.Hash != reading.next.Hash && time.Since(began) > retiredReadingTurn {
-			reading.next = header
-			return errTurnOver
-		}
 		return nil
 	})
 	if errors.Is(err, errTurnOver) {
 		o.retiredReadings.Add(anchor.Hash, reading)
-		return &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("%s, and has come down to its block %d", api.StillReading, reading.next.Number)}
+		return stillReading("from retired chains", reading.next)
 	}
 	return err
+}
+
+var errTurnOver = errors.New("the turn is over")
+
+// readForATurn is [provision.EachConsumed] for one call. With errTurnOver it returns the block to go on from.
+func readForATurn(
+	ctx context.Context, nodes *ethrpc.Chain, top ethrpc.Header, from uint64, visit func(ethrpc.Header, []ethrpc.Consumed) error,
+) (next ethrpc.Header, err error) {
+	began := time.Now()
+	err = provision.EachConsumed(ctx, nodes, top, from, func(header ethrpc.Header, consumed []ethrpc.Consumed) error {
+		if err := visit(header, consumed); err != nil {
+			return err
+		}
+		if next = header; header.Hash != top.Hash && time.Since(began) > readingTurn {
+			return errTurnOver
+		}
+		return nil
+	})
+	return next, err
+}
+
+func stillReading(what string, next ethrpc.Header) error {
+	text := fmt.Sprintf("%s %s, and has come down to its block %d", api.StillReading, what, next.Number)
+	return &api.Error{Code: api.CodeRetry, Message: text}
 }
 
 // finalLogs compares messages with the finalized blocks of a state.
@@ -85,6 +104,10 @@ type finalLogs struct {
 	*Sources
 	state *safety.State
 	read  lru.BasicLRU[sourceHeight, sourceBlock]
+}
+
+func (o *Operator) finalLogsOf(state *safety.State) *finalLogs {
+	return &finalLogs{o.sources.Load(), state, lru.NewBasicLRU[sourceHeight, sourceBlock](maxSourceBlocks)}
 }
 
 type sourceHeight struct {
@@ -107,22 +130,43 @@ func (f *finalLogs) have(ctx context.Context, chain int, claim message.Claim) (b
 	if hash, known := f.Index.FinalAt(claim.Position); known && f.Index.Match(hash, claim) == logindex.Matches {
 		return true, nil
 	}
+	nodes, err := f.nodesOf(chain)
+	if err != nil {
+		return false, err
+	}
+	b, err := f.blockAt(ctx, nodes, sourceHeight{chain, claim.BlockNumber}, func() (ethrpc.Header, error) {
+		return nodes.FinalHeader(ctx, claim.BlockNumber, final)
+	})
+	return err == nil && b.has(claim), err
+}
+
+func (f *finalLogs) nodesOf(chain int) (*ethrpc.Chain, error) {
 	if chain >= len(f.Chains()) {
-		return false, errors.New("that chain has only just been added; try again")
+		return nil, errors.New("that chain has only just been added; try again")
 	}
-	nodes, at := f.Chains()[chain].RPC, sourceHeight{chain, claim.BlockNumber}
-	b, kept := f.read.Get(at)
-	if !kept {
-		header, err := nodes.FinalHeader(ctx, claim.BlockNumber, final)
-		if err != nil {
-			return false, err
-		}
-		logs, err := nodes.Logs(ctx, header)
-		if err != nil {
-			return false, err
-		}
-		b = sourceBlock{header.Time, logs.Hashes}
-		f.read.Add(at, b)
+	return f.Chains()[chain].RPC, nil
+}
+
+// blockAt reads the logs of the block whose header find gives, unless it has kept them.
+func (f *finalLogs) blockAt(
+	ctx context.Context, nodes *ethrpc.Chain, at sourceHeight, find func() (ethrpc.Header, error),
+) (sourceBlock, error) {
+	if b, kept := f.read.Get(at); kept {
+		return b, nil
 	}
-	return b.time == claim.Timestamp && int(claim.LogIndex) < len(b.hashes) && claim.Position.Checksum(b.hashes[claim.LogIndex]) == claim.Checksum, nil
+	header, err := find()
+	if err != nil {
+		return sourceBlock{}, err
+	}
+	logs, err := nodes.Logs(ctx, header)
+	if err != nil {
+		return sourceBlock{}, err
+	}
+	b := sourceBlock{header.Time, logs.Hashes}
+	f.read.Add(at, b)
+	return b, nil
+}
+
+func (b sourceBlock) has(claim message.Claim) bool {
+	return b.time == claim.Timestamp && int(claim.LogIndex) < len(b.hashes) && claim.Position.Checksum(b.hashes[claim.LogIndex]) == claim.Checksum
 }

@@ -80,6 +80,8 @@ type Operator struct {
 	abandons abandons
 	// retiredReadings has the unfinished ones, by anchor.
 	retiredReadings *lru.Cache[common.Hash, retiredReading]
+	// historyReadings has the block from which each unfinished [Operator.isSoundAbove] goes on.
+	historyReadings *lru.Cache[anchoring, ethrpc.Header]
 }
 
 // retryPause comes between two attempts at what needs a quorum, or a peer.
@@ -87,7 +89,10 @@ const retryPause = 50 * time.Millisecond
 
 // New returns an operator, which needs its Options before any use, and [Operator.Follow] before a read can succeed.
 func New() *Operator {
-	return &Operator{retiredReadings: lru.NewCache[common.Hash, retiredReading](maxRetiredReadings)}
+	return &Operator{
+		retiredReadings: lru.NewCache[common.Hash, retiredReading](maxReadings),
+		historyReadings: lru.NewCache[anchoring, ethrpc.Header](maxReadings),
+	}
 }
 
 // Follow is called once the validator follows the chains.

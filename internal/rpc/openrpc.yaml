@@ -376,7 +376,7 @@ methods:
           properties:
             stillAbandoned: { type: array, items: { $ref: "#/components/schemas/ChainIDOrName" }, description: "every chain that is abandoned, and is to stay so; retired ones need no naming" }
             votersStopped: { type: boolean, description: "the operator's word that every voter which was given up has stopped, in place of a takeover on settlement" }
-            giveUp: { type: array, items: { type: string }, description: "accepts the loss of acts and notices that another log holds; a refusal lists those, and gives their codes" }
+            giveUp: { type: array, items: { type: string }, description: "accepts the loss of acts and notices that another log holds, or of any revocation of the keys in force; a refusal lists those, and gives their codes" }
             reason: { type: string }
             by: { type: string }
     result: { $ref: "#/components/contentDescriptors/nothing" }
@@ -546,7 +546,7 @@ methods:
             anchorTimestamp: { $ref: "#/components/schemas/Quantity" }
             settledBy: { $ref: "#/components/schemas/Quantity" }
             voided: { type: array, items: { $ref: "#/components/schemas/Hash" }, description: posted blocks that the chain has left }
-            newAnchor: { type: boolean, description: "after a restore, go ahead though the chain's old anchor is not known" }
+            newAnchor: { type: boolean, description: "after a restore, go ahead though the chain's old anchor is not known, if every block above this one is sound" }
       - { $ref: "#/components/contentDescriptors/attribution" }
     result: { $ref: "#/components/contentDescriptors/nothing" }
 
