@@ -42,7 +42,7 @@ Tests: `TestNoticeCountsTheMessagesOfEveryBlockThatWasRead` and `TestNoticeSaysH
 ## History before an anchor
 
 **`--new-anchor`.** A chain was added with an anchor above an unsound block, so that block was trusted, and its consumers were finalized. In the twin world the anchor was below it, and they were invalid.
-The backup is older than the chain, and every voter's note of the anchor is lost. Settlement and the nodes are the same in both, if the consumers' chain ignored its notice. So Belay refuses, until an operator gives the old anchor or accepts a new one.
+The backup is older than the chain, and every voter's note of the anchor is lost. Settlement and the nodes are the same in both, if the consumers' chain ignored its notice. So Belay [refuses a new anchor below such a block](bugs/new-anchor.md), until an operator says which world it is.
 
 **`--trust-through`.** It tells `init` not to read the batches up to some block. A sound and an unsound batch differ only in what is then not read. Without the flag, every batch is read.
 

@@ -23,6 +23,7 @@ its chain in --still-abandoned. This lists the chains, and asks.
 
 If the archive or a former voter holds acts or notices that the cluster lacks, this
 lists them and refuses. It says how to keep them, and how to give them up.
+It likewise lists the keys in force, as any may have been revoked since the saved log.
 
 The voters that were given up must have stopped. Post the takeover that "belay restore" or
 "belay recover" printed, or give --voters-stopped if you know that none of them still runs.

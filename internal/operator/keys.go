@@ -83,6 +83,8 @@ func (o *Operator) revokeKey(ctx context.Context, request api.KeyRequest) error 
 		return rpc.Refused("the key with that hash is named %q", key.Name)
 	}
 	act := quorum.Act(rpc.Credit(ctx, request.By), request.Reason)
-	_, err = o.Quorum.Change(ctx, &safety.RevokeKey{Hash: cmp.Or(request.Hash, hash), Act: act})
-	return err
+	if snapshot, err = o.Quorum.Change(ctx, &safety.RevokeKey{Hash: cmp.Or(request.Hash, hash), Act: act}); err != nil {
+		return err
+	}
+	return o.LogCopy.MayAcknowledge(ctx, snapshot, "the revocation")
 }

@@ -46,7 +46,7 @@ func (c *LogCopy) HaltOnLoss(ctx context.Context, access *quorum.Access) {
 			return
 		}
 		reason := fmt.Sprintf("every voter's log has gone back in time, and the archive's copy %s holds acts or notices "+
-			"that it lacks; stop every validator, and run `belay recover`, which lists them if that copy can be read", lost[done])
+			"that it lacks; stop every validator, and run `belay recover`, which lists all of them that it can read", lost[done])
 		if haltForLoss(ctx, access, lost[done], reason) == nil {
 			done++
 		} else if !sleep.For(ctx, haltPace) {
@@ -105,13 +105,15 @@ func (c *LogCopy) reviewDisplaced(
 	if err := haltForLoss(ctx, access, filepath.Base(string(backup)), reason); err != nil {
 		return err
 	}
-	c.logger.Error("the cluster lacks what this voter's log once held", "backup", backup, "lost", lost.String())
+	for _, line := range lost {
+		c.logger.Error("the cluster lacks what this voter's log once held", "backup", backup, "lost", line)
+	}
 	for _, halt := range theirs.HaltsInForce() {
 		if err := beginAgain(ctx, access, halt); err != nil {
 			return err
 		}
 	}
-	return nil
+	return revokeAgain(ctx, access, ours.State, theirs)
 }
 
 // hasGivenUp reports whether an operator has put one state in the place of another, by a founding or a later restore.

@@ -40,6 +40,9 @@ type Restoration struct {
 	Drill bool
 	// ForgetSecrets has the cluster heed this voter's takeover secret, in place of the one that it had.
 	ForgetSecrets bool
+	// SameSecret is the operator's word that the cluster never had another takeover secret than this voter's.
+	// Only a saved log that names none needs it.
+	SameSecret bool
 	// Takeover, unless nil, is given the data of the transaction that stops the old voters, or nil if none can.
 	Takeover func(code hexutil.Bytes)
 	// Copy names the archive's copy of the log to go on from, or is [NoCopy]. If it is empty, the latest is taken.

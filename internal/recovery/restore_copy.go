@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +59,12 @@ func (r *Restoration) latestCopy(ctx context.Context, own *raftlog.Copy, state *
 		return nil, err
 	}
 	defer store.Close()
-	if key := state.HeededKey(); state.Rules() >= safety.Rules3 && key != (safety.PublicKey{}) {
+	ownKey, err := r.takeoverKey()
+	if err != nil {
+		return nil, err
+	}
+	// An earlier release signed nothing, but its backups let a copy be forged just the same.
+	if key := cmp.Or(state.HeededKey(), safety.PublicKeyOf(ownKey)); key != (safety.PublicKey{}) {
 		store.Signer = key[:]
 	}
 	r.Logger.Info("looking in the archive for a later copy of the log")
@@ -86,7 +92,7 @@ func (r *Restoration) choose(
 ) (*raftlog.Copy, error) {
 	all, err := store.Latest(ctx, state.Network().Key)
 	if unreadable, is := errors.AsType[*logcopy.UnreadableError](err); is && len(unreadable.Others) > 0 {
-		return nil, fmt.Errorf("%w; to give up what it held, name another:%s", err, offer(unreadable.Others))
+		return nil, fmt.Errorf("%w; to give up what it held, name another:%s", err, offer(state, unreadable.Others))
 	} else if err != nil {
 		return nil, err
 	}
@@ -96,12 +102,13 @@ func (r *Restoration) choose(
 	}
 	if k := slices.IndexFunc(all, func(c logcopy.Found) bool { return mayBeForged(c, own) }); k >= 0 {
 		return nil, fmt.Errorf("the copy %s is not all signed with the takeover secret of the backup or disk. "+
-			"A voter has lacked that, or it has been replaced, or else somebody with a backup has forged the copy. "+
-			"To trust one, name it:%s", all[k].Name(), offer(all))
+			"An earlier release wrote it, a voter has lacked that secret, or it has been replaced. "+
+			"Or else somebody with a backup has forged the copy. "+
+			"To trust one, name it:%s", all[k].Name(), offer(state, all))
 	}
 	if k := slices.IndexFunc(all, func(c logcopy.Found) bool { return losesEntries(c, own) }); k >= 0 {
 		return nil, fmt.Errorf("the last %d entries of the copy %s are lost, as an object is missing or damaged; "+
-			"to give them up, name the copy to go on from:%s", all[k].Lacks, all[k].Name(), offer(all))
+			"to give them up, name the copy to go on from:%s", all[k].Lacks, all[k].Name(), offer(state, all))
 	}
 	latest, err := latestAmong(ctx, store, all, own, state)
 	if err != nil {
@@ -111,7 +118,7 @@ func (r *Restoration) choose(
 	if err != nil {
 		return nil, err
 	}
-	if err := holdsAll(latest.Copy, own, standing); err != nil || latest.Copy == own {
+	if err := holdsAll(latest.Copy, own, state, standing); err != nil || latest.Copy == own {
 		return own, err
 	}
 	r.sole = len(all) == 1
@@ -138,7 +145,7 @@ func latestAmong(
 	if len(all) == 0 {
 		return logcopy.Found{Copy: own}, nil
 	} else if len(rivals) != 1 {
-		return latest, errRivalCopies(all)
+		return latest, errRivalCopies(state, all)
 	}
 	stored := rivals[0]
 	order, ordered := own.Compare(stored.Copy)
@@ -152,13 +159,13 @@ func latestAmong(
 		}
 	}
 	if !ordered {
-		return latest, errRivalCopies(rivals)
+		return latest, errRivalCopies(state, rivals)
 	}
 	return stored, nil
 }
 
 // holdsAll fails if the latest log lacks an act or a notice of own, or of a copy that still stands.
-func holdsAll(latest, own *raftlog.Copy, standing []logcopy.Found) error {
+func holdsAll(latest, own *raftlog.Copy, ownState *safety.State, standing []logcopy.Found) error {
 	state, err := stateOf(latest.Contents())
 	if err != nil {
 		return err
@@ -176,7 +183,7 @@ func holdsAll(latest, own *raftlog.Copy, standing []logcopy.Found) error {
 			return err
 		} else if len(lost) > 0 {
 			return fmt.Errorf("%s holds what the latest log lacks: %v. So name the copy to go on from:%s",
-				other.Name, lost, offer(standing))
+				other.Name, lost, offer(ownState, standing))
 		}
 	}
 	return nil
@@ -195,18 +202,25 @@ func wasTakenOver(c logcopy.Found) bool {
 	return err == nil && state.TakenOver()
 }
 
-func errRivalCopies(rivals []logcopy.Found) error {
+func errRivalCopies(state *safety.State, rivals []logcopy.Found) error {
 	return fmt.Errorf("clusters have run side by side, as in a drill, or a restore that was given --copy "+
-		"was never confirmed, so name the copy to go on from:%s", offer(rivals))
+		"was never confirmed, so name the copy to go on from:%s", offer(state, rivals))
 }
 
-// offer lists some copies for the operator.
-func offer(copies []logcopy.Found) string {
+// offer lists some copies for the operator, with what each would add to the state of the backup or disk.
+func offer(own *safety.State, copies []logcopy.Found) string {
 	var list strings.Builder
 	for _, c := range copies {
 		fmt.Fprintf(&list, "\n  --copy %v", c)
-		if state, err := stateOf(c.Contents()); err == nil && state.Confirmation() != nil {
+		state, err := stateOf(c.Contents())
+		if err != nil {
+			continue
+		}
+		if state.Confirmation() != nil {
 			list.WriteString(" (restored, and never confirmed)")
+		}
+		if more := lacks(own, state); len(more) > 0 {
+			fmt.Fprintf(&list, "\n    Beyond the backup or disk it has %v", more)
 		}
 	}
 	return list.String()

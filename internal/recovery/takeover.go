@@ -54,30 +54,45 @@ func emitting(topic common.Hash, data []byte) hexutil.Bytes {
 	)
 }
 
-// withTakeover gives a restored state its takeover, and passes that to [Restoration.Takeover].
-func (r Restoration) withTakeover(ctx context.Context, state *safety.State) (*safety.State, error) {
+// takeoverKey returns that of the restoring voter, or nil.
+func (r Restoration) takeoverKey() (ed25519.PrivateKey, error) {
 	secret, err := r.Config.MainAdmin().ReadSecret()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if secret, err = TakeoverSecret(r.Config, secret); err != nil {
+	secret, err = TakeoverSecret(r.Config, secret)
+	return TakeoverKeyOf(secret), err
+}
+
+var errUnknownSecret = errors.New("nothing was changed, as the saved log is too old to name its takeover secret. " +
+	"With another secret than the cluster came to have, this one would ignore the takeover of a later backup. " +
+	"Add --same-secret if no later release ran the cluster, or this voter has the takeover.hex that the voters had last. " +
+	"Otherwise add --forget-old-secrets")
+
+// withTakeover gives a restored state its takeover, and passes that to [Restoration.Takeover].
+func (r Restoration) withTakeover(ctx context.Context, state *safety.State) (*safety.State, error) {
+	key, err := r.takeoverKey()
+	if err != nil {
 		return nil, err
+	}
+	heeded := state.HeededKey()
+	if heeded == (safety.PublicKey{}) && !r.SameSecret && !r.ForgetSecrets && !r.Drill {
+		return nil, errUnknownSecret
 	}
 	var settlement *ethrpc.Chain
 	if chain := r.Config.Network.Settlement.Chain; !slices.Contains(r.Skipped, chain.ID) {
 		settlement = ethrpc.New(chain, r.Logger)
 		defer settlement.Close()
 	}
-	key := TakeoverKeyOf(secret)
 	public := safety.PublicKeyOf(key)
 	if settlement == nil {
 		state = state.WithTakeover(public, nil, r.Drill).WithEarlierTakeovers(r.madeHere(state).Takeovers)
 	} else if state, err = r.withTakeoverAtHead(ctx, settlement, state, public); err != nil {
 		return nil, err
 	}
-	if r.ForgetSecrets && public != state.HeededKey() {
+	if r.ForgetSecrets && public != heeded {
 		if !r.Drill {
-			if err := mayForget(ctx, settlement, state); err != nil {
+			if err := mayForget(ctx, settlement, state, heeded, public); err != nil {
 				return nil, err
 			}
 		}
@@ -102,7 +117,7 @@ func (r Restoration) withTakeoverAtHead(
 		return signed, nil
 	}
 	_, final, _ := state.SettlementHeads()
-	if withdrawn, err := isWithdrawn(ctx, settlement, state, final.Number, head); !withdrawn {
+	if withdrawn, err := isWithdrawn(ctx, settlement, state, final.Number, head, anyWithdrawal(state)...); !withdrawn {
 		return signed, err
 	}
 	return state.WithTakeover(safety.PublicKey{}, new(head.Block()), false), nil

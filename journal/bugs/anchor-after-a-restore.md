@@ -15,5 +15,5 @@ D's finalized blocks became invalid for ever, and so did a finalized consumer on
 **Tests.** `TestAChainThatIsAddedAgainAfterARestoreKeepsItsAnchor`. `TestRestore_AValidatorWhoseFileNamesAChainThatTheBackupLacksStarts` now also tries another anchor.
 `TestYesVoidsNoBlockThatMayHaveBeenFinalized` adds a chain that the cluster never had, so it now gives `--new-anchor`. It demands the same.
 
-**Cost.** One more file, one admin method, and a refusal. If every note and configuration is lost, nothing says which anchor the chain had. The operator can then give `--new-anchor`, at the risk above.
+**Cost.** One more file, one admin method, and a refusal. If every note and configuration is lost, nothing says which anchor the chain had. The operator can then give [`--new-anchor`](new-anchor.md).
 At first a validator consulted only its own note; see [the sequel](voter-that-missed-a-chain.md).

@@ -17,4 +17,4 @@
 Take a backup. In one world an operator then halts a chain and revokes a key, and in the other nobody does. Every disk is then lost. The backup, the chains and settlement are the same in both, now and for ever.
 The first demands the halt and refuses the key, and the second demands the opposite. So no restore can be right in both. It comes up halted, and the operator, who does know, repeats the acts.
 
-To revoke every key at such a restore would be safe in the first world. In the second it cuts off every sequencer's announcements and declarations, so it was not built.
+To revoke every key at such a restore would be safe in the first world. In the second it cuts off every sequencer's announcements and declarations, so it was not built. [The confirmation asks instead](revoked-key-came-back.md).

@@ -16,10 +16,18 @@ It was considered to have the cluster halt, and not stop, at a forgotten secret'
 **Cost.** Replacing the secret takes a transaction and settlement's finality. A restore that has a takeover reads settlement a second time, from 256 blocks before its saved log's finalized one.
 Whoever has a backup can post a withdrawal, and later restores then need `--voters-stopped`.
 
-## A backup with no key (open: keyless-backup)
+## A backup with no key (keyless-backup)
 
-The heir of a backup of de916af3 takes the restoring voter's secret. It cannot withdraw the key that the lost cluster came to have, as it does not know it, nor whether it differs.
-Every such restore could post its own key and wait for finality. That was not built: it would hold up each of them for a quarter of an hour, and a restore while settlement is down for ever.
+**How it showed.** The heir of a backup of de916af3 took the restoring voter's secret, which was not the one that the lost cluster came to have. A restore of a later backup then offered a takeover that the heir ignores.
+
+**First answer.** Every such restore could post its own key and wait for finality. That was left unbuilt, as it would hold up each for a quarter of an hour. A model that checked the proofs objected that refusing would cure it.
+
+**Cure.** A restore or a recovery from a log with no key refuses, until the operator gives `--same-secret` or `--forget-old-secrets`. The second waits for a final withdrawal of every key but the voter's, and each later restore looks for that kind too.
+Its data has a hash of the cluster's key, so a stranger who has seen the topic cannot withdraw the heir's.
+
+**Test.** `TestTakeover_NoneIsOfferedThatTheHeirOfABackupWithNoKeyWouldIgnore`. It replaces a marked test of the core alone, which demanded that the heir heed a key that it never had. Any stranger could then stop it.
+
+**Cost.** One more flag for such a restore, or a transaction and settlement's finality. `--same-secret` is the operator's word, as `--voters-stopped` is. If it is false, the heir still ignores that takeover.
 
 ## The first admin secret (open: first-admin-secret)
 

@@ -164,7 +164,7 @@ func (v *node) recoverAlone() (said string, err error) {
 	v.config.Voters = v.voters[2:]
 	v.writeConfig()
 	recovery := exec.Command(os.Args[0])
-	recovery.Env = []string{recoverVariable + "=" + v.configPath}
+	recovery.Env = []string{recoverVariable + "=" + v.configPath, sameSecretVariable + "=1"}
 	output, err := recovery.CombinedOutput()
 	return string(output), err
 }

@@ -208,6 +208,7 @@ func restore(backupPath, configPath string) error {
 	r := recovery.Restoration{Config: cfg, By: "a story", Logger: slog.Default(), Approve: approve}
 	r.Takeover, r.Drill = printTakeover, os.Getenv(drillVariable) != ""
 	r.Copy, r.ForgetSecrets = copyFor(cfg), os.Getenv(forgetVariable) != ""
+	r.SameSecret = os.Getenv(sameSecretVariable) != ""
 	if os.Getenv(skipSettlementVariable) != "" {
 		r.Skipped = append(r.Skipped, cfg.Network.Settlement.ID)
 	}

@@ -108,7 +108,7 @@ func TestUpgradeRestoresFromAReleasesCopyOfTheLog(t *testing.T) {
 		for _, v := range c.nodes {
 			must(t, os.RemoveAll(v.config.DataDir))
 		}
-		c.nodes[1].restoreFrom(c.backup())
+		c.nodes[1].restoreUnsigned(c.backup())
 		start(c.nodes...)
 		v := c.nodes[2]
 		v.confirm()

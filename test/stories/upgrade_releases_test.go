@@ -81,9 +81,11 @@ func TestUpgradeRestoresAReleasesBackupAndReadsItsArchive(t *testing.T) {
 		}
 		if strings.HasSuffix(t.Name(), "de916af3") { // It copied no log, and a wrong prefix would look the same.
 			c.nodes[1].restoreAsksFor(c.backup(), "it has no copy")
-			c.nodes[1].restoreCopy(c.backup(), "none")
+			if said, err := c.nodes[1].tryRestore(c.backup(), "none", sameSecretVariable+"=1"); err != nil || strings.Contains(said, "0x") {
+				t.Fatalf("the restore was to void nothing, and ended with %v, having said: %s", err, said)
+			}
 		} else {
-			c.nodes[1].restoreFrom(c.backup())
+			c.nodes[1].restoreUnsigned(c.backup())
 		}
 		start(c.nodes...)
 		c.goesOn(c.nodes[2])

@@ -1,0 +1,16 @@
+# A new anchor made finalized blocks invalid
+
+**Who found it.** A model that listed the limits which the documents admit.
+
+**How it showed.** A chain was added after the backup, above a block that had consumed from an unknown chain. Every record of that anchor was lost. `belay chains add --new-anchor` took a lower one, from which that finalized block is invalid.
+
+**Cause.** The flag only warned. [Two histories](../what-no-system-can-do.md#history-before-an-anchor) do look alike here, but only if such a block exists, and nothing looked for one.
+
+**Cure.** Before it takes a new anchor, the validator reads the chain from its head down, and compares each message with its source. It refuses at an unsound block, and says what to do in either history. With none, every anchor gives the same answers.
+
+The highest possible anchor was considered instead. It would finalize a block that the lost log had called invalid, if its chain posted it all the same.
+
+**Tests.** `TestANewAnchorIsRefusedBelowABlockThatWouldFall`, and `TestANewAnchorBelowSoundHistoryKeepsItFinalized` for what must still work.
+
+**Cost.** The command reads all of the chain's blocks since the backup, one at a time, and their sources. It also refuses for an unsound block that is not posted, for a source whose nodes are dead, and for two lost chains that consumed from each other.
+The operator must then write an anchor into the file. That anchor is the operator's word, and is not checked.
