@@ -14,11 +14,13 @@ import (
 // sameSecretVariable stands for the flag --same-secret.
 const sameSecretVariable = "BELAY_STORY_SAME_SECRET"
 
+var unsignedCopy = regexp.MustCompile(`the copy (\w+) is not all signed`)
+
 // restoreUnsigned demands that a restore asks about a copy that 659892ff wrote, and then names it.
 func (v *node) restoreUnsigned(backup string) {
 	v.t.Helper()
 	said, err := v.tryRestore(backup, "")
-	name := regexp.MustCompile(`the copy (\w+) is not all signed`).FindStringSubmatch(said)
+	name := unsignedCopy.FindStringSubmatch(said)
 	if err == nil || name == nil {
 		v.t.Fatalf("the restore was to ask about an unsigned copy, and ends with %v, having said: %s", err, said)
 	}
