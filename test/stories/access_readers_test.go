@@ -9,15 +9,6 @@ import (
 	"github.com/meridian-network/belay/internal/config"
 )
 
-// dropOnCall removes the credential from some validators' files.
-func dropOnCall(t *testing.T, validators ...*node) {
-	for _, v := range validators {
-		v.config.Admins = nil
-		v.writeConfig()
-		waitFor(t, "the removal", func() bool { return !v.letsIn(onCallSecret) })
-	}
-}
-
 func TestAccess_AReaderRefusesACredentialThatTheVotersHaveDropped(t *testing.T) {
 	n := newNetwork(t)
 	voters, reader := n.found(3), n.configure("a-reader")
@@ -28,7 +19,7 @@ func TestAccess_AReaderRefusesACredentialThatTheVotersHaveDropped(t *testing.T) 
 	}
 	start(all...)
 	waitFor(t, "the reader takes the credential", func() bool { return reader.letsIn(onCallSecret) })
-	dropOnCall(t, voters...)
+	dropOnCall(voters...)
 	waitFor(t, "the reader refuses it", func() bool { return !reader.letsIn(onCallSecret) })
 	must(t, reader.admin.Call(t.Context(), nil, "admin_admins"))
 }
@@ -52,7 +43,7 @@ func TestAccess_ANewVoterWhoseFileHasARevokedCredentialIsRefused(t *testing.T) {
 		withOnCall(v)
 	}
 	start(voters...)
-	dropOnCall(t, voters[:2]...)
+	dropOnCall(voters[:2]...)
 	next.start()
 	waitFor(t, "the newcomer hears of the revocation", func() bool { return !next.letsIn(onCallSecret) })
 
@@ -66,6 +57,7 @@ func TestAccess_ANewVoterWhoseFileHasARevokedCredentialIsRefused(t *testing.T) {
 		}
 		return strings.Contains(err.Error(), `the credential "on-call"`)
 	})
-	dropOnCall(t, next)
+	next.config.Admins = nil
+	next.writeConfig()
 	waitFor(t, "the replacement", func() bool { return replace() == nil })
 }

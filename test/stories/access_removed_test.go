@@ -57,7 +57,7 @@ func TestAccess_AVoterThatWasDownForARevocationLearnsItAndKeepsIt(t *testing.T) 
 		}
 	}
 	missed.stop()
-	dropOnCall(t, others...)
+	dropOnCall(others...)
 	missed.launch()
 	onCall := missed.adminWith(onCallSecret)
 	waitFor(t, "the revocation", func() bool {
