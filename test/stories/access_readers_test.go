@@ -24,17 +24,6 @@ func TestAccess_AReaderRefusesACredentialThatTheVotersHaveDropped(t *testing.T) 
 	must(t, reader.admin.Call(t.Context(), nil, "admin_admins"))
 }
 
-// So it is once the voters that had the credential have all been replaced.
-func TestAccess_AReaderRefusesACredentialThatNoVoterEverHad(t *testing.T) {
-	n := newNetwork(t)
-	voters, reader := n.found(3), n.configure("a-reader")
-	reader.config.Voters = n.voters
-	withOnCall(reader)
-	start(append(voters, reader)...)
-	waitFor(t, "the reader refuses it", func() bool { return !reader.letsIn(onCallSecret) })
-	must(t, reader.admin.Call(t.Context(), nil, "admin_admins"))
-}
-
 func TestAccess_ANewVoterWhoseFileHasARevokedCredentialIsRefused(t *testing.T) {
 	n := newNetwork(t)
 	voters, next := n.found(3), n.configure("validator-3")

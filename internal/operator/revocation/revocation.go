@@ -1,7 +1,7 @@
 // Package revocation carries the removal of an admin credential to a validator whose own files were missed.
 //
 // Each voter has its own list of credentials. One that its peers merely lack may be new, so it works.
-// One that most voters once listed, and no longer do, is revoked. So is a reader's that most voters lack, and none lists.
+// One that most voters once listed, and no longer do, is revoked. So is a reader's that some voter once listed, and none does now.
 package revocation
 
 import (
@@ -107,9 +107,19 @@ func (l *Ledger) StandingOf(admin api.Admin, voters []string) Standing {
 			unheard++
 		}
 	}
-	s.Revoked = s.Drops > len(voters)/2 || (len(s.ListedBy) == 0 && len(s.LackedBy) > len(voters)/2)
+	s.Revoked = s.Drops > len(voters)/2 || (len(s.ListedBy) == 0 && l.anyHasDropped(admin))
 	s.InDoubt = !s.Revoked && s.Drops+unheard > len(voters)/2
 	return s
+}
+
+// anyHasDropped goes by former voters too.
+func (l *Ledger) anyHasDropped(admin api.Admin) bool {
+	for _, entries := range l.entries {
+		if slices.Contains(entries, Entry{admin, true}) {
+			return true
+		}
+	}
+	return false
 }
 
 // Differences lists the credentials that some of the present voters list, and others lack.
