@@ -123,3 +123,38 @@ func TestAFastClockCostsAWaitOnlyUntilItsOffsetIsKnown(t *testing.T) {
 		t.Error("a restart begins the wait again")
 	}
 }
+
+// The node is cut off at block 5, and restarts on block 4.
+func TestAStepBackGivesAFrozenNodeNoMoreTime(t *testing.T) {
+	for _, stood := range []time.Duration{minFrozenAfter - MaxLag, outage} {
+		s := newStepScene(t, modelBlockTime, 0)
+		for range 2 {
+			s.head = s.child(s.head, s.now)
+			s.givesNothing(modelBlockTime, "while the chain builds")
+		}
+		s.givesNothing(stood-modelBlockTime, "while the node stands still")
+		s.head, s.now = s.head.parent, s.now.Add(2*MaxLag)
+		if s.look(); s.nodes.Stands(s.blocks[3].Block(), ForSupport(s.now)) {
+			t.Errorf("after %v and a restart, its blocks support an answer", stood)
+		}
+		s.head = s.child(s.head, s.now)
+		if s.look(); !s.nodes.Stands(s.blocks[3].Block(), ForSupport(s.now)) {
+			t.Error("they support none once it has a new block")
+		}
+	}
+}
+
+// The node gets one more block, 6 s late. The takeover was posted just after that block.
+func TestALateBlockOfSettlementDoesNotOutlastATakeoversWait(t *testing.T) {
+	s := newStepScene(t, 0, time.Second)
+	s.post()
+	posted, last := s.now, s.child(s.settlementHead, s.now)
+	s.givesNothing(6*time.Second, "while the node is stuck")
+	s.settlementHead = last
+	s.look()
+	s.record(last)
+	s.givesNothing(posted.Add(TakeoverWait(time.Second)-MaxLag).Sub(s.now), "once it is stuck again")
+	if s.settlement.IsRecorded(ForSupport(s.now)) {
+		t.Error("settlement counts as read, so checks may be valid")
+	}
+}

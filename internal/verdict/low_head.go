@@ -36,10 +36,10 @@ func (low lowHead) lacksOnlyUnposted(agreed Agreed) bool {
 // watched. One that crashes twice may well come back at the same old head, and have risen in between.
 func (r *Reading) timeLowHeads(last *Reading, agreed Agreed) (lows []lowHead) {
 	tip, to := r.Tip.Number, agreed.shares(r.Branch)
-	if agreed.isSettlement() || !r.isLow(agreed) || to < agreed.Posted {
+	if agreed.isSettlement() || !r.isLow(agreed) || tip < agreed.Posted {
 		return nil
 	}
-	if r.onSibling(agreed) {
+	if r.onSibling(agreed) || tip == agreed.Posted {
 		to = tip // The block of that height is only in doubt. Those above it have been low ever since.
 	}
 	gap := Age(last.Asked, r.Answered)
@@ -77,7 +77,8 @@ func (r *Reading) isLow(agreed Agreed) bool {
 	case agreed.Has(r.Tip):
 		return true
 	}
-	return r.Has(agreed.At(agreed.Posted)) && r.hadShown(agreed, r.Tip.Number+1)
+	mayKeepPosted := r.Has(agreed.At(agreed.Posted)) || r.Tip.Number == agreed.Posted // A sibling leads back to it.
+	return mayKeepPosted && r.hadShown(agreed, r.Tip.Number+1)
 }
 
 // mayHaveRestarted reports whether the node had time for that after an earlier reading.

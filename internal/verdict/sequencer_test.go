@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
 )
 
 // The chain drops blocks 2 to 4. Block 2 is posted, block 3 has just come, and no node has shown block 4.
@@ -76,4 +77,43 @@ func TestTheTimeOnASiblingCountsTowardsALowHead(t *testing.T) {
 	}
 	s.eachShows(2*tick, s.blocks[2], top, top)
 	s.want(s.blocks[2], 1)
+}
+
+func TestASiblingOfThePostedHeadIsALowHead(t *testing.T) {
+	s := newSceneOfThree(t, 3)
+	s.apply(s.posting(s.blocks[1:3]...))
+	top := s.blocks[3]
+	s.eachShows(lowHeadLasts-2*MaxLag, s.child(s.blocks[1], s.now), top, top)
+	for range (2*MaxLag)/tick + 2 {
+		s.poll(tick, s.blocks[2], top, top)
+	}
+	if held := s.nodes.sequencerMayHold(s.agreed(), s.now); held != 2 {
+		t.Errorf("after 8 s, the blocks up to %d support an answer", held)
+	}
+	s.eachShows(2*tick, s.blocks[2], top, top)
+	s.want(s.blocks[2], 1)
+}
+
+func TestAnOutageOnASiblingKeepsNoDroppedBlockValid(t *testing.T) {
+	s := newSceneOfThree(t, 3)
+	top, sibling := s.blocks[3], s.child(s.blocks[1], s.now)
+	s.eachShows(4*MaxLag, sibling, top, top)
+	s.poll(2*MaxLag, sibling, top, top)
+	s.eachShows(2*MaxLag+2*tick, sibling, top, top)
+	if held := s.nodes.sequencerMayHold(s.agreed(), s.now); held != 1 {
+		t.Errorf("after 8 s, the blocks up to %d support an answer", held)
+	}
+}
+
+func TestASequencersNodeBelowFinalityIsOnNoSibling(t *testing.T) {
+	s := newSceneOfThree(t, 4)
+	s.apply(s.posting(s.blocks[1:4]...))
+	s.digestPosted()
+	head, _, revision := s.state.SettlementHeads()
+	s.apply(&safety.Settlement{Revision: revision, Base: head, Finalized: head})
+	top := s.blocks[4]
+	s.eachShows(2*MaxLag, s.blocks[1], top, top)
+	if held := s.nodes.sequencerMayHold(s.agreed(), s.now); held != 4 {
+		t.Errorf("only the blocks up to %d support an answer", held)
+	}
 }
