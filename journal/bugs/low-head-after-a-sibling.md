@@ -8,6 +8,8 @@
 
 **The cure.** A sibling is a low head of its own height.
 
-**Tests.** `TestTheTimeOnASiblingCountsTowardsALowHead`.
+**It came back twice.** A model that was testing the cure rewound to the posted head, whose sibling was no low head. The dropped logs stayed valid, with no notice. It also had the node down for 1.6 s on a sibling, which began the 8 s again. The posted head's sibling now counts, and answers date a sibling by the node's heads, which outlast a gap. A first form of that looked below the finalized block, and the simulation showed the panic.
+
+**Tests.** `TestASiblingOfThePostedHeadIsALowHead`, `TestAnOutageOnASiblingKeepsNoDroppedBlockValid`, `TestASequencersNodeBelowFinalityIsOnNoSibling`, `TestTheTimeOnASiblingCountsTowardsALowHead`.
 
 **Cost.** None.

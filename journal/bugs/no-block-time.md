@@ -8,7 +8,9 @@
 
 **The cure.** Any chain must move before it refutes a message, or before a rival that may be stale counts, if its timestamps are times of day.
 
-**What is left.** The exception for other timestamps has no better reason than that nearly every story's chains have such timestamps, and stand idle. Settlement with no `block_time` is still believed while it stands still. To ask it for a next block would stop every rollback on a network that mines on demand. Neither was tried.
+**What is left.** The exception for other timestamps has no better reason than that nearly every story's chains have such timestamps, and stand idle. Settlement with no `block_time` is still believed while it stands still. To ask it for a next block would stop every rollback on a network that mines on demand.
+
+**A try that failed.** [Every node had to move](../experiments/every-node-must-move.patch), and was frozen after 8 s, with a block time or without. The sound consumer then stood. But idle chains got retry for as long as they were idle. All ten stories that were run failed, and over 100 unit tests. The given-up voter still said valid where timestamps mean nothing, as its node did move. The try's three parts were not run apart.
 
 **Tests.** `TestNode_AFrozenOneFellsNoConsumerOfARebuiltLog`, `TestAChainWithNoBlockTimeRefutesNothingUntilItMoves`. Twelve unit tests had left the block time out so as to withhold other evidence alone. They now have no times of day either.
 

@@ -10,8 +10,12 @@
 
 **The first cure caused a hang.** It timed the sibling. A model that was testing it had a chain drop each sibling and build another, and no notice came. The 5 s now run from when the node first lacked the blocks.
 
-**What is left.** If nobody saw a child of the target, the replies are those of a plain rollback of one block. To doubt those too would have every rollback wait for a second block, and a chain with 12 s blocks would never get a notice in time. That was not built.
+**A child that nobody saw.** A validator that was down, paused or cut off met only the sibling, and felled the target. A sibling that is the first head after a gap of over a second is now a doubt too. A peer that was watching still gives the notice at once. This holds only where timestamps are times of day. Most stories have others, and chains that build nothing after a rollback.
 
-**Tests.** `TestRollback_ARewindByWayOfASiblingSparesItsTarget`, `TestASiblingOfABlockThatHasHadAChildIsOnlyADoubt`, `TestBlocksAboveASiblingFallThoughTheChainKeepsBuildingAnother`. Nine stories, one test with go-ethereum and five unit tests had rolled several blocks back with one new block. They now give it a child.
+**A try that failed.** [Every childless sibling was a doubt](../experiments/every-sibling-waits.patch). The marked test passed, and over 40 of the gate's unit tests failed. On a real validator with no fault, a rollback of one block on a chain with 12 s blocks was reported after 13.0 s, against 1.1 s. On a chain that built no further block, no notice came in 60 s. So the 10 s would be missed in plain use. To wait only on chains with short block times was not tried.
 
-**Cost.** An unannounced rollback of several blocks waits for its second new block. Where that is late, it is the known issue `childless-rival`.
+**What is left.** If the child lasted under a second, or reached no node, the replies are those of a plain rollback of one block.
+
+**Tests.** `TestRollback_ASiblingThatCameUnwatchedIsOnlyADoubt`, `TestARewindByWayOfASiblingSparesATargetWhoseChildNobodySaw`, `TestRollback_ARewindByWayOfASiblingSparesItsTarget`, `TestASiblingOfABlockThatHasHadAChildIsOnlyADoubt`, `TestBlocksAboveASiblingFallThoughTheChainKeepsBuildingAnother`. Nine stories, one test with go-ethereum and five unit tests had rolled several blocks back with one new block. They now give it a child.
+
+**Cost.** An unannounced rollback of several blocks, or of one that nobody watched, waits for its second new block. Where that is late, it is the known issue `childless-rival`.

@@ -10,6 +10,8 @@
 
 **What cannot be told apart.** One node that imports old blocks at twice their pace sends the replies of a sequencer that builds them at twice their pace. A refutation is false in the first history, and due in the second. So it waits, which is the known issue `sequencer-off-pace`. Likewise a node that trails steadily sends the replies of a chain whose timestamps trail, or of a current node to a fast clock. Waiting there would never end.
 
+**A try that failed.** [No lateness became usual](../experiments/no-usual-age.patch), so that a node which trails steadily never counts. Six of the first 40 simulated seeds then broke the promise of recovery, against none: a validator could not vouch for a head. `TestAFastClockCostsAWaitOnlyUntilItsOffsetIsKnown` shows why. A validator with a fast clock says retry for ever.
+
 **Tests.** `TestASettlementNodeThatCatchesUpShowsNothingUnposted`, `TestASettlementNodeThatTrailsByUnderABlockShowsNothingUnposted`, `TestTakeover_AnOldVoterSaysNothingValidAsItsNodeCatchesUp`.
 
 **Cost.** A validator whose clock is fast says retry after a reboot, until settlement has made two blocks at its pace.

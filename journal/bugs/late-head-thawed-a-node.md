@@ -1,0 +1,13 @@
+# A late head gave a frozen node 8 s more
+
+**Who found it.** A model that was checking clients' records against the promises.
+
+**How it showed.** A node was cut off, and restarted one block lower after 20 s. A rolled-back log was valid again for 6 s. Likewise, settlement's stuck node imported one old block, and given-up voters said valid for 13 s after the takeover.
+
+**The cause.** Answers counted a freeze from any change of the head, however old its block was.
+
+**The cure.** They count it from when that block was due, or from the node's last timely head if that is later. So a rewind, or a rebuild with old timestamps, has what is left of the 8 s.
+
+**Tests.** `TestAStepBackGivesAFrozenNodeNoMoreTime`, `TestALateBlockOfSettlementDoesNotOutlastATakeoversWait`.
+
+**Cost.** A sequencer that catches up after a stop gets retry for its unposted logs, until it is within four block times of the clock or keeps its pace. A validator with a fast clock says retry for a chain until it has seen that pace.
