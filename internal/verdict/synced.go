@@ -37,9 +37,11 @@ func (p *leap) judge(settlement *Nodes) {
 	if p.at.IsZero() {
 		return
 	}
-	dead := p.at.Sub(time.Unix(int64(p.timestamp), 0)) > maxMeaningfulAge
+	old := p.at.Sub(time.Unix(int64(p.timestamp), 0)) > maxMeaningfulAge
 	clears := func(r *Reading) bool {
 		watched := Age(p.after, r.Answered) <= leapWatch
+		// The clock may be wrong, so settlement must bear it out for any time of day.
+		dead := old && (p.timestamp < firstDay || r.FinalTime > p.timestamp+uint64(maxMeaningfulAge.Seconds()))
 		return p.timestamp <= r.FinalTime && (watched || dead)
 	}
 	late := func(r *Reading) bool { return r.FinalityAsked.After(p.at.Add(MaxLag)) }

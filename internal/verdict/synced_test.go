@@ -79,6 +79,19 @@ func TestSyncedTagsPostNothingWhileTheValidatorCatchesUp(t *testing.T) {
 	s.settlesAt(api.CrossSafe, 3, "once they have moved")
 }
 
+func TestOnlySettlementShowsThatAnUnwatchedLeapIsADayOld(t *testing.T) {
+	const day = 24 * 60 * 60
+	s := newDerivedScene(t)
+	s.restart()
+	s.nodes.Safe.Readings[0], s.finalTime, s.now = SafeReading{}, firstDay+60, time.Unix(firstDay+2*day, 0)
+	s.derives(s.blocks[2], nil)
+	s.safe.Finalized, s.safe.UnvettedTime = s.safe.Posted, firstDay
+	s.settlesAt(api.CrossSafe, 0, "with a clock that is two days ahead")
+	s.restart()
+	s.finalTime += day
+	s.settlesAt(api.CrossSafe, 2, "once the chain has been dead for a day")
+}
+
 // The chain has posted nothing in the two days since the sync.
 func TestSyncedTagsPostNothingDaysLater(t *testing.T) {
 	if known.Bug(t, "synced-tags", `after a restart, the cross-safe head is 2`) {
@@ -86,6 +99,7 @@ func TestSyncedTagsPostNothingDaysLater(t *testing.T) {
 	}
 	s := newSyncedScene(t)
 	s.now = s.now.Add(48 * time.Hour)
+	s.finalTime = uint64(s.now.Unix())
 	s.restart()
 	s.nodes.Safe.Readings[0] = SafeReading{}
 	s.settlesAt(api.CrossSafe, 0, "after a restart")

@@ -12,7 +12,7 @@ The same mistake was in two more places. A page in memory was believed without i
 
 **A try that was set aside.** A check said retry until an audit had read the block again, which cured 8 of 8 runs. But a forgery's first answer was then retry, and one that named a pruned block would never be answered.
 
-**What this does not cover.** A processor that errs twice alike is a validator that lies. No block falls by that, and the audit repairs it, but a check can be wrong meanwhile. Nor is all memory guarded: a request with a flipped bit is the very request of a forger.
+**What is left.** A processor may err twice alike, which stays a known issue. No block falls by that, and the audit repairs it, but a check can be wrong meanwhile. Nor is all memory guarded: a request with a flipped bit is the very request of a forger.
 
 **Tests.** `TestCheck_ASpoiledFingerprintMakesNoRealLogInvalid`, `TestCheck_AValidatorThatSpoilsEveryBlockMakesNoRealLogInvalid`, `TestCheck_ASpoiledTimestampMakesNoRealLogInvalid`, `TestAHashThatFlipsBeforeItIsPackedIsNotShared`, `TestAFingerprintThatFlipsInMemoryIsReadFromTheDisk`. The stories of second readings now flip both copies alike, or they would no longer reach what they test.
 

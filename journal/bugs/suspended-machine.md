@@ -12,7 +12,7 @@ If both clocks stop, a chain's timestamps are a third. The gate's model gave fal
 
 **What is left.** If no new timestamp is shown, the validator has exactly the replies of a history with no suspension. Only waiting for settlement's next block in every rollback would be right in both.
 
-**A try that failed.** [Every rollback waited so](../experiments/every-rollback-waits-for-settlement.patch). The marked test passed, and so did 40 simulated seeds. Eight of the gate's unit tests failed, its model among them. On a real validator with no fault, a rollback just after a 12 s block of settlement was reported after 12.0 s, against 1.1 s. By that, about a quarter of all notices on Ethereum would miss the 10 s. The try also left the 8 s of answers by old readings, which only a poll for every check would end.
+**A try that was not kept.** [Every rollback waited so](../experiments/every-rollback-waits-for-settlement.patch). The marked test passed, and so did 40 simulated seeds. Eight of the gate's unit tests failed, its model among them. On a real validator with no fault, a rollback just after a 12 s block of settlement was reported after 12.0 s, against 1.1 s. By that, about a quarter of all notices on Ethereum would miss the 10 s. So it cures the false rollback, and its wait ends. It was left out for that cost alone, which falls on plain use. The try also left the 8 s of answers by old readings, which only a poll for every check would end.
 
 The first cure left out the 8 s for which a new block may wait for its source. The simulation's seed 8000003 showed that, once its judge no longer excused a stopped clock.
 

@@ -16,7 +16,7 @@
 
 **A try that failed.** [The first form](../experiments/synced-tags-always-wait.patch) made no exception. Five of 105 stories failed. Three of them restore a chain that posts no more, such as `TestRestore_ARetiredDerivedChainIsReadUntilItIsAsFinalAsItWas`. What had been finalized was never finalized again, and only a void of those blocks would have ended the wait. In the other two, the chain's only batch was probably final before the validator first asked.
 
-**What is left.** So an unwatched leap still counts if its block is over a day old by the validator's clock. There are two histories with the same replies for ever: a dead chain's node synced to the block, or derived it. Most stories have timestamps of 2023, and take this path.
+**What is left.** So an unwatched leap still counts if its block is over a day old by the validator's clock, and by settlement's finality too if its timestamp is from 2027 on. A second reader saw that the clock alone would have let a fast one finalize a live chain's block. There are two histories with the same replies for ever: a dead chain's node synced to the block, or derived it. Most stories have timestamps of 2023, and take this path.
 
 **Tests.** `TestDerived_ASyncThatNoValidatorSawPostsNothing`, `TestSyncedTagsPostNothingAfterARestart`, `TestSyncedTagsPostNothingAfterAnOutageOfTheirNode`, `TestSyncedTagsPostNothingWhileTheValidatorCatchesUp`, `TestTagsThatAnExecutionLayerSyncHasSetPostNothing`, `TestSyncedTagsPostNothingThoughOneIsReadFirst`, `TestTagsThatLeapToAnOldBlockPostIt`, `TestTagsThatKeepLeapingPostTheirBlocks`. Three stories had a chain finalize before settlement did, and now finalize settlement first.
 

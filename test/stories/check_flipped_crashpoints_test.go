@@ -9,6 +9,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // A bit flips as A1's log is hashed, and the second reading is slow.
@@ -41,4 +42,15 @@ func TestCheck_ASpoiledTimestampMakesNoRealLogInvalid(t *testing.T) {
 	n.A.Add(hello)
 	v := n.configure("validator-0").start(flipAt("timestamp"))
 	v.neverSays(3*time.Second, "invalid", a1.Message(0), api.LocalUnsafe)
+}
+
+func TestCheck_AFingerprintThatIsSpoiledTwiceAlikeMakesNoRealLogInvalid(t *testing.T) {
+	if known.Bug(t, "spoiled-fingerprint", `WRONG: log 0 .* is invalid`) {
+		return
+	}
+	n := newNetwork(t)
+	v := n.configure("validator-0").start(flipAt("both-hashes"))
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	v.neverSays(15*time.Second, "invalid", a1.Message(0), api.LocalUnsafe)
 }
