@@ -11,9 +11,9 @@ import (
 	"github.com/meridian-network/belay/internal/ethrpc"
 )
 
-// HasLog reports whether any search finds a log in a block, or in its ancestors that are above some number.
+// HasLog reports whether a search finds a log in a block, or in its ancestors that are above some number.
 func HasLog(
-	ctx context.Context, nodes *ethrpc.Chain, top ethrpc.Header, above uint64, searches ...*ethrpc.LogSearch,
+	ctx context.Context, nodes *ethrpc.Chain, top ethrpc.Header, above uint64, search *ethrpc.LogSearch,
 ) (bool, error) {
 	if top.Number <= above {
 		return false, nil
@@ -22,15 +22,13 @@ func HasLog(
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(readsAtOnce)
 	err := walkBack(ctx, nodes, top, top.Number-above-1, func(header ethrpc.Header) (bool, error) {
-		for _, search := range searches {
-			reads.Go(func() error {
-				_, logs, err := nodes.BatchesAndLogs(ctx, header, common.Address{}, nil, search)
-				if len(logs) > 0 {
-					found.Store(true)
-				}
-				return err
-			})
-		}
+		reads.Go(func() error {
+			_, logs, err := nodes.BatchesAndLogs(ctx, header, common.Address{}, nil, search)
+			if len(logs) > 0 {
+				found.Store(true)
+			}
+			return err
+		})
 		return found.Load(), nil
 	})
 	err = errors.Join(reads.Wait(), err)

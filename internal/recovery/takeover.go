@@ -117,7 +117,7 @@ func (r Restoration) withTakeoverAtHead(
 		return signed, nil
 	}
 	_, final, _ := state.SettlementHeads()
-	if withdrawn, err := isWithdrawn(ctx, settlement, state, final.Number, head, anyWithdrawal(state)...); !withdrawn {
+	if withdrawn, err := isWithdrawn(ctx, settlement, state, final.Number, head, anyWithdrawal(state)); !withdrawn {
 		return signed, err
 	}
 	return state.WithTakeover(safety.PublicKey{}, new(head.Block()), false), nil

@@ -43,25 +43,25 @@ func withdrawalOf(state *safety.State, old, next safety.PublicKey) *ethrpc.LogSe
 }
 
 // anyWithdrawal finds both kinds, for the key that a state heeds.
-func anyWithdrawal(state *safety.State) []*ethrpc.LogSearch {
+func anyWithdrawal(state *safety.State) *ethrpc.LogSearch {
 	var none safety.PublicKey
 	sparesAnother := func(data []byte) bool {
 		var spared safety.PublicKey
 		copy(spared[:], data)
 		return spared != state.HeededKey() && bytes.Equal(data, withdrawalData(state, none, spared))
 	}
-	return []*ethrpc.LogSearch{
-		withdrawalOf(state, state.HeededKey(), none), {Topic: withdrawalTopic(state, none), Accepts: sparesAnother},
-	}
+	search := withdrawalOf(state, state.HeededKey(), none)
+	search.Or = &ethrpc.LogSearch{Topic: withdrawalTopic(state, none), Accepts: sparesAnother}
+	return search
 }
 
 // isWithdrawn looks for a withdrawal, up to top, that was good when settlement had finalized some block, or later.
 func isWithdrawn(
 	ctx context.Context, settlement *ethrpc.Chain, state *safety.State, final uint64, top ethrpc.Header,
-	searches ...*ethrpc.LogSearch,
+	search *ethrpc.LogSearch,
 ) (bool, error) {
 	above := max(state.Network().Settlement.Anchor.Number, final-min(final, withdrawalBlocks))
-	found, err := provision.HasLog(ctx, settlement, top, above, searches...)
+	found, err := provision.HasLog(ctx, settlement, top, above, search)
 	if err != nil {
 		return false, fmt.Errorf("asking settlement whether the takeover secret has been withdrawn: %w", err)
 	}

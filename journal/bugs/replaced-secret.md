@@ -24,6 +24,7 @@ Whoever has a backup can post a withdrawal, and later restores then need `--vote
 
 **Cure.** A restore or a recovery from a log with no key refuses, until the operator gives `--same-secret` or `--forget-old-secrets`. The second waits for a final withdrawal of every key but the voter's, and each later restore looks for that kind too.
 Its data has a hash of the cluster's key, so a stranger who has seen the topic cannot withdraw the heir's.
+A first version read settlement's receipts once for each kind, and timed out under load. One reading now finds both.
 
 **Test.** `TestTakeover_NoneIsOfferedThatTheHeirOfABackupWithNoKeyWouldIgnore`. It replaces a marked test of the core alone, which demanded that the heir heed a key that it never had. Any stranger could then stop it.
 

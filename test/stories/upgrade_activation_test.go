@@ -13,6 +13,11 @@ import (
 
 // underRules2 makes a new cluster's backup into one that 659892ff could have taken.
 func underRules2(t *testing.T, path string) string {
+	return withRecordReplaced[*safety.Activate](t, path, &safety.Activate{Rules: safety.Rules2})
+}
+
+// withRecordReplaced returns a backup that has another record in place of each of one kind.
+func withRecordReplaced[Kind safety.Record](t *testing.T, path string, other safety.Record) string {
 	return rewrittenBackup(t, path, func(text string) string {
 		var backup struct{ Records [][]byte }
 		must(t, json.NewDecoder(strings.NewReader(text)).Decode(&backup))
@@ -22,8 +27,8 @@ func underRules2(t *testing.T, path string) string {
 			if dated, ok := record.(*safety.Dated); ok {
 				record = dated.Record
 			}
-			if _, ok := record.(*safety.Activate); ok {
-				earlier := safety.Encode(&safety.Activate{Rules: safety.Rules2})
+			if _, ok := record.(Kind); ok {
+				earlier := safety.Encode(other)
 				text = strings.Replace(text, base64.StdEncoding.EncodeToString(data), base64.StdEncoding.EncodeToString(earlier), 1)
 			}
 		}

@@ -81,6 +81,9 @@ func TestUpgradeRestoresAReleasesBackupAndReadsItsArchive(t *testing.T) {
 		}
 		if strings.HasSuffix(t.Name(), "de916af3") { // It copied no log, and a wrong prefix would look the same.
 			c.nodes[1].restoreAsksFor(c.backup(), "it has no copy")
+			if said, _ := c.nodes[1].tryRestore(c.backup(), "none"); !strings.Contains(said, "--same-secret") {
+				t.Fatalf("the restore was to ask about its secret, and said: %s", said)
+			}
 			if said, err := c.nodes[1].tryRestore(c.backup(), "none", sameSecretVariable+"=1"); err != nil || strings.Contains(said, "0x") {
 				t.Fatalf("the restore was to void nothing, and ended with %v, having said: %s", err, said)
 			}

@@ -2,13 +2,13 @@ package stories
 
 import (
 	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/safety"
 )
 
 // sameSecretVariable stands for the flag --same-secret.
@@ -32,7 +32,7 @@ func TestUpgrade_ARestoreOfAnOldBackupAsksBeforeItTakesACopyThatNoVoterSigned(t 
 	forEachRelease(t, func(t *testing.T, c *savedCluster) {
 		defer c.keepProducing(c.S, 300*time.Millisecond)()
 		c.upgradeAndHalt()
-		forger := c.withAnotherSecret()
+		forger := c.newMachine().withAnotherSecret()
 		forger.config.Archive = &c.store.Archive
 		if _, err := forger.tryRestore(c.backup(), ""); err != nil {
 			forger.restoreUnsigned(c.backup())
@@ -77,38 +77,32 @@ func (c *savedCluster) newMachine() *node {
 	return v
 }
 
-func (c *savedCluster) withAnotherSecret() *node {
-	v, secret := c.newMachine(), config.Secret(strings.Repeat("77", 32))
-	must(c.t, os.WriteFile(v.config.JWTSecretFile, []byte(secret), 0o600))
+func (v *node) withAnotherSecret() *node {
+	secret := config.Secret(strings.Repeat("77", 32))
+	must(v.t, os.WriteFile(v.config.JWTSecretFile, []byte(secret), 0o600))
 	v.admin = v.adminWith(secret)
 	return v
 }
 
 // A backup of de916af3 has no key. Its heir takes that of the restoring voter, who lacks the secret that the cluster came to have.
 func TestTakeover_NoneIsOfferedThatTheHeirOfABackupWithNoKeyWouldIgnore(t *testing.T) {
-	c := newSavedCluster(t)
-	c.live(func(func(*node)) {})
-	c.load("testdata/releases/de916af3.zip")
-	c.install(c.nodes...)
-	stopProducing := c.keepProducing(c.S, 300*time.Millisecond)
-	start(c.nodes...)
-	newer := filepath.Join(t.TempDir(), "backup")
-	c.nodes[0].saveBackup(newer)
-	killAll(c.nodes...)
-	stopProducing()
+	n, old := alone(t)
+	_, newer := old.finalizeAndBackUp()
+	old.stop()
+	keyless := withRecordReplaced[*safety.TakeoverKey](t, newer, new(safety.TakeoverKey))
 
-	heir := c.withAnotherSecret()
-	if _, err := heir.tryRestore(c.backup(), "none"); err != nil {
-		heir.replaceSecret(c.backup())
+	heir := n.elsewhere().withAnotherSecret()
+	if _, err := heir.tryRestore(keyless, "none"); err != nil {
+		heir.replaceSecret(keyless)
 	}
-	if said := c.newMachine().takeOver(newer); !strings.Contains(said, "takeover=\n") {
+	if said := n.elsewhere().takeOver(newer); !strings.Contains(said, "takeover=\n") {
 		t.Errorf("the restore offers a takeover that the heir would ignore: %s", said)
 	}
 
 	// The heir's own backups can still stop it.
-	defer c.keepProducing(c.S, 300*time.Millisecond)()
+	defer n.keepProducing(n.S, 300*time.Millisecond)()
 	heir.start().confirm()
 	heir.saveBackup(newer)
-	c.S.Add(takeoverIn(t, c.withAnotherSecret().takeOverUnseen(newer, heir)))
+	n.S.Add(takeoverIn(t, n.elsewhere().withAnotherSecret().takeOverUnseen(newer, heir)))
 	heir.awaitTakenOver()
 }
