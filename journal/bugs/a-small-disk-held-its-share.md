@@ -16,3 +16,6 @@ A block that was refused for want of room is now also fetched again when there i
 **Cost.** If the index fills its file system before its budget, a voter that has older logs than the others cannot leave until some disk has room for those.
 
 **Not covered.** A disk that is full to its budget still counts as holding its share. What is older than that makes room, as the budget says.
+
+**Reruns** on real validators. Without the cure, the replacement went through in two of four runs that reached it, and one of those lost logs. With it, all six were refused.
+In a fifth run without the cure, one of the oldest logs got retry before any replacement. The other disks were full to their budgets, which may explain it. That was not traced.

@@ -17,3 +17,4 @@ It now says to try again, as it did for a dead chain, until its backfill has rea
 **Tests.** `TestANewDiskPassesQuicklyOverWhatNoPeerKnowsToBeFinal` and `TestADiskDeniesNoFinalBlockThatItsBackfillHasYetToReach`. `make floods` has `TestIsolationWithALongHistoryBeginsWithReadyVoters`.
 
 **Cost.** Each peer still reads the records of every unsealed segment below the hole, once for each asker.
+With that history, three voters on three cores were ready in 16 s, and in 38 s beside other work.
