@@ -111,12 +111,22 @@ func (o *Obeyer) regainLead(ctx context.Context, head api.Block) (overtaken bool
 	if o.plan.Left && head.Number > o.plan.Owed.FirstReplaced.Number {
 		return true, nil
 	}
-	next, err := o.orders.belay.BlockByNumber(ctx, o.orders.chain, head.Number+1)
-	if err != nil || next.ParentHash == head.Hash {
-		return err == nil, err
+	if overtaken, err := o.overtaken(ctx, head); overtaken || err != nil {
+		return overtaken, err
 	}
 	o.logger.Info("asking the conductors for the lead", "from", leader.ID, "to", ours.ID)
 	return false, o.askAny(ctx, nil, "conductor_transferLeaderToServer", ours.ID, ours.Addr)
+}
+
+// undoNeedlessPause is for a pause that came in mid-handover. Until it ends, the conductors start no other sequencer.
+func (o *Obeyer) undoNeedlessPause(ctx context.Context) {
+	if o.plan.Sequencer || o.plan.Recipe != nil {
+		return
+	}
+	if err := o.resumeConductors(ctx, false); err != nil { // The next pass tries again.
+		o.logger.Warn("a conductor is still paused", "error", err)
+	}
+	o.amend(func(p *plan) { p.Leader = raftServer{} })
 }
 
 // resumeConductors first waits for a new branch to pass the old one. A conductor's record of the head only rises,

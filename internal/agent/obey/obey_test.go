@@ -251,7 +251,7 @@ func TestAnOrderThatIsTakenBackEndsTheStop(t *testing.T) {
 	r := newRig(t, func(r *rig) { r.config.Obey.BatchWait = time.Hour })
 	r.heldUpBy("what the batcher has sent")
 	r.belay.With(func(s *agenttest.Script) {
-		s.Gate.Rebuild, s.Blocks[r.invalid.Hash.Hex()] = nil, api.BlockReport{Standing: api.Live}
+		s.Gate.Rebuild, s.Blocks[r.invalid.Hash.Hex()] = nil, api.BlockReport{Standing: api.Live, Level: api.CrossUnsafe}
 	})
 	r.settle()
 	r.wantRunningOn(r.oldHead.Block())

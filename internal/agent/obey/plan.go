@@ -38,6 +38,8 @@ type plan struct {
 	// Order and Recipe are set once the agent begins to move the head, as the node may then forget the old blocks.
 	Order  order          `json:"order,omitzero"`
 	Recipe *engine.Recipe `json:"recipe,omitempty"`
+	// Built is the last replacement that the agent has come to adopt.
+	Built api.Block `json:"built,omitzero"`
 	// OldHead is the highest that the node has been since the sequencer stopped.
 	OldHead uint64 `json:"oldHead,omitempty"`
 }

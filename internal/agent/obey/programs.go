@@ -38,6 +38,7 @@ func (o *Obeyer) stopSequencer(ctx context.Context, unsent bool) error {
 		return fmt.Errorf("%w without obey.batcher, as the batcher may have it", engine.ErrIrreplaceable)
 	}
 	if !active {
+		o.undoNeedlessPause(ctx)
 		return nil
 	}
 	if err := o.pauseConductors(ctx); err != nil {
@@ -146,15 +147,32 @@ func (o *Obeyer) startUnlessResumed(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := o.rollup.Ask(ctx, nil, "admin_startSequencer", status.Unsafe.Hash); err != nil {
-		if overtaken, failure := o.regainLead(ctx, api.Block(status.Unsafe)); !overtaken {
+	head, overtaken := api.Block(status.Unsafe), false
+	if o.plan.Left { // On the old branch, later blocks may be this sequencer's own.
+		overtaken, _ = o.overtaken(ctx, head) // A repaired chain does not wait for Belay.
+	}
+	if !overtaken {
+		if err = o.rollup.Ask(ctx, nil, "admin_startSequencer", head.Hash); err == nil {
+			o.logger.Info("started the sequencer", "on", head)
+			return nil
+		}
+		if overtaken, failure := o.regainLead(ctx, head); !overtaken {
 			return errors.Join(err, failure)
 		}
-		o.logger.Info("another sequencer has gone on, so this one stays stopped")
-		return nil
 	}
-	o.logger.Info("started the sequencer", "on", api.Block(status.Unsafe))
+	o.logger.Warn("the chain has gone on without this sequencer, so it stays stopped: see that another runs")
 	return nil
+}
+
+// overtaken reports whether anyone has built on the agent's replacement, or on the head of its stopped sequencer.
+func (o *Obeyer) overtaken(ctx context.Context, head api.Block) (bool, error) {
+	if built := o.plan.Built; built.Number == o.plan.Owed.FirstReplaced.Number && head.Number > built.Number {
+		if follows, err := o.node.OnBranch(ctx, built); follows || err != nil {
+			return follows, err
+		}
+	}
+	next, err := o.orders.belay.BlockByNumber(ctx, o.orders.chain, head.Number+1)
+	return err == nil && next.ParentHash == head.Hash && next.Standing != api.RolledBack, err
 }
 
 func (o *Obeyer) startBatcher(ctx context.Context) error {

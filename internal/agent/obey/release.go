@@ -98,7 +98,11 @@ func (o *Obeyer) mayRelease(ctx context.Context) error {
 	}
 	report, unknown := o.orders.belay.BlockByHash(ctx, o.orders.chain, owed.Hash)
 	if unknown == nil && report.Standing == api.Live {
-		return nil
+		if report.Level >= api.CrossUnsafe { // A block whose notice was lost is live until it is judged again.
+			return nil
+		}
+		return fmt.Errorf("block %v is live again, but not yet cross-unsafe. To go on with it anyway, "+
+			"restart the agent with obey.dry_run", owed)
 	}
 	return errors.Join(fmt.Errorf("waiting for the node to have another block in the place of %v. If it has lost blocks for good, "+
 		"void the first of them, or call admin_startSequencer", owed), unseen, unknown)

@@ -224,3 +224,15 @@ func TestABlockWhoseBatchIsDroppedIsReplacedAfterAll(t *testing.T) {
 	r.settle()
 	r.wantRunningOn(r.replacement())
 }
+
+func TestABlockWhoseNoticeWasLostIsNotPostedBeforeItIsJudgedAgain(t *testing.T) {
+	for _, level := range []api.Level{0, api.LocalUnsafe} {
+		r := newRig(t, patientWithBatches)
+		r.heldUpBy("what the batcher has sent")
+		r.belay.With(func(s *agenttest.Script) {
+			s.Gate.Rebuild, s.Blocks[r.invalid.Hash.Hex()] = nil, api.BlockReport{Standing: api.Live, Level: level}
+		})
+		r.passes()
+		r.wantBatcherStopped()
+	}
+}

@@ -111,6 +111,7 @@ func (o *Obeyer) moveHead(ctx context.Context) error {
 		return goneOnWith(order.Agreed)
 	}
 	o.unmatched, o.resetAt = common.Hash{}, time.Time{}
+	o.amend(func(p *plan) { p.Built = payload.Block })
 	if err := o.node.Adopt(ctx, o.mayAdopt(payload.Block), payload); err != nil {
 		return err
 	}

@@ -71,7 +71,7 @@ func TestAnOrderThatEndsInMidRebuildMovesNoHead(t *testing.T) {
 	for name, end := range map[string]func(*rig){
 		"it is taken back": func(r *rig) {
 			r.belay.With(func(s *agenttest.Script) {
-				s.Gate.Rebuild, s.Blocks[r.invalid.Hash.Hex()] = nil, api.BlockReport{Standing: api.Live}
+				s.Gate.Rebuild, s.Blocks[r.invalid.Hash.Hex()] = nil, api.BlockReport{Standing: api.Live, Level: api.CrossUnsafe}
 			})
 		},
 		"the block is posted": func(r *rig) { must(r.t, r.rollup.Derive(r.invalid.Block())) },
@@ -91,7 +91,7 @@ func TestAReplacementThatIsGivenUpOnTheParentLosesNoBlock(t *testing.T) {
 		"the block is posted": func(r *rig) { must(r.t, r.rollup.Derive(r.invalid.Block())) },
 		"the block stands again": func(r *rig) {
 			r.belay.With(func(s *agenttest.Script) {
-				live := api.BlockReport{Standing: api.Live, Block: r.invalid.Block(), ParentHash: r.sound.Hash}
+				live := api.BlockReport{Standing: api.Live, Level: api.CrossUnsafe, Block: r.invalid.Block(), ParentHash: r.sound.Hash}
 				s.Gate.Rebuild, s.Blocks[r.invalid.Hash.Hex()], s.Blocks["0x2"] = nil, live, live
 			})
 		},

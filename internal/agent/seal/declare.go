@@ -2,6 +2,7 @@ package seal
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -67,7 +68,10 @@ func (g *Guard) declare(ctx context.Context, block checkedBlock) error {
 	if decision.Action != client.Seal {
 		return decision.Err
 	}
-	if err := g.belay.DeclareLinks(ctx, g.chain, decision.Declaration(block.Block)); err != nil {
+	err = g.belay.DeclareLinks(ctx, g.chain, decision.Declaration(block.Block))
+	refusal, refused := errors.AsType[*api.Error](err)
+	g.keyRefused.Store(refused && refusal.Code == api.CodeUnauthorized)
+	if err != nil {
 		return err
 	}
 	g.declared.Add(1)

@@ -76,6 +76,8 @@ type Guard struct {
 	mu                        sync.Mutex
 	emptiedInARow             int
 	emptiedFor                error
+	// keyRefused is set if the last declaration was refused for its key.
+	keyRefused atomic.Bool
 }
 
 // New returns the guard of an agent whose configuration has engine.listen.
@@ -120,6 +122,9 @@ func (g *Guard) Report(status *agentlink.Status) {
 	status.Parts.Engine = &api.AgentEngine{
 		Passed: hexutil.Uint64(g.passed.Load()), Emptied: hexutil.Uint64(g.emptied.Load()),
 		Declared: hexutil.Uint64(g.declared.Load()),
+	}
+	if g.keyRefused.Load() {
+		status.Troubles = append(status.Troubles, "Belay refuses its belay.key, so it declares no links: give it a new one")
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()

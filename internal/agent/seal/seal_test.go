@@ -211,6 +211,29 @@ func TestTheNodeJudgesTheCallersOwnToken(t *testing.T) {
 	}
 }
 
+func TestARevokedKeyShowsInTheStatus(t *testing.T) {
+	r := newRig(t, time.Hour, consumer)
+	r.belay.With(func(s *script) {
+		s.Blocks["0xa"] = api.BlockReport{Standing: api.Live, Block: api.Block{Number: 10, Hash: common.Hash{10}}}
+	})
+	r.wantSealed(consumer)
+	r.execution.Intercept(func(optest.Call, optest.Handler) (any, error) {
+		topics, data := messageOf(10).Event()
+		return []any{map[string]any{"address": message.Inbox, "topics": topics, "data": hexutil.Bytes(data)}}, nil
+	})
+	r.belay.Intercept(func(c optest.Call, next optest.Handler) (any, error) {
+		if c.Method == "belay_declareLinks" {
+			return nil, &api.Error{Code: api.CodeUnauthorized, Message: "no"}
+		}
+		return next(c)
+	})
+	err := r.guard.declare(t.Context(), <-r.guard.published)
+	var status agentlink.Status
+	if r.guard.Report(&status); len(status.Troubles) != 1 {
+		t.Errorf("after %v, the troubles are %q", err, status.Troubles)
+	}
+}
+
 func TestOnlyWhatIsCertainIsDeclared(t *testing.T) {
 	ten := api.Block{Number: 10, Hash: common.Hash{10}}
 	for _, sourceFalls := range []bool{false, true} {

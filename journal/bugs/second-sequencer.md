@@ -1,0 +1,17 @@
+# The agent restarted its sequencer though another had gone on
+
+**Found by** a model that was testing the connectors, on go-ethereum with fakes of op-node and the batcher.
+
+**How it showed.** With no conductors, op-node went down in mid-rebuild, and an operator started a standby. When op-node came back, the agent started it too. Its fork was posted, and the standby's sound blocks fell with their consumer.
+
+**Cause.** The agent asked whether it was overtaken only after a start had failed, and only under conductors.
+
+**Cure.** It asks before the start. The sequencer stays stopped if its node has a block on the replacement, or Belay has one on its head. That also frees an agent whose own conductor had died, and which took the leader for its own.
+
+**A failed try.** To take any head above the replaced height for another's work left a chain stopped whose own sequencer had gone on. `TestAnAgentThatIsHeldUpLeavesAChainThatHasGoneOn` showed it, so the plan now keeps the replacement.
+
+**Tests.** `TestASequencerThatWasOvertakenStaysStopped`, `TestASequencerThatHasHeardItsSuccessorStaysStopped`.
+
+**Cost.** If whoever built those blocks has stopped since, nobody sequences until an operator acts.
+
+**What is left.** If neither its node nor Belay shows those blocks, the agent starts the sequencer. To wait while Belay cannot be asked was tried. It keeps a repaired chain stopped for as long as Belay is down, against the documents, and `TestTheChainStartsAgainWhileBelayIsDown` failed. `TestASequencerThatWasOvertakenStaysStoppedWhileBelayIsDown` is marked.
