@@ -61,6 +61,9 @@ func TestADoubtEndsWithItsCauseAndFellsNothing(t *testing.T) {
 		if _, err := s.state.Apply(&Rewind{First: a.First, Last: a.Last, Doubt: true}); err == nil || !s.state.Chain(0).InDoubt(1) {
 			t.Fatal("it fells its blocks, or they are not in doubt")
 		}
+		if s.state.Chain(0).AwaitsFall() {
+			t.Error("it awaits a fall")
+		}
 		s.apply(end(s))
 		s.wantWaiting("once " + name)
 		if kept := s.state.chains[0].rewinds; len(kept) > 0 {

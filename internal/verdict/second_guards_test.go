@@ -72,3 +72,22 @@ func TestABlockThatTiesWithItsConsumerRefutesOnlyWhileSettlementHoldsItsBatch(t 
 		}
 	}
 }
+
+// No timestamp shows that the block is old, and the machine has rebooted.
+func TestAnUndatedNodeOfSettlementThatRisesThroughAgreedBlocksGivesNoSignOfLife(t *testing.T) {
+	s := newStepScene(t, 0, slowBlockTime, undated)
+	s.post()
+	low := s.settlementHead
+	s.post()
+	frozenAt := s.settlementHead
+	s.settlement.Readings[0], s.settlementHead = new(Reading), low
+	s.look()
+	s.settlementHead = frozenAt
+	if s.look(); s.settlement.IsRecorded(ForSupport(s.now)) {
+		t.Error("settlement counts as read, though its node has shown nothing new")
+	}
+	s.post()
+	if s.look(); !s.settlement.IsRecorded(ForSupport(s.now)) {
+		t.Error("it does not after a new block")
+	}
+}
