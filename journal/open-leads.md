@@ -11,19 +11,15 @@
 - A derived chain stood on a sibling until its nodes counted as frozen, and the sibling then became safe. No notice came in 10 s.
 - After a restore with no archive, a dead chain's blocks that were finalized since the backup stall, though the index has them.
 - The halt for a late loss says that `belay recover` lists what was lost. It only asked for a copy's name.
-- `belay status` says that all is well while another voter's file does not load.
-- A reader with a stricter `auto_halt` halts the cluster as soon as it is made a voter.
 - Starved validators take on [ever more large fetches](bugs/unread-consumer.md). A healthy one that has lost a race overtakes nobody for 14 s.
 - The audit's seed 2, on three shared cores, failed 21 rules. After made-up announcements no validator agreed with the truth within 30 s, and in its floods halts took over 2 s.
 - Under heavy load, a block twice stayed at "needs receipts" for 60 s.
 - Five minutes after a disk ran low, it can again count as holding its share. A voter with the only sealed copies was then replaced at once, in two runs of four.
-- Vast pushes once took an agent to 2.4 GB.
 
 ## By reading
 
 - Two chains may each leave a posted block that names a block above the other's top, and wait for each other.
 - `awaitsSources` holds back all of a derived chain's new blocks while a source is silent.
-- A replica's agent that is down across a restore never reads the former notices. It follows only once the new branch is posted.
 - A halt that was never acknowledged, on a voter that was rightly skipped, halts every chain when that voter returns.
 - `members skip` and `found` do not ask whether the other voters have revoked their credential.
 - A returning voter logs only 20 lost acts, so a revocation can be left out.
