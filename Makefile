@@ -158,7 +158,7 @@ promises: build bin/versitygw clients/typescript/dist
 	go build -o bin/ ./meridian/strict
 	scripts/build-with-wrong-clock.sh bin/belay-wrong-clock ./cmd/belay
 	scripts/build-next-release.sh bin/belay-next
-	bin/strict all $(if $(SEED),-seed $(SEED)) $(if $(SIZE),-size $(SIZE)) $(if $(CORES),-cores $(CORES)) $(if $(ONLY),-only '$(ONLY)')
+	bin/strict all $(if $(SEED),-seed $(SEED)) $(if $(SIZE),-size $(SIZE)) $(if $(CORES),-cores $(CORES)) $(if $(ONLY),-only '$(value ONLY)')
 
 # The independent audit: see audit/README.md. AUDIT='-seed 7 -voters 5' passes it flags.
 audit: build

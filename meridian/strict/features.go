@@ -212,7 +212,11 @@ func (o *operator) expectRemembered(dropped *built, notice uint64) {
 
 // timesLogged counts a text in a validator's log.
 func (o *operator) timesLogged(v int, text string) int {
-	return strings.Count(string(must(os.ReadFile(filepath.Join(o.dir, o.names[v]+".log")))), text)
+	return strings.Count(o.logOf(v), text)
+}
+
+func (o *operator) logOf(v int) string {
+	return string(must(os.ReadFile(filepath.Join(o.dir, o.names[v]+".log"))))
 }
 
 func (o *operator) expectNoQuorumReported() {

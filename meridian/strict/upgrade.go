@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -75,7 +77,8 @@ func tryRollingUpgrade(o *operator) {
 		o.awaitReady(ruleActivated, o.running()...)
 		time.Sleep(2 * sec)
 	}
-	activated := func(v int) bool { return o.timesLogged(v, "activated new rules") > 0 }
+	founded := o.rulesLogged(0)
+	activated := func(v int) bool { return o.rulesLogged(v) > founded }
 	d := deed{Do: upgraded, Sent: history.Now()}
 	install(1, next)
 	install(1, o.belay)
@@ -95,4 +98,14 @@ func tryRollingUpgrade(o *operator) {
 	d.Received = history.Now()
 	o.write(d)
 	o.newDisks(2)
+}
+
+var activation = regexp.MustCompile(`activated new rules" rules=(\d+)`)
+
+// rulesLogged returns the latest rules that a validator has said are active. A new cluster activates its own release's.
+func (o *operator) rulesLogged(v int) (rules int) {
+	for _, line := range activation.FindAllStringSubmatch(o.logOf(v), -1) {
+		rules = max(rules, must(strconv.Atoi(line[1])))
+	}
+	return rules
 }
