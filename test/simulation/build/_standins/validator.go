@@ -4,13 +4,16 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/notes"
 	"github.com/meridian-network/belay/internal/operator"
+	"github.com/meridian-network/belay/internal/operator/revocation"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/retention"
 	"github.com/meridian-network/belay/internal/rpc"
@@ -87,8 +90,12 @@ func (v *Validator) HasArchived(chain message.ChainID) bool {
 }
 
 // Nobody changes a secret.
-func (v *Validator) keepAdmins(_ context.Context, server *rpc.Server, _ [32]byte) func() error {
-	v.peerMux.HandleFunc("GET "+operator.AdminsPath, (&admins{server: server}).serveAdmins)
+func (v *Validator) keepAdmins(_ context.Context, _ *rpc.Server, secret [32]byte) func() error {
+	a := &admins{name: v.config.Name, ledger: revocation.Open(notes.Of(v.config).Admins())}
+	if secret != [32]byte{} {
+		a.ledger.Hear(a.name, []revocation.Entry{{Admin: rpc.MainCredential(secret).Describe()}}, time.Time{})
+	}
+	v.peerMux.HandleFunc("GET "+operator.AdminsPath, a.serveAdmins)
 	return func() error { return nil }
 }
 
