@@ -91,3 +91,10 @@ func TestAWrongKeyShowsInTheReplyAndTheMetrics(t *testing.T) {
 	wantMetrics(t, path,
 		`belay_wrong_credentials_total{listener="public"} 1`, `belay_wrong_credentials_total{listener="admin"} 1`)
 }
+
+func TestAReaderWithNoAdminSecretIsNotMadeAVoter(t *testing.T) {
+	c := newCluster(t, load(t, newNetwork(t).shortFile(t)).Network, 1)
+	outcome{0, "belay serve"}.of(t, "init", "member", c.dir, "reader", c.host)
+	c.start("v0", "reader")
+	outcome{exitFailed, "reader has no admin secret"}.eventuallyOf(t, c.at("v0", "members", "add", "reader")...)
+}

@@ -19,6 +19,11 @@ func (o *Operator) checkCredentials(ctx context.Context, member api.Member) erro
 		return rpc.Refused("%s did not say which admin credentials it accepts; try again: %v", member.Name, err)
 	}
 	ours := o.Admins()
+	isMain := func(a api.Admin) bool { return a.Name == api.MainAdmin }
+	if slices.ContainsFunc(ours, isMain) && !slices.ContainsFunc(theirs, isMain) {
+		return rpc.Refused("%s has no admin secret, so it could not start as a voter. "+
+			"Give it a voter's jwt.hex and takeover.hex, and restart it", member.Name)
+	}
 	for _, credential := range theirs {
 		if !slices.Contains(ours, credential) {
 			return rpc.Refused("%s accepts the credential %.64q, with a secret or a role that %s does not. "+

@@ -64,6 +64,9 @@ func (o *Operator) keys(ctx context.Context) ([]api.Key, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := rpc.Reauthorize(ctx); err != nil {
+		return nil, err
+	}
 	return snapshot.Keys(), nil
 }
 

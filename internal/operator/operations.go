@@ -44,6 +44,10 @@ func (o *Operator) serveBackup(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
+	if err := rpc.Reauthorize(r.Context()); err != nil {
+		http.Error(w, err.Error(), http.StatusForbidden)
+		return
+	}
 	w.Header().Set("Content-Type", "application/gzip")
 	index, err := o.Log.Backup(r.Context(), w)
 	if err == nil {

@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -199,7 +200,7 @@ func (s *Server) serveAdmin(w http.ResponseWriter, r *http.Request) {
 			http.Error(w, refusal.Message, http.StatusForbidden)
 			return
 		}
-		s.adminPages.ServeHTTP(w, r)
+		s.adminPages.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), exchangeKey{}, &exchange{server: s, caller: from})))
 	}
 }
 

@@ -44,7 +44,7 @@ func (s *Server) authorize(from *proof, what string) *api.Error {
 	return nil
 }
 
-// Reauthorize fails if a method's caller is an admin whose credential has been revoked at the other voters.
+// Reauthorize fails if the caller of a method or a page is an admin whose credential has been revoked at the other voters.
 func Reauthorize(ctx context.Context) error {
 	x, isCall := ctx.Value(exchangeKey{}).(*exchange)
 	if isCall && x.caller.proof != nil && x.server.IsRevoked != nil && x.server.IsRevoked(ctx, x.caller.proof.Describe()) {

@@ -6,3 +6,8 @@
 - **Fix:** Every validator asks the voters, and holds each of its own credentials against their word. One that a voter has dropped, and none lists, is revoked. A newcomer tells what its files list.
 - **Failed try:** Revoking whatever no voter lists also ended a reader's credential of its own, which an existing test uses.
 - **Tests:** `TestAccess_AReaderRefusesACredentialThatTheVotersHaveDropped`, `TestAReadersCredentialStaysRevokedOnceTheVotersAreReplaced` and `TestAccess_ANewVoterWhoseFileHasARevokedCredentialIsRefused`. Each failed without the fix.
+
+## Two more, from a model that was testing this fix
+
+- A validator that had just come back gave a backup, or listed the keys, before it had heard of a revocation. Both now wait for the voters' word, as changes do. `TestAccess_ARevokedCredentialTakesNoBackupAtAVoterThatHasJustWoken` failed without that. Other reads, such as the acts in full, still end only within the second that rereading takes.
+- `members add` made a voter of a reader with no admin secret, which then could not restart. It now refuses. `TestAReaderWithNoAdminSecretIsNotMadeAVoter` failed without that.

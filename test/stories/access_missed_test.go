@@ -1,9 +1,11 @@
 package stories
 
 import (
+	"io"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
@@ -49,4 +51,26 @@ func TestAccess_ANewVoterWhoseFileHasARevokedCredentialIsRefused(t *testing.T) {
 	next.config.Admins = nil
 	next.writeConfig()
 	waitFor(t, "the replacement", func() bool { return replace() == nil })
+}
+
+func TestAccess_ARevokedCredentialTakesNoBackupAtAVoterThatHasJustWoken(t *testing.T) {
+	voters := newNetwork(t).found(3)
+	for _, v := range voters {
+		withOnCall(v)
+		v.config.Admins[0].Role = api.RoleAdmin
+	}
+	start(voters...)
+	missed := voters[2]
+	onCall := missed.adminWith(onCallSecret)
+	waitFor(t, "a backup", func() bool { return onCall.Backup(t.Context(), io.Discard) == nil })
+	missed.pause()
+	dropOnCall(voters[:2]...)
+	time.Sleep(2 * time.Second) // A revocation may take that long.
+	missed.wake()
+	waitFor(t, "the revocation", func() bool {
+		if onCall.Backup(t.Context(), io.Discard) == nil {
+			t.Fatal("it has taken a backup")
+		}
+		return !missed.letsIn(onCallSecret)
+	})
 }
