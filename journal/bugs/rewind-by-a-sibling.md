@@ -12,7 +12,7 @@
 
 **A child that nobody saw.** A validator that was down, paused or cut off met only the sibling, and felled the target. A sibling that is the first head after a gap of over a second is now a doubt too. A peer that was watching still gives the notice at once. This holds only where timestamps are times of day. Most stories have others, and chains that build nothing after a rollback.
 
-**A try that failed.** [Every childless sibling was a doubt](../experiments/every-sibling-waits.patch). The marked test passed, and over 40 of the gate's unit tests failed. On a real validator with no fault, a rollback of one block on a chain with 12 s blocks was reported after 13.0 s, against 1.1 s. On a chain that built no further block, no notice came in 60 s. So the 10 s would be missed in plain use. To wait only on chains with short block times was not tried.
+**A cure that was left out for its cost.** [Every childless sibling was a doubt](../experiments/every-sibling-waits.patch). The marked test passed, and over 40 of the gate's unit tests failed. On a real validator with no fault, a rollback of one block on a chain with 12 s blocks was reported after 13.0 s, against 1.1 s. On a chain that built no further block, no notice came in 60 s. So the 10 s would be missed in plain use. To wait only on chains with short block times was not tried.
 
 **What is left.** If the child lasted under a second, or reached no node, the replies are those of a plain rollback of one block.
 
