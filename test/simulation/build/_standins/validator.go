@@ -4,13 +4,16 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/notes"
 	"github.com/meridian-network/belay/internal/operator"
+	"github.com/meridian-network/belay/internal/operator/revocation"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/retention"
 	"github.com/meridian-network/belay/internal/rpc"
@@ -88,7 +91,13 @@ func (v *Validator) HasArchived(chain message.ChainID) bool {
 
 // Nobody changes a secret.
 func (v *Validator) keepAdmins(_ context.Context, server *rpc.Server, _ [32]byte) func() error {
-	v.peerMux.HandleFunc("GET "+operator.AdminsPath, (&admins{server: server}).serveAdmins)
+	a := &admins{name: v.config.Name, ledger: revocation.Open(notes.Of(v.config).Admins())}
+	var listed []revocation.Entry
+	for _, admin := range server.Admins() {
+		listed = append(listed, revocation.Entry{Admin: admin})
+	}
+	a.ledger.Hear(a.name, listed, time.Time{})
+	v.peerMux.HandleFunc("GET "+operator.AdminsPath, a.serveAdmins)
 	return func() error { return nil }
 }
 
