@@ -125,8 +125,9 @@ func (m *machine) runRestore() {
 	})
 	m.process.Go(func() {
 		r := recovery.Restoration{Config: m.configured(), Logger: slog.New(tracer{m: m}), Approve: w.approveVoids, Skipped: w.deadChains()}
+		r.SameSecret = true // Most simulated clusters have no takeover secret, and none changes its own.
 		err := w.goBack(r)
-		for err != nil && (w.overcome(err) || vouchesForSecret(&r, err)) {
+		for err != nil && w.overcome(err) {
 			err = w.goBack(r)
 		}
 		if err != nil {
@@ -157,13 +158,6 @@ func (w *world) overcome(refusal error) bool {
 		sched.Sleep(quorumLapses)
 	}
 	return waits
-}
-
-// vouchesForSecret answers the refusal of a saved log that names no takeover secret. No simulated cluster changes its own.
-func vouchesForSecret(r *recovery.Restoration, refusal error) bool {
-	asked := !r.SameSecret && strings.Contains(refusal.Error(), "--same-secret")
-	r.SameSecret = r.SameSecret || asked
-	return asked
 }
 
 func (m *machine) mayClaimQuorum() bool {
