@@ -64,11 +64,14 @@ func TestADiskThatStaysTooSmallDoesNotCountAsHoldingItsShare(t *testing.T) {
 	finalizeIn(t, dir, blocks...)
 	holder := startNode(t, dir, Options{}, new(fakeChain))
 	holder.setFinal(blocks[len(blocks)-1])
-	n := startNode(t, t.TempDir(), Options{capacityBytes: 3 * fullSegmentBytes / 2}, new(fakeChain), holder.addr)
-	n.setFinal(blocks[len(blocks)-1])
-	eventually.Holds(t, "it has filled what it can", func() bool { return n.Progress()[0].Done })
-	if got := n.ShareOf(chainA, holder.addr); got != ShareRefused {
-		t.Errorf("its share is %d", got)
+	const roomBytes = 3 * fullSegmentBytes / 2
+	for name, o := range map[string]Options{"file system": {capacityBytes: roomBytes}, "budget": {BudgetBytes: roomBytes}} {
+		n := startNode(t, t.TempDir(), o, new(fakeChain), holder.addr)
+		n.setFinal(blocks[len(blocks)-1])
+		eventually.Holds(t, "it has filled what it can", func() bool { return n.Progress()[0].Done })
+		if got := n.ShareOf(chainA, holder.addr); got != ShareRefused {
+			t.Errorf("with a small %s, its share is %d", name, got)
+		}
 	}
 }
 

@@ -32,7 +32,7 @@ func (f *Filler) ShareOf(chain message.ChainID, leaving string) Share {
 		return ShareUnasked
 	case unserved && c.hasYetToAsk(leaving):
 		return ShareUnasked
-	case f.index.shortage.leavesItShort():
+	case f.lacksRoom():
 		return ShareRefused
 	case unserved: // See also [Filler.Lacking].
 	case !f.hasPeersShare(c) || c.mayNeed(leaving):
@@ -43,6 +43,12 @@ func (f *Filler) ShareOf(chain message.ChainID, leaving string) Share {
 		return ShareRefused
 	}
 	return ShareHeld
+}
+
+// lacksRoom reports whether the file system or the budget may have cost this disk some of its share.
+func (f *Filler) lacksRoom() bool {
+	f.beginAgainIfDue()
+	return f.index.shortage.leavesItShort() || f.index.yielded.Load() || f.index.horizon.Load() > 0
 }
 
 // hasYetToAsk reports whether an unserved chain's copying may have missed a block that a peer has.

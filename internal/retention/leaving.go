@@ -68,7 +68,7 @@ func (k *Keeper) CheckLeaving(ctx context.Context, leaving api.Member, staying [
 		case !m.Alive:
 			cause = m.Name + " is not running"
 		case share == logindex.ShareRefused:
-			cause = fmt.Sprintf("the disk of %s is low or failing, and takes no more logs", m.Name)
+			cause = fmt.Sprintf("the disk of %s is low, failing or at its index_budget_mb, and takes no more logs", m.Name)
 		case share == logindex.ShareUnasked && leaving.Alive:
 			return stillCopying(m.Name)
 		case share != logindex.ShareHeld:

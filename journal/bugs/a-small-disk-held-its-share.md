@@ -13,9 +13,13 @@ A block that was refused for want of room is now also fetched again when there i
 
 **Test.** `TestADiskThatStaysTooSmallDoesNotCountAsHoldingItsShare`.
 
-**Cost.** If the index fills its file system before its budget, a voter that has older logs than the others cannot leave until some disk has room for those.
+**Cost.** If the disks or the budget are too small for the expiry window, a voter that has older logs than the others cannot leave until some disk has room for those. A dead one then needs `--disk-lost`.
 
-**Not covered.** A disk that is full to its budget still counts as holding its share. What is older than that makes room, as the budget says.
+**The same mistake, with the budget.** The model that showed the loss once saw a dead voter removed with two segments' last copies, beside disks that were full to their budgets.
+A disk that has dropped some of its share for its budget is now short too. The test shows that. Its script was rerun only with the cure, twice.
+The changes went through, and a log of each segment was then valid. But each time one segment had a seal on no disk, which was not traced.
 
-**Reruns** on real validators. Without the cure, the replacement went through in two of four runs that reached it, and one of those lost logs. With it, all six were refused.
+**Not covered.** A voter of 659892ff cannot say whether it holds its share, and is taken to.
+
+**Reruns** of the low disk, on real validators. Without the cure, the replacement went through in two of four runs that reached it, and one of those lost logs. With it, all six were refused.
 In a fifth run without the cure, one of the oldest logs got retry before any replacement. The other disks were full to their budgets, which may explain it. That was not traced.

@@ -23,3 +23,8 @@ A check of L must be valid in the first, and never in the second. Only retry is 
 | A keyed sum in the object, or a note of digests in the bucket | Every backup has the cluster's key, so the second history has these too. |
 | A signature by the takeover key, which no backup has | The log's copy is just that: the digests, signed, in the same bucket. This case is the one in which it was deleted, or the operator refused it with `--copy none`. A second signed list would share its fate. It would also vouch for a drill's objects, and for an object that was since corrected. |
 | Headers and receipts in each object, to be tested against the finalized head | This would end the doubt for new objects, if the blocks above them were stored too. Receipts are about a hundred times the size of fingerprints, and validators do not keep them. It was not built. |
+
+## A fix that is left to try
+
+The two histories hold only for objects as they are written today. A model that checked them proposed a signature by the takeover key inside each new object, over its cluster, chain, range and digest.
+That cannot be lost apart from the object, and the second history cannot make it. It has not been tried.

@@ -17,4 +17,4 @@ With [`wait-for-a-disk.patch`](../experiments/wait-for-a-disk.patch), a digester
   That breaks the rule that Belay carries on without what can be fetched again.
 - Of the other 19, three showed their own known bugs, and 16 passed.
 
-That bears out [an earlier argument](../what-no-system-can-do.md), so it was not kept. To save the logs takes a place to put them. The archive could take single blocks, where there is one, and that was not tried.
+That bears out [an earlier argument](../what-no-system-can-do.md), so it was not kept. To save the logs takes a place to put them. So a fix is left to try: the archive could take single blocks, where there is one, as in the marked test.

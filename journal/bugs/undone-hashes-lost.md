@@ -29,6 +29,6 @@ So spares have files of their own, in the room that undone blocks have yet to us
 
 ## What stays open
 
-A block that falls after the backup is lost with all the disks: `TestTransfer_TransactionsThatAreUndoneAfterABackupOutlastARestore`. The backup could hold the blocks that stand, and the archive the later ones. Neither was tried.
+A block that falls after the backup is lost with all the disks: `TestTransfer_TransactionsThatAreUndoneAfterABackupOutlastARestore`. The backup could hold the blocks that stand, and the archive the later ones. Both fixes are left to try.
 
-There are no spares once undone blocks have filled their quarter of the budget, and they fall behind beyond their ration.
+There are no spares once undone blocks have filled their quarter of the budget, and they fall behind beyond their ration. No marked test shows that.
