@@ -1,6 +1,6 @@
 # A replica whose agent was down across a restore stayed on an invalid block
 
-**Found by** a model that was reading the agent.
+**Found by** a model that was reading the agent. One that was testing the connectors then showed it on go-ethereum.
 
 **How it showed.** In a test with a scripted validator, the chain replaced a block, the notices' numbers leapt, and the replica's agent then started. Its node stayed on the old branch.
 

@@ -1,6 +1,7 @@
 import { once } from 'node:events'
 import { createServer } from 'node:http'
 import type { AddressInfo } from 'node:net'
+import { text as readText } from 'node:stream/consumers'
 import type { TestContext } from 'node:test'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { type WebSocket, WebSocketServer } from 'ws'
@@ -23,8 +24,8 @@ export async function validator(t: TestContext, script: Script) {
     return reply && { status: reply.status ?? 200, afterMs: reply.afterMs, body: JSON.stringify({ jsonrpc: '2.0', id, result: reply.result, error: reply.error }) }
   }
   const server = createServer(async (request, response) => {
-    let text = ''
-    for await (const chunk of request) text += chunk
+    const text = await readText(request).catch(() => undefined)
+    if (text === undefined) return // The client has hung up, or the test has ended, in mid-request.
     const reply = answer(text, request.headers.authorization, undefined, request.socket.remotePort)
     if (reply?.afterMs) await sleep(reply.afterMs)
     if (reply) response.writeHead(reply.status).end(reply.body)
