@@ -16,7 +16,7 @@
 
 **What is left.** Two callers share a credential and a proxy, as the OP Stack's tools may. X sets the failsafe at time 10, and at 30 a `false` arrives whose token says 30. In one history caller Y signed it at 30, and it must lift the failsafe. In the other, Y's clock is 25 s ahead, and the call has been delayed since 5. The bytes and their times of arrival are the same, so waiting tells nothing. `TestHalt_ALateFailsafeCallWhoseDelayHidesItsFastClockLiftsNoLaterFailsafe` is marked for that.
 
-**A try that was not kept.** [`failsafe-minute.patch`](../experiments/failsafe-minute.patch) demands the minute of every `false`, except on the WebSocket that sent `true`. That does end the wrong answer. But with no fault at all, no tool can then clear over HTTP what it has just set, as the released documents let it.
+**A try that was not kept.** [`failsafe-minute.patch`](../experiments/failsafe-minute.patch) demands the minute of every `false`, except on the WebSocket that sent `true`. That does end the wrong answer. But with no fault at all, no tool can then clear over HTTP what it has just set, as the released documents let it. A fresh `false` must lift the failsafe's own halt, and by the two histories above no cure keeps that.
 `TestOPStackClientIsServed` and `TestHalt_AFailsafeThatWasSetAgainIsNotLiftedByAnEarlierCall` both failed on that refusal.
 
 **A wrong guess.** At first a socket could lift every halt up to its own last. A model that was testing this cure sent `true` and `false` together, both late, and so lifted an operator's halt.

@@ -14,4 +14,6 @@
 
 **Cost.** If whoever built those blocks has stopped since, nobody sequences until an operator acts.
 
-**What is left.** If neither its node nor Belay shows those blocks, the agent starts the sequencer. To wait while Belay cannot be asked was tried. It keeps a repaired chain stopped for as long as Belay is down, against the documents, and `TestTheChainStartsAgainWhileBelayIsDown` failed. `TestASequencerThatWasOvertakenStaysStoppedWhileBelayIsDown` is marked.
+**While Belay cannot be asked,** a chain with no conductors stays stopped: see `TestASequencerThatWasOvertakenStaysStoppedWhileBelayIsDown`. A first try made every chain wait, and failed `TestTheChainStartsAgainWhileBelayIsDown`. Conductors need no such wait, as they let only one sequencer start.
+
+**What is left.** If neither its node nor Belay shows the other's blocks, the agent sees just what it would with no other sequencer, however long it waits. `TestNoSequencerStartsBesideOneWhoseBlocksNobodyHasSeen` is marked.

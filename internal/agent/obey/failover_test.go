@@ -48,12 +48,22 @@ func TestASequencerThatHasHeardItsSuccessorStaysStopped(t *testing.T) {
 }
 
 func TestASequencerThatWasOvertakenStaysStoppedWhileBelayIsDown(t *testing.T) {
-	if known.Bug(t, "second-sequencer", `a second sequencer runs`) {
-		return
-	}
 	r := overtakenInMidRebuild(t)
 	r.belay.Intercept(optest.Down)
 	if r.passes(); r.rollup.Active() {
+		t.Error("a second sequencer runs")
+	}
+}
+
+func TestNoSequencerStartsBesideOneWhoseBlocksNobodyHasSeen(t *testing.T) {
+	if known.Bug(t, "second-sequencer", `a second sequencer runs`) {
+		return
+	}
+	p := newPair(t, asReplica)
+	p.obeyer.conductors = nil
+	p.heldUpBy("waiting for the rollup node to reset")
+	p.second.SetActive(true)
+	if p.passes(); p.rollup.Active() {
 		t.Error("a second sequencer runs")
 	}
 }

@@ -149,7 +149,10 @@ func (o *Obeyer) startUnlessResumed(ctx context.Context) error {
 	}
 	head, overtaken := api.Block(status.Unsafe), false
 	if o.plan.Left { // On the old branch, later blocks may be this sequencer's own.
-		overtaken, _ = o.overtaken(ctx, head) // A repaired chain does not wait for Belay.
+		// Conductors let only one sequencer start, so their chain need not wait for Belay.
+		if overtaken, err = o.overtaken(ctx, head); err != nil && len(o.conductors) == 0 {
+			return fmt.Errorf("asking whether another sequencer has gone on. If none has, call admin_startSequencer: %w", err)
+		}
 	}
 	if !overtaken {
 		if err = o.rollup.Ask(ctx, nil, "admin_startSequencer", head.Hash); err == nil {
