@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/rpc"
@@ -25,7 +26,8 @@ func MayKeepKeys(state *safety.State, codes []string) error {
 		return nil
 	}
 	return rpc.Refused("a key that was revoked after the saved log would work again, and these are in force: %v. "+
-		"Revoke any such key again with `belay keys revoke`. To keep all of these, add --give-up %s", keys, keys.code())
+		"Revoke any such key again with `belay keys revoke`. To keep all of these, add --give-up %s",
+		strings.Join(keys, "; "), keys.code())
 }
 
 // revokeAgain ends each key that a lost state had revoked.

@@ -113,12 +113,18 @@ func (r Restoration) withTakeoverAtHead(
 		return nil, fmt.Errorf("asking settlement for its head: %w", err)
 	}
 	signed := state.WithTakeover(key, new(head.Block()), r.Drill)
-	if _, postable := signed.OwnTakeover(); !postable || r.Drill {
+	heeded := state.HeededKey()
+	mayBeReplaced := heeded != safety.PublicKey{} && key != heeded && !r.ForgetSecrets
+	if _, postable := signed.OwnTakeover(); (!postable && !mayBeReplaced) || r.Drill {
 		return signed, nil
 	}
 	_, final, _ := state.SettlementHeads()
 	if withdrawn, err := isWithdrawn(ctx, settlement, state, final.Number, head, anyWithdrawal(state)); !withdrawn {
 		return signed, err
+	}
+	if mayBeReplaced {
+		return nil, errors.New("nothing was changed, as the saved log's takeover secret has been withdrawn, and this " +
+			"voter has another. If that is the one which the voters had last, add --forget-old-secrets")
 	}
 	return state.WithTakeover(safety.PublicKey{}, new(head.Block()), false), nil
 }

@@ -30,6 +30,18 @@ A first version read settlement's receipts once for each kind, and timed out und
 
 **Cost.** One more flag for such a restore, or a transaction and settlement's finality. `--same-secret` is the operator's word, as `--voters-stopped` is. If it is false, the heir still ignores that takeover.
 
+## A backup from before the replacement
+
+**How it showed.** A model that was testing the operator's tools restored such a backup with the new secret. That cluster heeded the withdrawn one, and said valid after a later backup's takeover.
+
+**Cause.** The restore kept its saved log's key, and looked for a withdrawal only if it had a takeover to offer.
+
+**Cure.** It also looks if the voter has another secret. If it finds one, it refuses, and names `--forget-old-secrets`. Such a restore reads settlement a second time.
+
+**Test.** `TestTakeover_ARestoreFromBeforeASecretWasReplacedHeedsTheNewOne`.
+
+**Not cured, and not tried.** A restore that has only the withdrawn secret, or that skips settlement, still heeds that secret.
+
 ## The first admin secret (open: first-admin-secret)
 
 A cluster from de916af3 keeps its first admin secret as its takeover secret. In one world its operator restores a backup with that secret, and the takeover must stop the old voters.

@@ -16,7 +16,7 @@
 | until it is stored, or the store is down, with retry meanwhile | It is told when the write times out, after 5 s, and still lost. `TestANoticeWaitsOnlyAMomentForAStoreThatHangs` fails, which holds the promised 100 ms. |
 | until it is stored, with retry meanwhile | No notice is told in 60 s. `TestRestore_AValidatorStartsTellsAndStopsThoughItsArchiveHangs` fails. So an outage of the store would stop every notice, where 10 s are promised. |
 
-The second should save a notice where writes are slow but do end, which was not run. It breaks the promised wait for every notice on such a store, and helps only if every disk is lost during one write. None was kept.
+The second should save a notice where writes are slow but do end, but that half is untried. It would break the promised wait for every notice on such a store. None was kept.
 
 While a store takes no write, a notice can be told or be safe from the loss of every disk, but not both.
 

@@ -26,6 +26,9 @@ func (v *node) hasRevoked(name string) bool {
 func TestRestoreIsNotConfirmedUntilItsKeysAreVouchedFor(t *testing.T) {
 	n, v := alone(t)
 	v.issueKey("stolen", n.A.ID)
+	for k := range 20 { // The refusal must name the newest too.
+		v.issueKey(fmt.Sprint("key-", k), n.C.ID)
+	}
 	v.issueKey("kept", n.B.ID)
 	restore := v.backUp()
 	v.revokeKey("stolen")

@@ -106,3 +106,24 @@ func TestTakeover_NoneIsOfferedThatTheHeirOfABackupWithNoKeyWouldIgnore(t *testi
 	n.S.Add(takeoverIn(t, n.elsewhere().withAnotherSecret().takeOverUnseen(newer, heir)))
 	heir.awaitTakenOver()
 }
+
+func TestTakeover_ARestoreFromBeforeASecretWasReplacedHeedsTheNewOne(t *testing.T) {
+	n, old := alone(t)
+	_, backup := old.finalizeAndBackUp()
+	old.stop()
+	replaced, newer := n.elsewhere().withAnotherSecret(), backup+".newer"
+	replaced.replaceSecret(backup)
+	replaced.start().confirm()
+	replaced.saveBackup(newer)
+	replaced.stop()
+
+	heir := n.elsewhere().withAnotherSecret()
+	if _, err := heir.tryRestore(backup, "none"); err == nil {
+		t.Fatal("the restored cluster heeds the withdrawn secret")
+	}
+	heir.takeOver(backup, forgetVariable+"=1")
+	defer n.keepProducing(n.S, 300*time.Millisecond)()
+	heir.start().confirm()
+	n.S.Add(takeoverIn(t, n.elsewhere().withAnotherSecret().takeOverUnseen(newer, heir)))
+	heir.awaitTakenOver()
+}
