@@ -164,7 +164,7 @@ var problemAdvice = map[api.ProblemKind]string{
 	api.ProblemAwaitsNextBlock: "wait for that block",
 	api.ProblemInDoubt: "compare the heads in `belay nodes`. If the chain has dropped those blocks, " +
 		"its sequencer can say so with `belay_announceRewind`, or an operator can void the first",
-	api.ProblemNoSafeHead: "repair its rollup nodes, which `belay doctor` tests",
+	api.ProblemNoSafeHead: "see that the chain posts, and that its rollup nodes are well, which `belay doctor` tests",
 	api.ProblemSafeInvalid: "its sequencer cannot rewind below a safe block. Belay judges the block afresh if its " +
 		"source builds again. Otherwise the chain's own consensus must replace it. `belay why CHAIN BLOCK` has the cause",
 	api.ProblemUnreadRival: "add a node that has the posted block, with `belay nodes add CHAIN URL`",

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/test/known"
 )
 
@@ -156,5 +158,59 @@ func TestALateBlockOfSettlementDoesNotOutlastATakeoversWait(t *testing.T) {
 	s.givesNothing(posted.Add(TakeoverWait(time.Second)-MaxLag).Sub(s.now), "once it is stuck again")
 	if s.settlement.IsRecorded(ForSupport(s.now)) {
 		t.Error("settlement counts as read, so checks may be valid")
+	}
+}
+
+// sequencerCatchesUp has the sequencer stop, and then fill in its first timestamps at twice their pace.
+func (s *stepScene) sequencerCatchesUp(passes func(time.Duration)) {
+	built := s.now
+	s.now = s.now.Add(outage)
+	for range 4 {
+		built = built.Add(modelBlockTime)
+		s.head = s.child(s.head, built)
+		passes(modelBlockTime / 2)
+	}
+}
+
+func TestAnAbandonedChainIsFollowedWhileItsSequencerCatchesUp(t *testing.T) {
+	s := newStepScene(t, modelBlockTime, 0)
+	s.post(s.blocks[1:]...)
+	s.digestPosted()
+	s.apply(&safety.Abandon{Basis: s.state.Basis(0), Last: s.head.Block()})
+	s.sequencerCatchesUp(func(span time.Duration) { s.givesNothing(span, "while it catches up") })
+	if !s.agreed().Has(s.head.Block()) {
+		t.Error("its new blocks are not agreed, so their rollback would be missed")
+	}
+	if s.nodes.Stands(s.head.Block(), ForSupport(s.now)) {
+		t.Error("they support an answer, though it may be the node that is catching up")
+	}
+}
+
+func TestADerivedChainsPostedBlocksStandWhileItsSequencerCatchesUp(t *testing.T) {
+	if known.Bug(t, "sequencer-off-pace", `its posted block gets retry`) {
+		return
+	}
+	s := newDerivedScene(t)
+	s.derives(s.blocks[2], s.settlementHead)
+	s.settlesAt(api.CrossSafe, 2, "at first")
+	s.nodes.BlockTime = modelBlockTime
+	s.sequencerCatchesUp(s.passes)
+	if !s.nodes.Stands(s.blocks[2].Block(), ForSupport(s.now)) {
+		t.Error("its posted block gets retry")
+	}
+}
+
+// The node comes back on its old head, imports one block that is 12 s old, and gets no more.
+func TestOneLateHeadAfterALongOutageIsNotUsual(t *testing.T) {
+	s := newStepScene(t, modelBlockTime, 0)
+	for range 3 {
+		s.head = s.child(s.head, s.now)
+		s.givesNothing(modelBlockTime, "while the chain builds")
+	}
+	s.now = s.now.Add(time.Minute)
+	s.look()
+	s.head = s.child(s.head, s.now.Add(-12*time.Second))
+	if s.look(); s.nodes.Stands(s.head.Block(), ForSupport(s.now)) {
+		t.Error("that block supports an answer")
 	}
 }

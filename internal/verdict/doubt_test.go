@@ -390,3 +390,18 @@ func TestBlocksAboveASiblingFallThoughTheChainKeepsBuildingAnother(t *testing.T)
 	}
 	s.want(s.blocks[2], 1)
 }
+
+// The replicas stall on block 3, so its child is never agreed.
+func TestARewindByWayOfASiblingSparesATargetWhoseChildTooFewNodesShowed(t *testing.T) {
+	if known.Bug(t, "rewind-by-a-sibling", `the target has fallen`) {
+		return
+	}
+	s := newSceneOfThree(t, 3)
+	target := s.blocks[3]
+	s.eachShows(3*MaxLag, s.child(target, s.now), target, target)
+	sibling := s.child(target.parent, s.now)
+	s.eachShows(3*MaxLag, sibling, sibling, sibling)
+	if !s.state.Chain(0).IsLive(target.Block()) {
+		t.Error("the target has fallen")
+	}
+}

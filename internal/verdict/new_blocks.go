@@ -19,6 +19,8 @@ import (
 func (l *look) newBlocks() (shown Branch, confirmed bool) {
 	w := Lately(l.now)
 	w.ForAnswer = !l.agreed.isSettlement() && l.agreed.chain.Abandoned() // Frozen nodes must not bring it back.
+	// But its sequencer may be catching up, and a block that is not agreed cannot be seen to fall.
+	w.evenLate = true
 	shown, concur := l.nodes.Concurred(l.agreed, w)
 	isNews := concur && (l.agreed.Lacks(shown) || l.lateHolder(shown))
 	if !isNews {

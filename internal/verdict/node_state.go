@@ -68,3 +68,12 @@ func (n *Nodes) LeftFor(span time.Duration, agreed Agreed, now time.Time) api.Bl
 	}
 	return agreed.At(first)
 }
+
+// HeadsAreOld reports whether too few nodes count for an answer, only because their heads were old when they came.
+func (n *Nodes) HeadsAreOld(now time.Time) bool {
+	timely := Window{Since: now.Add(-MaxLag), Now: now, ForAnswer: true}
+	moving := timely
+	moving.evenLate = true
+	cameFrozen := func(r *Reading) bool { return n.stoodStill(r.stay.late()) }
+	return n.Silent(timely) && !n.Silent(moving) && n.any(moving, cameFrozen)
+}

@@ -96,3 +96,19 @@ func (l *look) derivedFinal(r SafeReading) api.Block {
 	l.leaps[r.Node] = last
 	return last.derived
 }
+
+// noteUnvetted is given the highest block that the nodes' finalized heads bear out, and sees whether they claim more.
+func (l *look) noteUnvetted(vetted uint64) {
+	claimed, _ := l.nodes.safeThrough(l.agreed.span(), func(r SafeReading) api.Block {
+		if r.Asked.Before(Lately(l.now).Since) || r.Posted.Number < r.Finalized.Number {
+			return noBlock
+		}
+		return r.Finalized
+	})
+	about := noBlock
+	if claimed > vetted && l.isNewlyPosted(claimed) {
+		about = l.agreed.At(claimed)
+	}
+	l.unvetted.note(about, l.now)
+	l.Unvetted = l.unvetted
+}

@@ -146,3 +146,16 @@ func TestTagsThatKeepLeapingPostTheirBlocks(t *testing.T) {
 		t.Error("none is posted")
 	}
 }
+
+// The chain has built nothing for as long as settlement takes to finalize. Its op-node then syncs to the unposted head.
+func TestAWatchedSyncToAnIdleChainsHeadPostsNothing(t *testing.T) {
+	if known.Bug(t, "synced-tags", `with no batch, the cross-safe head is 3`) {
+		return
+	}
+	s := newDerivedScene(t)
+	s.finalTime = uint64(s.now.Unix())
+	s.passes(MaxLag)
+	s.derives(s.blocks[3], s.settlementHead)
+	s.finalizes(s.blocks[3])
+	s.settlesAt(api.CrossSafe, 0, "with no batch")
+}
