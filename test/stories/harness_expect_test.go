@@ -47,8 +47,10 @@ func passesUnstalled(t testing.TB, span time.Duration) {
 	})
 }
 
+// checkOf executes no earlier than the message, or a log with the time of day could never be valid.
 func checkOf(m message.Message, level api.Level) api.Check {
-	return api.Check{Messages: []message.Message{m}, MinLevel: level, Executing: api.Executing{Timestamp: genesisTime + expiryWindow/2}}
+	executing := api.Executing{Timestamp: hexutil.Uint64(max(genesisTime+expiryWindow/2, m.Identifier.Timestamp))}
+	return api.Check{Messages: []message.Message{m}, MinLevel: level, Executing: executing}
 }
 
 // unanswered begins what ask gives if the validator said nothing. To a client that is as good as retry.
