@@ -137,6 +137,7 @@ regressions:
 # The timed tests of isolation. They need 16 cores with nothing else to do, and take a quarter of an hour.
 floods: build
 	go test -tags floods -run Isolation -v -count 1 -timeout 30m ./test/stories
+	go test -tags floods -run AtPeak -v -count 1 ./meridian
 	scripts/flood-run.sh runs/flood
 
 # Hostile chains and nodes, timed against the promises: every story in a file with the tag "timed".
