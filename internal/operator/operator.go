@@ -50,7 +50,7 @@ type Options struct {
 	Takeover   *recovery.Takeover
 	LogCopy    *recovery.LogCopy
 
-	// BackupUndone writes the undone blocks, with which a backup ends.
+	// BackupUndone writes the blocks that are undone or may yet be, with which a backup ends.
 	BackupUndone func(io.Writer) error
 	// Node describes this validator and its peers.
 	Node func() api.Node

@@ -13,10 +13,11 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/format"
+	"github.com/meridian-network/belay/internal/safety"
 )
 
-// No node may have an undone block, so a backup holds those, after the agreed log. Each is sealed, and cut into the
-// extra fields of empty members of gzip, which every release passes over. The last member of a block has lastPiece as its name.
+// No node may have an undone block, so a backup holds those, and those that may yet fall, after the agreed log. Each is sealed, and
+// cut into the extra fields of empty members of gzip, which every release passes over. The last member of a block has lastPiece as its name.
 const lastPiece = "undone"
 
 var (
@@ -25,23 +26,27 @@ var (
 	errStopping      = errors.New("the validator is stopping")
 )
 
-// savedBlock is an undone block in a backup.
+// savedBlock is a block in a backup.
 type savedBlock struct {
 	Block    api.ChainBlock
 	Contents *Contents
-	Fate     *Fate
+	// Fate is nil for a block that has not been filed as undone.
+	Fate *Fate `rlp:"nil"`
 }
 
-// Backup writes the undone blocks, those of the oldest notice first. It keeps no file from being written while it waits for w.
+// Backup writes the undone blocks, those of the oldest notice first, and then those that are not final.
+// It keeps no file from being written while it waits for w.
 func (r *Record) Backup(w io.Writer) error {
 	_ = r.open() // Run reports what is lost.
+	state, _ := r.Agreed()
 	notices := r.store.undoneBy()
+	mayFall := slices.DeleteFunc(unfinalized(state), func(b api.ChainBlock) bool { _, undone := notices[b]; return undone })
 	older := func(a, b api.ChainBlock) int { return cmp.Compare(notices[a], notices[b]) }
 	member, _ := gzip.NewWriterLevel(w, gzip.NoCompression) // The level is valid.
-	for _, b := range slices.SortedFunc(maps.Keys(notices), older) {
+	for _, b := range append(slices.SortedFunc(maps.Keys(notices), older), mayFall...) {
 		saved := savedBlock{b, r.store.contents(b), r.store.fate(b)}
-		if saved.Contents == nil || saved.Fate == nil {
-			continue // It has just been deleted.
+		if saved.Contents == nil {
+			continue // It has not been recorded here, or has just been deleted.
 		}
 		if err := saved.write(w, member); err != nil {
 			return err
@@ -51,6 +56,20 @@ func (r *Record) Backup(w io.Writer) error {
 		return errStopping
 	}
 	return nil
+}
+
+// unfinalized lists the blocks above each chain's finalized head.
+func unfinalized(state *safety.State) (blocks []api.ChainBlock) {
+	if state.Network() == nil {
+		return nil
+	}
+	for i := range state.Network().Chains {
+		c := state.Chain(i)
+		for number := c.Height(api.Finalized) + 1; number <= c.Top(); number++ {
+			blocks = append(blocks, api.ChainBlock{ChainID: c.ID(), Block: c.At(number).Block})
+		}
+	}
+	return blocks
 }
 
 func (b *savedBlock) write(w io.Writer, member *gzip.Writer) error {
@@ -94,35 +113,39 @@ func (b *savedBlock) read(from *bufio.Reader, member *gzip.Reader) error {
 // If it returns [ErrBackupDamaged], it has added the blocks before the damage.
 func Restore(dir string, budgetBytes int64, from *bufio.Reader) error {
 	s := newStore(dir, budgetBytes)
-	// A running record can wait for room, or copy a block later. This may be the only copy.
-	s.undone.minFreeBytes = 0
-	_ = s.undone.open(s.paths()) // The backup may make up for what is lost.
+	for _, into := range []*series{s.undone, s.blocks} {
+		// A running record can wait for room, or copy a block later. This may be the only copy.
+		into.minFreeBytes = 0
+		_ = into.open(s.paths()) // The backup may make up for what is lost.
+	}
 	err := s.restore(from)
-	if failure := errors.Join(s.undone.flush(), s.undone.close()); failure != nil {
-		return fmt.Errorf("saving the backup's undone blocks in %s: %w", dir, failure)
+	if failure := errors.Join(s.undone.flush(), s.undone.close(), s.blocks.flush(), s.blocks.close()); failure != nil {
+		return fmt.Errorf("saving the backup's transactions in %s: %w", dir, failure)
 	}
 	return err
 }
 
 func (s *store) restore(from *bufio.Reader) error {
-	wasEmpty, member := len(s.undone.list()) == 0, new(gzip.Reader)
 	// What the folder held is likely to be later than the backup, and must not be pushed out.
-	for unwritten := 0; wasEmpty || !s.undone.full(); {
+	wasEmpty := map[*series]bool{s.undone: len(s.undone.list()) == 0, s.blocks: len(s.blocks.list()) == 0}
+	takes := func(into *series) bool { return wasEmpty[into] || !into.full() }
+	for unwritten, member := 0, new(gzip.Reader); ; {
 		var saved savedBlock
-		if err := saved.read(from, member); errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
+		switch err := saved.read(from, member); {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
 			return err
-		}
-		if !s.hasUndone(saved.Block) {
+		case saved.Fate != nil && takes(s.undone) && !s.hasUndone(saved.Block):
 			s.putUndone(saved.Block, saved.Contents, *saved.Fate)
+		case saved.Fate == nil && takes(s.blocks) && !s.hasContents(saved.Block):
+			s.putContents(saved.Block, saved.Contents)
 		}
-		if unwritten += saved.Contents.bytes(); int64(unwritten) > min(s.undone.fileBytes(), maxUnwrittenBytes)/4 {
-			if err := s.undone.flush(); err != nil {
+		if unwritten += blockKeyBytes + saved.Contents.bytes(); int64(unwritten) > min(s.undone.fileBytes(), maxUnwrittenBytes)/4 {
+			if err := errors.Join(s.undone.flush(), s.blocks.flush()); err != nil {
 				return err
 			}
 			unwritten = 0
 		}
 	}
-	return nil
 }

@@ -102,3 +102,21 @@ func TestAnOldBackupPushesNoLaterUndoneBlockOut(t *testing.T) {
 		t.Errorf("the folder's own oldest block is gone, or the restore gave %v", err)
 	}
 }
+
+func TestAnOldBackupPushesNoLaterStandingBlockOut(t *testing.T) {
+	dir, contents := t.TempDir(), newContents(ethrpc.Header{}, make([]common.Hash, 2000), nil)
+	s, _ := restored(t, dir, nil)
+	var backup bytes.Buffer
+	for k := range uint64(90) {
+		must(t, (&savedBlock{Block: numbered(k), Contents: contents}).write(&backup, gzip.NewWriter(nil)))
+	}
+	s.putContents(numbered(100), contents)
+	must(t, errors.Join(s.blocks.flush(), s.blocks.close()))
+	s, err := restored(t, dir, backup.Bytes())
+	if err != nil || !s.hasContents(numbered(100)) {
+		t.Errorf("the folder's own block is gone, or the restore gave %v", err)
+	}
+	if !s.hasContents(numbered(0)) || s.hasUndone(numbered(0)) {
+		t.Error("the backup's first block is missing, or counts as undone")
+	}
+}

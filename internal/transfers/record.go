@@ -7,7 +7,7 @@
 //
 //	file.go, series.go, store.go   what is on disk, and its bound
 //	tree.go                        damage that bbolt would not survive
-//	backup.go                      the undone blocks in a backup
+//	backup.go                      the blocks that a backup holds
 //	consumed.go, contents.go       what is kept of one block
 //	wants.go, chain.go             what the record lacks, and whom to ask for it; passive
 //	coverage.go                    from when to where it lacks nothing; passive

@@ -27,8 +27,19 @@ So spares have files of their own, in the room that undone blocks have yet to us
 
 **Cost.** Each validator copies and writes up to 2 MB more a second, and may hold 16 MB more in memory. The effect on checks at peak was not measured.
 
+## A block fell after the backup
+
+A backup lacked the blocks that still stood. If one fell later, its transactions were lost with the disks.
+
+**Cure.** After the undone blocks, a backup has those above each finalized head, with no fate. A restore puts them among the recent blocks, and pushes none of the folder's own out. The record files them as usual if they fall.
+
+**Tests.** `TestTransfer_TransactionsThatAreUndoneAfterABackupOutlastARestore`, which was marked for this, and `TestAnOldBackupPushesNoLaterStandingBlockOut`.
+
+**Cost.** A backup can now grow by half of `transfers_budget_mb` in all, and does grow in plain use, with no rollback. Its time at peak was not measured.
+
 ## What stays open
 
-A block that falls after the backup is lost with all the disks: `TestTransfer_TransactionsThatAreUndoneAfterABackupOutlastARestore`. The backup could hold the blocks that stand, and the archive the later ones. Both fixes are left to try.
+A block that is published after the backup is lost with all the disks, though the log's copy knows of it: `TestTransfer_TransactionsOfABlockThatIsLaterThanTheBackupOutlastARestore`.
+So is a large block that stood, if the backup's validator was neither its reader nor the holder of a spare. The archive could take both. That fix is left to try, as time ran out.
 
 There are no spares once undone blocks have filled their quarter of the budget, and they fall behind beyond their ration. No marked test shows that.

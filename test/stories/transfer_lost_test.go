@@ -9,6 +9,7 @@ import (
 
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/known"
+	"github.com/meridian-network/belay/test/s3test"
 )
 
 func TestTransfer_UndoneTransactionsOutlastARestore(t *testing.T) {
@@ -63,14 +64,32 @@ func TestTransfer_ALargeBlocksTransactionsOutlastTheDiskOfItsReader(t *testing.T
 
 // The block stands when the backup is taken.
 func TestTransfer_TransactionsThatAreUndoneAfterABackupOutlastARestore(t *testing.T) {
-	if known.Bug(t, "undone-hashes-lost", `undid \(1 unavailable\)`) {
-		return
-	}
 	n, v := alone(t)
 	source, backup := n.A.Add(hello), filepath.Join(t.TempDir(), "backup")
 	v.shows("cross-unsafe", source)
 	saved([]*node{v}, source)
 	v.saveBackup(backup)
+	v.stop()
+	v.restoreFrom(backup)
+	drop(source)
+	defer n.keepProducing(n.S, 300*time.Millisecond)()
+	v.start().confirm()
+	v.shows("rolled-back", source)
+	v.undid(uint64(v.status().Notice), "A1")
+}
+
+func TestTransfer_TransactionsOfABlockThatIsLaterThanTheBackupOutlastARestore(t *testing.T) {
+	if known.Bug(t, "undone-hashes-lost", `undid \(1 unavailable\)`) {
+		return
+	}
+	n, backup := newNetwork(t), filepath.Join(t.TempDir(), "backup")
+	v := n.configure("validator-0")
+	v.config.Archive = &s3test.Start(t).Archive
+	v.start().saveBackup(backup)
+	source := n.A.Add(hello)
+	v.shows("cross-unsafe", source)
+	saved([]*node{v}, source)
+	v.saveBackup(backup + "-lost") // That waits until the log's copy has the block.
 	v.stop()
 	v.restoreFrom(backup)
 	drop(source)
