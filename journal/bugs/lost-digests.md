@@ -24,7 +24,18 @@ A check of L must be valid in the first, and never in the second. Only retry is 
 | A signature by the takeover key, which no backup has | The log's copy is just that: the digests, signed, in the same bucket. This case is the one in which it was deleted, or the operator refused it with `--copy none`. A second signed list would share its fate. It would also vouch for a drill's objects, and for an object that was since corrected. |
 | Headers and receipts in each object, to be tested against the finalized head | This would end the doubt for new objects, if the blocks above them were stored too. Receipts are about a hundred times the size of fingerprints, and validators do not keep them. It was not built. |
 
-## A fix that is left to try
+## A try that was not kept: sign each object
 
 The two histories hold only for objects as they are written today. A model that checked them proposed a signature by the takeover key inside each new object, over its cluster, chain, range and digest.
-That cannot be lost apart from the object, and the second history cannot make it. It has not been tried.
+That cannot be lost apart from the object, and the second history cannot make it.
+
+With [`signed-objects.patch`](../experiments/signed-objects.patch), a voter ends each object with its finalized head, and a signature over that, the object's name and its digest. An object with no agreed digest then serves as its own note.
+The marked test passed. Two new tests, which are in the patch, failed:
+
+- **A signature cannot be withdrawn.** An object with a misread log was corrected, and its earlier bytes were put back. Their signature still counted. By the code, a restore would then agree on that digest, and call a real log invalid where it now says retry.
+  That takes no secret: a store that returns to an earlier state is enough. This was shown in a unit test, up to the signature's check. A stale note has the same weakness, but it is not in the store's hands, and a running validator renews it.
+- **It does not help if the chain finalized more after the backup,** which is why most objects are later than one. The backup had block 250 as final, and the object was signed at 266. No parent link leads there from the cluster's head, so block 8's log still got retry.
+  Comparing the object's own hash of block 250 should save the blocks up to it. That was not built.
+
+So it trades a retry for a possible wrong answer, and ends the rule that the store cannot cause one. To know that an object is the latest takes something outside it: the log's copy, or a note.
+Each test ran once. The patch was not run in the simulation, or beside 659892ff.
