@@ -17,4 +17,14 @@ With [`wait-for-a-disk.patch`](../experiments/wait-for-a-disk.patch), a digester
   That breaks the rule that Belay carries on without what can be fetched again.
 - Of the other 19, three showed their own known bugs, and 16 passed.
 
-That bears out [an earlier argument](../what-no-system-can-do.md), so it was not kept. To save the logs takes a place to put them. So a fix is left to try: the archive could take single blocks, where there is one, as in the marked test.
+That bears out [an earlier argument](../what-no-system-can-do.md), so it was not kept. To save the logs takes a place to put them.
+
+## A second try: single blocks go to the archive
+
+With [`single-blocks.patch`](../experiments/single-blocks.patch), a block that the disk refuses is signed with the takeover key, and put in the bucket. A fetch looks there once the peers and the nodes have failed.
+The marked test passed, in its one run. The patch was not kept:
+
+- **It can bring back a wrong reading.** In the patch's unit test, a misread block was stored and then corrected, and the archive still gave the misreading. To overwrite it would not be enough, as [a signature cannot be withdrawn](lost-digests.md).
+- It is unfinished. It deletes nothing, readers cannot use it, and the index's one writer waits up to 2 s a block for a silent store. It was not run in the simulation, or beside 659892ff.
+
+**A fix is left to try:** agree on each single block's digest in the log, as for a segment. That takes a new record and new state in the core, which must wait until no voter runs 659892ff. Time ran out before that. With no archive, nothing can save these logs.
