@@ -1,8 +1,11 @@
 package main
 
 import (
+	"bytes"
+	"compress/gzip"
 	"encoding/json"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -77,6 +80,17 @@ func (d drill) wantHaltedUntilResumed(t *testing.T, c *cluster, kept haltNumber)
 	}
 }
 
+// logBytes returns where the agreed log ends in a backup. A restore can do without the transactions that follow it.
+func logBytes(t *testing.T, backup []byte) int {
+	rest := bytes.NewReader(backup)
+	zipped, err := gzip.NewReader(rest)
+	must(t, err)
+	zipped.Multistream(false)
+	_, err = io.Copy(io.Discard, zipped)
+	must(t, err)
+	return len(backup) - rest.Len()
+}
+
 func (d drill) backupAndRestore(t *testing.T) {
 	c, file := newCluster(t, d.network, 3), filepath.Join(t.TempDir(), "backup")
 	c.start(c.voters...)
@@ -97,7 +111,7 @@ func (d drill) backupAndRestore(t *testing.T) {
 	outcome{exitFailed, "cannot confirm"}.of(t, c.at("v2", "backup", file)...)
 	c.kill("v2")
 	c.loseDisk("v1") // v2 keeps a later log, which must not come back.
-	must(t, os.WriteFile(file+".cut", whole[:len(whole)-1], 0o600))
+	must(t, os.WriteFile(file+".cut", whole[:logBytes(t, whole)-1], 0o600))
 	outcome{exitFailed, "not a whole backup"}.of(t, c.at("v0", "restore", file+".cut")...)
 	outcome{exitFailed, "add --copy none"}.of(t, c.at("v0", "restore", file)...)
 	outcome{0, "comes up HALTED"}.of(t, c.at("v0", "restore", file, "--copy", "none")...)

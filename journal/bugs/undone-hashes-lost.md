@@ -35,7 +35,9 @@ A backup lacked the blocks that still stood. If one fell later, its transactions
 
 **Tests.** `TestTransfer_TransactionsThatAreUndoneAfterABackupOutlastARestore`, which was marked for this, and `TestAnOldBackupPushesNoLaterStandingBlockOut`.
 
-**Cost.** A backup can now grow by half of `transfers_budget_mb` in all, and does grow in plain use, with no rollback. Its time at peak was not measured.
+**Cost.** A backup can now grow by half of `transfers_budget_mb` in all, and does grow in plain use, with no rollback. Its time at peak was not measured. A restore needs room for those blocks too.
+
+`TestDrills` cut a backup's last byte, and demanded a refusal. That byte now belongs to the log only if no block has been recorded yet, so the drill finds the log's last byte, and cuts there.
 
 ## What stays open
 
