@@ -90,11 +90,13 @@ func (v *Validator) HasArchived(chain message.ChainID) bool {
 }
 
 // Nobody changes a secret.
-func (v *Validator) keepAdmins(_ context.Context, _ *rpc.Server, secret [32]byte) func() error {
+func (v *Validator) keepAdmins(_ context.Context, server *rpc.Server, _ [32]byte) func() error {
 	a := &admins{name: v.config.Name, ledger: revocation.Open(notes.Of(v.config).Admins())}
-	if secret != [32]byte{} {
-		a.ledger.Hear(a.name, []revocation.Entry{{Admin: rpc.MainCredential(secret).Describe()}}, time.Time{})
+	var listed []revocation.Entry
+	for _, admin := range server.Admins() {
+		listed = append(listed, revocation.Entry{Admin: admin})
 	}
+	a.ledger.Hear(a.name, listed, time.Time{})
 	v.peerMux.HandleFunc("GET "+operator.AdminsPath, a.serveAdmins)
 	return func() error { return nil }
 }
