@@ -1,11 +1,17 @@
 package main
 
 import (
+	"fmt"
 	"os"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/eventually"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // loseAnchor adds a chain after the backup, above some history. It then restores, with no record of that anchor.
@@ -70,4 +76,100 @@ func TestANewAnchorBelowSoundHistoryKeepsItFinalized(t *testing.T) {
 	v.comesToSay("The cluster follows chain 903", "%s", addAgain)
 	v.says("The chains are confirmed", "chains confirm --voters-stopped --yes")
 	v.awaitFinal(late)
+}
+
+// blocksAbove is how many the reading has behind it when a source's node fails.
+const blocksAbove = 40
+
+// failToReadASource leaves the reading of a lost chain at a block that consumes, and heals the source's node.
+func (v *lone) failToReadASource() (late *chain, consumer *chaintest.Block, addAgain string) {
+	late, addAgain = v.loseAnchor(func(*chain) {})
+	_, foreign := newChain(v.t, 77).emit()
+	late.consume(foreign) // The chain is refused here, so nothing else reads it.
+	_, m := v.a.emit()
+	consumer = late.consume(m)
+	for range blocksAbove {
+		late.emit()
+	}
+	v.a.endpoint.Tamper("Receipts", func(string) string { return "unreadable" })
+	outcome{exitFailed, "of chain 901, from which"}.eventuallyOf(v.t, on(v.path)("%s", addAgain)...)
+	v.a.endpoint.Heal()
+	return late, consumer, addAgain
+}
+
+func TestANewAnchorsReadingKeepsItsPlaceAfterANodesError(t *testing.T) {
+	t.Parallel()
+	v := newLone(t)
+	late, _, addAgain := v.failToReadASource()
+	late.endpoint.Tamper("Receipts", func(reply string) string { return reply })
+	outcome{exitFailed, "would be invalid (unknown-chain"}.eventuallyOf(t, on(v.path)("%s", addAgain)...)
+	if read := late.endpoint.Faulted(); read >= blocksAbove {
+		t.Errorf("it began again, and read %d blocks", read)
+	}
+}
+
+func TestANewAnchorsReadingBeginsAgainOnAnotherBranch(t *testing.T) {
+	t.Parallel()
+	v := newLone(t)
+	late, consumer, addAgain := v.failToReadASource()
+	late.Move(consumer.Parent)
+	_, foreign := newChain(t, 77).emit()
+	v.refuses(fmt.Sprintf("its block %d would be invalid", late.consume(foreign).Number), "%s", addAgain)
+}
+
+func TestANewAnchorsReadingAsksForSourcesSideBySide(t *testing.T) {
+	t.Parallel()
+	v := newLone(t)
+	late, addAgain := v.loseAnchor(func(*chain) {})
+	_, first := late.emit()
+	_, second := late.emit()
+	_, foreign := newChain(t, 77).emit()
+	late.consume(foreign) // The chain is refused here, so nothing else reads it.
+	late.Add(chaintest.Consume(first), chaintest.Consume(second))
+	var open atomic.Int32
+	var overlapped atomic.Bool
+	late.endpoint.Tamper("Receipts", func(reply string) string {
+		if open.Add(1) > 1 {
+			overlapped.Store(true)
+		}
+		defer open.Add(-1)
+		time.Sleep(800 * time.Millisecond)
+		return reply
+	})
+	outcome{exitFailed, "would be invalid (unknown-chain"}.eventuallyOf(t, on(v.path)("%s", addAgain)...)
+	if !overlapped.Load() {
+		t.Error("it read one source after the other")
+	}
+}
+
+// The operator writes an anchor from below a block that the old one had trusted.
+func TestAnAnchorThatIsTooLowInTheFileFellsNoFinalizedBlock(t *testing.T) {
+	if known.Bug(t, "low-anchor", `a finalized block is invalid`) {
+		return
+	}
+	v := newLone(t)
+	var low *chaintest.Block
+	late, addAgain := v.loseAnchor(func(late *chain) {
+		low = late.Head()
+		_, foreign := newChain(t, 77).emit()
+		v.settlement.post(late.consume(foreign))
+	})
+	must(t, v.process.Process.Signal(os.Interrupt))
+	v.process.wait()
+	cfg := load(t, v.path)
+	entry := cfg.Network.Chains[0]
+	entry.ID, entry.Name, entry.Nodes = late.ID, "late", []string{late.endpoint.URL}
+	entry.Anchor = config.Anchor{Number: low.Number, Hash: low.Hash, Timestamp: low.Time}
+	cfg.Network.Chains = append(cfg.Network.Chains, entry)
+	save(t, v.path, cfg)
+	v.start()
+	v.comesToSay("The cluster follows chain 903", "%s", strings.TrimSuffix(addAgain, " --new-anchor"))
+	v.says("The chains are confirmed", "chains confirm --voters-stopped --yes")
+	why := on(v.path)("why 903 %v", late.Head().Hash)
+	eventually.Succeeds(t, func() error {
+		if (outcome{exitInvalid, "is invalid"}).mismatch(t, why) == nil {
+			t.Fatal("WRONG: a finalized block is invalid")
+		}
+		return outcome{0, "is finalized"}.mismatch(t, why)
+	})
 }

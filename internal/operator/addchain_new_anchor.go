@@ -6,11 +6,13 @@ import (
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
+	"github.com/meridian-network/belay/message"
 )
 
 // A chain whose anchor is lost may have had any higher one. So an unsound block above its new anchor may have been
@@ -22,6 +24,28 @@ type anchoring struct {
 	activation uint64
 }
 
+// sourcesAtOnce bounds the source blocks that are read side by side.
+const sourcesAtOnce = 32
+
+var errUnsound = errors.New("would be invalid")
+
+// historyReading says that a chain's blocks above next are sound.
+type historyReading struct {
+	next    ethrpc.Header
+	sources *sourceBlocks
+}
+
+// readingOf goes on with an unfinished reading, unless the chain has left the block that it had come to.
+func (o *Operator) readingOf(ctx context.Context, nodes *ethrpc.Chain, key anchoring) (historyReading, error) {
+	head, err := nodes.Concurred(ctx, (*ethrpc.Node).Head)
+	if last, begun := o.historyReadings.Get(key); err == nil && begun && last.next.Number <= head.Number {
+		if shown, err := nodes.AgreedAt(ctx, last.next.Number); err != nil || shown.Hash == last.next.Hash {
+			return last, err
+		}
+	}
+	return historyReading{head, newSourceBlocks()}, err
+}
+
 // isSoundAbove fails unless every block that a chain's nodes show above its anchor would be judged sound.
 func (o *Operator) isSoundAbove(
 	ctx context.Context, state *safety.State, nodes *ethrpc.Chain, spec safety.ChainSpec,
@@ -31,25 +55,28 @@ func (o *Operator) isSoundAbove(
 		return err
 	}
 	key := anchoring{spec.Anchor.Hash, spec.Activation}
-	next, begun := o.historyReadings.Get(key)
-	if !begun {
-		if next, err = nodes.Concurred(ctx, (*ethrpc.Node).Head); err != nil {
-			return err
-		}
+	reading, err := o.readingOf(ctx, nodes, key)
+	if err != nil {
+		return err
 	}
-	o.historyReadings.Remove(key)
-	history := lostHistory{o.finalLogsOf(state), len(state.Network().Chains) - 1, nodes}
-	next, err = readForATurn(ctx, nodes, next, spec.AnchorTime, func(b ethrpc.Header, all []ethrpc.Consumed) error {
+	history := lostHistory{o.finalLogsOf(state, reading.sources), len(state.Network().Chains) - 1, nodes}
+	next, err := readForATurn(ctx, nodes, reading.next, spec.AnchorTime, func(b ethrpc.Header, all []ethrpc.Consumed) error {
 		if b.Number <= spec.Anchor.Number {
 			return nil
 		}
 		return history.judge(ctx, b, all)
 	})
-	if errors.Is(err, errTurnOver) {
-		o.historyReadings.Add(key, next)
+	switch {
+	case err == nil, errors.Is(err, errUnsound):
+		o.historyReadings.Remove(key)
+		return err
+	case errors.Is(err, errTurnOver):
+		o.historyReadings.Add(key, historyReading{next, reading.sources})
 		return stillReading("above its new anchor", next)
+	default: // The sources may have changed by the time that the operator tries again.
+		o.historyReadings.Add(key, historyReading{next, newSourceBlocks()})
+		return fmt.Errorf("%w. Repeat the command at this validator to go on from its block %d", err, next.Number)
 	}
-	return err
 }
 
 // lostHistory judges the blocks of the chain with an index. It reads from the nodes what the backup has not finalized.
@@ -60,16 +87,30 @@ type lostHistory struct {
 }
 
 func (h lostHistory) judge(ctx context.Context, b ethrpc.Header, consumed []ethrpc.Consumed) error {
+	bySource := map[message.Position][]ethrpc.Consumed{}
+	for _, m := range consumed {
+		source := message.Position{ChainID: m.ChainID, BlockNumber: m.BlockNumber}
+		bySource[source] = append(bySource[source], m)
+	}
+	judging, ctx := errgroup.WithContext(ctx)
+	judging.SetLimit(sourcesAtOnce)
+	for _, some := range bySource {
+		judging.Go(func() error { return h.judgeEach(ctx, b, some) })
+	}
+	return judging.Wait()
+}
+
+func (h lostHistory) judgeEach(ctx context.Context, b ethrpc.Header, consumed []ethrpc.Consumed) error {
 	for _, m := range consumed {
 		reason, err := h.whyWrong(ctx, b, m)
 		if err != nil {
 			return fmt.Errorf("reading block %d of chain %v, from which its block %d consumes: %w",
 				m.BlockNumber, m.ChainID, b.Number, err)
 		} else if reason != "" {
-			return fmt.Errorf("from a new anchor its block %d would be invalid (%s, from chain %v), and it may have been finalized. "+
+			return fmt.Errorf("from a new anchor its block %d %w (%s, from chain %v), and it may have been finalized. "+
 				"If the cluster has lost that chain too, add it first. If the block was invalid before, have the chain replace it. "+
 				"If it was below the old anchor, put the chain in this validator's file, with an anchor from that block "+
-				"(hash %v, timestamp %d) up to the old one, and restart it", b.Number, reason, m.ChainID, b.Hash, b.Time)
+				"(hash %v, timestamp %d) up to the old one, and restart it", b.Number, errUnsound, reason, m.ChainID, b.Hash, b.Time)
 		}
 	}
 	return nil

@@ -7,9 +7,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
-
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/logindex"
@@ -27,11 +24,9 @@ const (
 	readingTurn = 2 * time.Second
 	// maxReadings bounds the chains whose reading can be under way at once.
 	maxReadings = 256
-	// maxSourceBlocks bounds the source blocks that one call keeps, of those that the log index lacks.
-	maxSourceBlocks = 64
 )
 
-// retiredReading says that a chain's blocks from its anchor down to next rest on nothing above those heads.
+// retiredReading says that a chain's blocks above next, up to its anchor, rest on nothing above those heads.
 type retiredReading struct {
 	heads map[message.ChainID]uint64
 	next  ethrpc.Header
@@ -48,7 +43,7 @@ func (o *Operator) restsOnRetired(ctx context.Context, state *safety.State, node
 	if last, begun := o.retiredReadings.Get(anchor.Hash); begun && maps.Equal(last.heads, reading.heads) {
 		reading = last
 	}
-	sources := o.finalLogsOf(state)
+	sources := o.finalLogsOf(state, newSourceBlocks())
 	reading.next, err = readForATurn(ctx, nodes, reading.next, from, func(header ethrpc.Header, consumed []ethrpc.Consumed) error {
 		for _, m := range consumed {
 			if head, retired := reading.heads[m.ChainID]; retired && !m.Malformed && m.BlockNumber > head {
@@ -77,19 +72,16 @@ func (o *Operator) restsOnRetired(ctx context.Context, state *safety.State, node
 
 var errTurnOver = errors.New("the turn is over")
 
-// readForATurn is [provision.EachConsumed] for one call. With errTurnOver it returns the block to go on from.
+// readForATurn is [provision.EachConsumed] for one call. With any error it returns the block to go on from.
 func readForATurn(
 	ctx context.Context, nodes *ethrpc.Chain, top ethrpc.Header, from uint64, visit func(ethrpc.Header, []ethrpc.Consumed) error,
 ) (next ethrpc.Header, err error) {
-	began := time.Now()
+	next, began := top, time.Now()
 	err = provision.EachConsumed(ctx, nodes, top, from, func(header ethrpc.Header, consumed []ethrpc.Consumed) error {
-		if err := visit(header, consumed); err != nil {
-			return err
-		}
 		if next = header; header.Hash != top.Hash && time.Since(began) > readingTurn {
 			return errTurnOver
 		}
-		return nil
+		return visit(header, consumed)
 	})
 	return next, err
 }
@@ -102,22 +94,12 @@ func stillReading(what string, next ethrpc.Header) error {
 // finalLogs compares messages with the finalized blocks of a state.
 type finalLogs struct {
 	*Sources
+	*sourceBlocks
 	state *safety.State
-	read  lru.BasicLRU[sourceHeight, sourceBlock]
 }
 
-func (o *Operator) finalLogsOf(state *safety.State) *finalLogs {
-	return &finalLogs{o.sources.Load(), state, lru.NewBasicLRU[sourceHeight, sourceBlock](maxSourceBlocks)}
-}
-
-type sourceHeight struct {
-	chain  int
-	number uint64
-}
-
-type sourceBlock struct {
-	time   uint64
-	hashes []common.Hash
+func (o *Operator) finalLogsOf(state *safety.State, read *sourceBlocks) *finalLogs {
+	return &finalLogs{o.sources.Load(), read, state}
 }
 
 // have reports whether a chain has finalized the log that a claim names. Unless the index has it, the chain's nodes are asked, as it may have expired.
@@ -145,28 +127,4 @@ func (f *finalLogs) nodesOf(chain int) (*ethrpc.Chain, error) {
 		return nil, errors.New("that chain has only just been added; try again")
 	}
 	return f.Chains()[chain].RPC, nil
-}
-
-// blockAt reads the logs of the block whose header find gives, unless it has kept them.
-func (f *finalLogs) blockAt(
-	ctx context.Context, nodes *ethrpc.Chain, at sourceHeight, find func() (ethrpc.Header, error),
-) (sourceBlock, error) {
-	if b, kept := f.read.Get(at); kept {
-		return b, nil
-	}
-	header, err := find()
-	if err != nil {
-		return sourceBlock{}, err
-	}
-	logs, err := nodes.Logs(ctx, header)
-	if err != nil {
-		return sourceBlock{}, err
-	}
-	b := sourceBlock{header.Time, logs.Hashes}
-	f.read.Add(at, b)
-	return b, nil
-}
-
-func (b sourceBlock) has(claim message.Claim) bool {
-	return b.time == claim.Timestamp && int(claim.LogIndex) < len(b.hashes) && claim.Position.Checksum(b.hashes[claim.LogIndex]) == claim.Checksum
 }

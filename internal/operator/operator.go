@@ -80,8 +80,8 @@ type Operator struct {
 	abandons abandons
 	// retiredReadings has the unfinished ones, by anchor.
 	retiredReadings *lru.Cache[common.Hash, retiredReading]
-	// historyReadings has the block from which each unfinished [Operator.isSoundAbove] goes on.
-	historyReadings *lru.Cache[anchoring, ethrpc.Header]
+	// historyReadings has each unfinished [Operator.isSoundAbove].
+	historyReadings *lru.Cache[anchoring, historyReading]
 }
 
 // retryPause comes between two attempts at what needs a quorum, or a peer.
@@ -91,7 +91,7 @@ const retryPause = 50 * time.Millisecond
 func New() *Operator {
 	return &Operator{
 		retiredReadings: lru.NewCache[common.Hash, retiredReading](maxReadings),
-		historyReadings: lru.NewCache[anchoring, ethrpc.Header](maxReadings),
+		historyReadings: lru.NewCache[anchoring, historyReading](maxReadings),
 	}
 }
 

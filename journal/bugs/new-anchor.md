@@ -15,4 +15,6 @@ The highest possible anchor was considered instead. It would finalize a block th
 **Cost.** The command reads all of the chain's blocks since the backup, one at a time, and their sources. It also refuses for an unsound block that is not posted, for a source whose nodes are dead, and for two lost chains that consumed from each other.
 The operator must then write an anchor into the file. That anchor is the operator's word, and is not checked.
 
-A model that tested the cure measured about 11 s for each 2 s block, at 3,200 messages a second and with nodes 60 ms away. One error from a node makes the reading begin again. Neither is mended.
+The cure caused [a stall](new-anchor-read-slowly.md).
+
+**Open: low-anchor.** `TestAnAnchorThatIsTooLowInTheFileFellsNoFinalizedBlock` is marked. No cure was tried. The same reading could check an anchor from the file, but the file is the only way out where that reading refuses.

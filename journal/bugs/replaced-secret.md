@@ -28,7 +28,7 @@ A first version read settlement's receipts once for each kind, and timed out und
 
 **Test.** `TestTakeover_NoneIsOfferedThatTheHeirOfABackupWithNoKeyWouldIgnore`. It replaces a marked test of the core alone, which demanded that the heir heed a key that it never had. Any stranger could then stop it.
 
-**Cost.** One more flag for such a restore, or a transaction and settlement's finality. `--same-secret` is the operator's word, as `--voters-stopped` is. If it is false, the heir still ignores that takeover.
+**Cost.** One more flag for such a restore, or a transaction and settlement's finality. `--same-secret` is the operator's word, as `--voters-stopped` is. If it is false, the heir still ignores that takeover. That is open as false-same-secret, with a marked test.
 
 ## A backup from before the replacement
 
@@ -40,7 +40,7 @@ A first version read settlement's receipts once for each kind, and timed out und
 
 **Test.** `TestTakeover_ARestoreFromBeforeASecretWasReplacedHeedsTheNewOne`.
 
-**Not cured, and not tried.** A restore that has only the withdrawn secret, or that skips settlement, still heeds that secret.
+**Not cured, and not tried.** A restore that has only the withdrawn secret, or that skips settlement, still heeds that secret. That is open as withdrawn-secret, with a marked test for each.
 
 ## The first admin secret (open: first-admin-secret)
 

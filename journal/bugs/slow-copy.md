@@ -16,7 +16,20 @@
 | until it is stored, or the store is down, with retry meanwhile | It is told when the write times out, after 5 s, and still lost. `TestANoticeWaitsOnlyAMomentForAStoreThatHangs` fails, which holds the promised 100 ms. |
 | until it is stored, with retry meanwhile | No notice is told in 60 s. `TestRestore_AValidatorStartsTellsAndStopsThoughItsArchiveHangs` fails. So an outage of the store would stop every notice, where 10 s are promised. |
 
-The second should save a notice where writes are slow but do end, but that half is untried. It would break the promised wait for every notice on such a store. None was kept.
+**A store that is slow, but answers.** The last two tries were also run with a gateway that delays every write. One voter made a notice, a client read it, and a second later the disk was lost.
+Each case ran three times, with the same outcome. The times run from the cascade until the client has the notice.
+
+| Each write takes | As it is | Until stored, or the store is down | Until stored |
+|---|---|---|---|
+| 0.3 s | kept, under 0.1 s | kept, 0.2 to 0.3 s | kept, 0.2 s |
+| 2 s | **lost**, under 0.1 s | kept, 3.2 to 3.3 s | kept, 2.7 to 3.3 s |
+| 4 s | **lost**, under 0.1 s | kept, 7.2 s | kept, 6.7 to 7.2 s |
+| 7 s, so it times out | **lost**, under 0.1 s | **lost**, 3.7 to 3.8 s | not told in 60 s |
+
+For the second try, the patch's `lacksNewsOf` returns `!at.IsZero() && last.err == nil && last.began.Before(at)`.
+
+So the second try does cure the loss of a notice where writes end within their 5 s. Every notice then waits for up to two writes, where 100 ms are promised, and that comes out of the cascade's 10 s.
+It does nothing for acts, or for a slower store. It was not run with three voters, or under load. It is not merged: for such a store the bug is open, with a cure left to finish.
 
 While a store takes no write, a notice can be told or be safe from the loss of every disk, but not both.
 

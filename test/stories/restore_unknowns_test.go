@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
@@ -19,6 +20,20 @@ func TestRestoreRefusesBesideAServingClusterAtOtherAddressesUnlessItIsADrill(t *
 	old.saveBackup(backup)
 	if said, err := v.tryRestore(backup, "none"); err == nil || !strings.Contains(said, "the cluster is serving") {
 		t.Fatalf("the restore ends with %v, having said: %s", err, said)
+	}
+	v.takeOver(backup, drillVariable+"=1")
+}
+
+func TestRestore_ADrillBesideAServingClusterMustListEveryVoterAtANewAddress(t *testing.T) {
+	n, voters := threeVoters(t)
+	v, backup := n.elsewhere(), filepath.Join(t.TempDir(), "backup")
+	voters[0].saveBackup(backup)
+	if said, err := v.tryRestore(backup, "none", drillVariable+"=1"); err == nil || !strings.Contains(said, "the cluster is serving") {
+		t.Fatalf("with one voter of three, the drill ends with %v, having said: %s", err, said)
+	}
+	v.config.Voters = []config.Voter{{Name: v.config.Name, Peer: v.config.Listen.Peer}}
+	for _, old := range voters[1:] {
+		v.config.Voters = append(v.config.Voters, config.Voter{Name: old.config.Name, Peer: n.elsewhere().config.Listen.Peer})
 	}
 	v.takeOver(backup, drillVariable+"=1")
 }

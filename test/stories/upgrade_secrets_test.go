@@ -109,13 +109,7 @@ func TestTakeover_NoneIsOfferedThatTheHeirOfABackupWithNoKeyWouldIgnore(t *testi
 
 func TestTakeover_ARestoreFromBeforeASecretWasReplacedHeedsTheNewOne(t *testing.T) {
 	n, old := alone(t)
-	_, backup := old.finalizeAndBackUp()
-	old.stop()
-	replaced, newer := n.elsewhere().withAnotherSecret(), backup+".newer"
-	replaced.replaceSecret(backup)
-	replaced.start().confirm()
-	replaced.saveBackup(newer)
-	replaced.stop()
+	backup, newer := old.backUpAroundANewSecret()
 
 	heir := n.elsewhere().withAnotherSecret()
 	if _, err := heir.tryRestore(backup, "none"); err == nil {
