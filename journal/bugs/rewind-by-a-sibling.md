@@ -16,6 +16,8 @@
 
 **What is left.** If the child lasted under a second, or reached no node, the replies are those of a plain rollback of one block.
 
+**Still open, with no cure tried.** A model that was testing the cure stalled both replicas, so that only the sequencer's node showed the target's children. The target fell, and five sound blocks with it. Only an agreed child counts, though one that any node showed could. The marked test is `TestARewindByWayOfASiblingSparesATargetWhoseChildTooFewNodesShowed`.
+
 **Tests.** `TestRollback_ASiblingThatCameUnwatchedIsOnlyADoubt`, `TestARewindByWayOfASiblingSparesATargetWhoseChildNobodySaw`, `TestRollback_ARewindByWayOfASiblingSparesItsTarget`, `TestASiblingOfABlockThatHasHadAChildIsOnlyADoubt`, `TestBlocksAboveASiblingFallThoughTheChainKeepsBuildingAnother`. Nine stories, one test with go-ethereum and five unit tests had rolled several blocks back with one new block. They now give it a child.
 
 **Cost.** An unannounced rollback of several blocks, or of one that nobody watched, waits for its second new block. Where that is late, it is the known issue `childless-rival`.

@@ -21,3 +21,7 @@
 **Tests.** `TestDerived_ASyncThatNoValidatorSawPostsNothing`, `TestSyncedTagsPostNothingAfterARestart`, `TestSyncedTagsPostNothingAfterAnOutageOfTheirNode`, `TestSyncedTagsPostNothingWhileTheValidatorCatchesUp`, `TestTagsThatAnExecutionLayerSyncHasSetPostNothing`, `TestSyncedTagsPostNothingThoughOneIsReadFirst`, `TestTagsThatLeapToAnOldBlockPostIt`, `TestTagsThatKeepLeapingPostTheirBlocks`. Three stories had a chain finalize before settlement did, and now finalize settlement first.
 
 **Cost.** A credit after such a leap can take a second more. If settlement's nodes then trail the rollup's in finality, it waits for the chain's next batch. So does a leap that nobody watched, which is the known issue `unwatched-leap`. After a restore, that can be hours for a chain that seldom posts.
+
+**The status** did not say why a chain waited, as a second reader saw. It now names the block, and what ends the wait: `TestDerived_TheStatusSaysWhatEndsTheWaitAfterAnUnseenLeap`.
+
+**Still open, with no cure tried.** A model that was testing the cure had a chain stand still for one delay of finality. Its node then synced to the unposted head, while validators watched. The block was older than settlement's finalized one, so it was finalized. That age shows only that it could have a final batch. An op-node that had read that far just before, and did not call the block safe, shows that it has none. Tags show no such thing. The marked test is `TestAWatchedSyncToAnIdleChainsHeadPostsNothing`.
