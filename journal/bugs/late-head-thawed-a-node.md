@@ -15,3 +15,5 @@
 **The cure caused a late notice,** which [is mended](abandoned-chain-catching-up.md).
 
 **It also caused a stall, which stays.** A model that was testing it had a derived chain's sequencer stop for 50 s, and catch up at twice its pace. Posted blocks got retry for 41 s, as a rival can un-post them and only current nodes rule that out. A node that imports old blocks gives the same replies, and to believe it was a wrong answer. So the cure was kept, and no other was tried. The status now names the cause (`TestDerived_TheStatusSaysThatAChainsHeadsAreOld`). The stall is part of `sequencer-off-pace`.
+
+That story first had one old block, and failed once in ten runs. The validator had probably missed that one move, or counted the head before it until the node froze. Its chain now keeps catching up.

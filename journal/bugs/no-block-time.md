@@ -17,7 +17,7 @@ Its three parts were then run apart, once each, against both marked tests and th
 | Part | The sound consumer | Unit tests that failed |
 |---|---|---|
 | [A chain must move to refute, whatever its timestamps](../experiments/undated-nodes-must-build.patch) | Stood. All four cases of its story passed. | 14 |
-| [All other signs of life, and settlement's, are due with no block time too](../experiments/settlement-must-move.patch) | Fell. | 100 or more |
+| [All other signs of life, and settlement's, are due with no block time too](../experiments/settlement-must-move.patch) | Fell. | 100, before the run timed out |
 | [Every node is frozen after 8 s](../experiments/every-node-can-freeze.patch) | Fell. The story's other three cases failed too. | 85 |
 
 So the first part alone cures that case, and **it has not failed**. Its 14 tests seem to expect a refutation from a chain that stands still. What is left to do is to give them, and the stories, chains that move. No other story was run with it, nor the simulation.

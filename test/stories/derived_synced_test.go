@@ -3,6 +3,7 @@ package stories
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -73,13 +74,20 @@ func TestDerived_TheStatusSaysWhatEndsTheWaitAfterAnUnseenLeap(t *testing.T) {
 	waitFor(t, "the wait to end", func() bool { return !v.diagnosisSays(advice) })
 }
 
+// A is ten hours behind, and catches up at four times its pace.
 func TestDerived_TheStatusSaysThatAChainsHeadsAreOld(t *testing.T) {
-	n, v, _ := withOpNode(t, func(n *network) *chain { return n.A }, func(v *node) { v.follows(v.A).BlockTime = 10 * time.Second })
-	v.hears(n.A)
-	n.A.Move(n.A.Head().ChildAt(uint64(time.Now().Add(-time.Hour).Unix())))
+	n, v, _ := withOpNode(t, func(n *network) *chain { return n.A }, func(v *node) { v.follows(v.A).BlockTime = 2 * time.Second })
+	var caughtUp atomic.Bool
+	built := time.Now().Add(-10 * time.Hour)
+	n.every(time.Second/2, func() {
+		if built = built.Add(2 * time.Second); caughtUp.Load() {
+			built = time.Now()
+		}
+		n.A.Move(n.A.Head().ChildAt(uint64(built.Unix())))
+	})
 	const cause = "come to blocks that are already old"
 	waitFor(t, "the status to name the cause", func() bool { return v.diagnosisSays(cause) })
-	n.ticks(n.A)
+	caughtUp.Store(true)
 	waitFor(t, "the doubt to end", func() bool { return !v.diagnosisSays(cause) })
 }
 
