@@ -37,7 +37,7 @@ A backup lacked the blocks that still stood. If one fell later, its transactions
 
 **Cost.** A backup can now grow by half of `transfers_budget_mb` in all, and does grow in plain use, with no rollback. Its time at peak was not measured. A restore needs room for those blocks too.
 
-`TestDrills` cut a backup's last byte, and demanded a refusal. That byte now belongs to the log only if no block has been recorded yet, so the drill finds the log's last byte, and cuts there.
+`TestDrills` cut a backup's last byte, and demanded a refusal. That byte now belongs to the log only if no block is above a finalized head. That was so in the drill's runs, but nothing ensures it. So the drill finds the log's last byte, and cuts there.
 
 ## What stays open
 
