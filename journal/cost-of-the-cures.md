@@ -118,6 +118,18 @@ The later cures added no cost that three runs can show. In the first pair the vi
 | `stock-peak`, old | 1,223, 678, 621 | 26.4, 10.7, 10.9 | 4.12, 3.60, 3.68 | 713, 632, 696 |
 | new | 745, 665, 622 | 21.2, 16.8, 16.8 | 4.01, 3.74, 3.81 | 677, 662, 649 |
 
+## Hashing twice, and spare copies
+
+The same method compared 659892ff with c2a3d3c8. All twelve runs were valid, had no violation, and undid no more blocks than they had to. No run waited over 22 s for its host.
+On both workloads, each new run took more cores than each old one, by about 9% at the median, and had a higher p99 of checks.
+
+| Runs 1, 2, 3 | Worst cascade | Check p99 | Cores | MB |
+|---|---|---|---|---|
+| `peak`, old | 1,186, 1,167, 1,162 | 20.1, 21.0, 18.8 | 2.82, 2.97, 2.81 | 584, 599, 575 |
+| new | 1,167, 1,167, 1,161 | 24.3, 23.6, 22.3 | 3.06, 3.09, 3.03 | 599, 599, 618 |
+| `stock-peak`, old | 653, 631, 634 | 10.6, 10.7, 9.9 | 3.54, 3.68, 3.53 | 651, 683, 647 |
+| new | 686, 833, 638 | 16.5, 16.7, 16.3 | 3.89, 3.91, 3.78 | 676, 640, 681 |
+
 ## Not measured
 
 - The time to cross-safe after ae673be6.

@@ -28,14 +28,24 @@
 - `belay doctor agent` does not test `belay.key`. `belay recover` cannot list what was lost with tails that have no whole log.
 - The 256 blocks in which a withdrawal is sought may be too few on a fast settlement.
 
+## Fixes that are left to try
+
+| Bug | Fix |
+|---|---|
+| `trailing-node` | [Undated nodes must move before they refute.](bugs/no-block-time.md) That passes one marked test, and fails 14 unit tests. |
+| `synced-tags` after a standstill, `rewind-by-a-sibling` beside stalled replicas | Their files name one each. |
+| `slow-copy` | [A notice waits for the store.](bugs/slow-copy.md) That cures a slow store which answers, and breaks the promised wait. |
+| `no-room-for-logs` | Archive single blocks, with each one's digest in the agreed log. |
+| `undone-hashes-lost` | Archive the transactions of blocks that are later than the backup. |
+| `false-same-secret`, `withdrawn-secret`, `low-anchor` | None was tried. |
+
 ## A second reader's objections that are not met
 
 - The cures of `stopped-clock` and `rewind-by-a-sibling` pass their marked tests. They were left out for their cost, and did not fail.
+- The narrower excuses have no planted defects. No test checks a restore's warning about transactions.
 - Spare copies that have no room have no marked test. One mutant in `scripts/guards.sh` disables two checks at once.
 - A chain whose timestamps mean nothing needs no sign of life, partly for the tests' sake. The twelve tests with `undated` therefore miss the path that real chains take.
-- In the simulation, `putsOffRecovery` excuses any lack on any chain, `safeTooSoonUntil` has no deadline, and derived seeds have no cap on listed runs. `needingTheDead` excuses more than it counts. `awaitsSettlementsPace` wants a name of its own among the known issues.
 - The simulation no longer finds the planted defect "stands afresh", and finds two others only seldom. `scripts/simulated-defects.sh` has not passed whole.
-- The mark on `TestIsolationFromVastChecksByManyKeys` also passes a run with late halts or notices.
 
 ## Not tried
 

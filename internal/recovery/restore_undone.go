@@ -15,8 +15,9 @@ func (r Restoration) withUndone(rest *bufio.Reader, amend raftlog.Amend) raftlog
 		if err == nil {
 			err = transfers.Restore(r.Config.TransfersDir(), r.Config.Tuning.TransfersBudgetMB<<20, rest)
 		}
-		if errors.Is(err, transfers.ErrBackupDamaged) { // The log is whole, and no verdict rests on the rest.
-			r.Logger.Warn("some undone transactions are not restored", "error", err)
+		if errors.Is(err, transfers.ErrBackupDamaged) || errors.Is(err, transfers.ErrStandingLeftOut) {
+			// The log is whole, and no verdict rests on the rest.
+			r.Logger.Warn("some transactions are not restored", "error", err)
 			return amended, nil
 		}
 		return amended, err

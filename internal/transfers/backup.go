@@ -23,7 +23,9 @@ const lastPiece = "undone"
 var (
 	// ErrBackupDamaged says that some of a backup's undone blocks cannot be read.
 	ErrBackupDamaged = errors.New("the backup's undone blocks are damaged or cut off")
-	errStopping      = errors.New("the validator is stopping")
+	// ErrStandingLeftOut means that only the undone blocks were restored whole.
+	ErrStandingLeftOut = errors.New("the disk is too low for the backup's unfinalized blocks, which will be read from the nodes")
+	errStopping        = errors.New("the validator is stopping")
 )
 
 // savedBlock is a block in a backup.
@@ -113,13 +115,17 @@ func (b *savedBlock) read(from *bufio.Reader, member *gzip.Reader) error {
 // If it returns [ErrBackupDamaged], it has added the blocks before the damage.
 func Restore(dir string, budgetBytes int64, from *bufio.Reader) error {
 	s := newStore(dir, budgetBytes)
+	// A running record can wait for room, or copy a block later. This may be the only copy of an undone one.
+	s.undone.minFreeBytes = 0
 	for _, into := range []*series{s.undone, s.blocks} {
-		// A running record can wait for room, or copy a block later. This may be the only copy.
-		into.minFreeBytes = 0
 		_ = into.open(s.paths()) // The backup may make up for what is lost.
 	}
 	err := s.restore(from)
-	if failure := errors.Join(s.undone.flush(), s.undone.close(), s.blocks.flush(), s.blocks.close()); failure != nil {
+	undoneFailure, standingFailure := s.undone.flush(), s.blocks.flush()
+	if errors.Is(standingFailure, errNoRoom) {
+		err, standingFailure = errors.Join(ErrStandingLeftOut, err), nil
+	}
+	if failure := errors.Join(undoneFailure, s.undone.close(), standingFailure, s.blocks.close()); failure != nil {
 		return fmt.Errorf("saving the backup's transactions in %s: %w", dir, failure)
 	}
 	return err

@@ -120,3 +120,19 @@ func TestAnOldBackupPushesNoLaterStandingBlockOut(t *testing.T) {
 		t.Error("the backup's first block is missing, or counts as undone")
 	}
 }
+
+func TestStandingBlocksAreLeftOutOfARestoreOntoALowDisk(t *testing.T) {
+	backup := bytes.NewBuffer(backupOf(t, 1))
+	standing := savedBlock{Block: numbered(100), Contents: newContents(ethrpc.Header{}, make([]common.Hash, 10), nil)}
+	must(t, standing.write(backup, gzip.NewWriter(nil)))
+	usual := reservedBytes
+	reservedBytes = math.MaxUint64
+	defer func() { reservedBytes = usual }()
+	s, err := restored(t, t.TempDir(), backup.Bytes())
+	if !errors.Is(err, ErrStandingLeftOut) || s.hasContents(standing.Block) {
+		t.Errorf("the standing block took the disk's last room, or the restore gave %v", err)
+	}
+	if !s.hasUndone(numbered(0)) {
+		t.Error("the undone block is missing")
+	}
+}

@@ -45,3 +45,7 @@ A block that is published after the backup is lost with all the disks, though th
 So is a large block that stood, if the backup's validator was neither its reader nor the holder of a spare. The archive could take both. That fix is left to try, as time ran out.
 
 There are no spares once undone blocks have filled their quarter of the budget, and they fall behind beyond their ration. No marked test shows that.
+
+## A stall that the backup's cure caused
+
+A model that was testing it restored onto a disk with room for the log, but not for the unfinalized blocks. The restore failed, and left the disk full. Those blocks now keep the record's usual reserve, and the restore warns if they are left out. `TestStandingBlocksAreLeftOutOfARestoreOntoALowDisk` failed without that.
