@@ -31,7 +31,7 @@ events:
 - {at: 11s, do: kill, node: chain-0, disk: keep, for: 10s}
 ```
 
-**A cure to try.** Hold such a check while its nodes may have frozen, but have not surely done so. Say invalid if a new head comes, and retry once they have frozen. That costs those checks up to a poll's time. To undo cec0f97d would bring the wrong answer back.
+**A cure to try.** Hold such a check while its nodes may have frozen, but have not surely done so. Say invalid if a new head comes, and retry once they have frozen. That costs those checks up to a poll's time. To undo cec0f97d would bring the wrong answer back. `TestNode_AForgeryIsInvalidUntilItsNodeHasFrozen` is marked for it.
 
 ## Seed 8056: Meridian lost count of its checks
 
