@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/agent/upstream"
 )
@@ -119,14 +121,22 @@ func (o *Obeyer) regainLead(ctx context.Context, head api.Block) (overtaken bool
 }
 
 // undoNeedlessPause is for a pause that came in mid-handover. Until it ends, the conductors start no other sequencer.
+// Once another node has the replacement, its agent relies on the pause, which then ends as after any rebuild.
 func (o *Obeyer) undoNeedlessPause(ctx context.Context) {
 	if o.plan.Sequencer || o.plan.Recipe != nil {
+		return
+	}
+	o.amend(func(p *plan) { p.Leader = raftServer{} })
+	if len(o.plan.Conductors) == 0 || o.plan.Owed.Agreed != (common.Hash{}) {
+		return
+	}
+	_, err := o.orders.replacementElsewhere(ctx, o.plan.Owed.FirstReplaced, o.unmatched)
+	if !errors.Is(err, errNotReplacedElsewhere) {
 		return
 	}
 	if err := o.resumeConductors(ctx, false); err != nil { // The next pass tries again.
 		o.logger.Warn("a conductor is still paused", "error", err)
 	}
-	o.amend(func(p *plan) { p.Leader = raftServer{} })
 }
 
 // resumeConductors first waits for a new branch to pass the old one. A conductor's record of the head only rises,

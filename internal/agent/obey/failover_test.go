@@ -3,6 +3,8 @@ package obey
 import (
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/agenttest"
 	"github.com/meridian-network/belay/test/known"
@@ -105,5 +107,62 @@ func (p *pair) wantAnElectionOutlasted() {
 	p.itsPasses()
 	if sequences := p.second.Active() || (p.rollup.Leads() && p.rollup.Active()); !sequences {
 		p.t.Error("the leader does not sequence")
+	}
+}
+
+// pausedInMidHandover returns a rig whose rollup node has gone down just as the agent paused the conductors.
+func pausedInMidHandover(t *testing.T, seen ...api.NodeStatus) *rig {
+	r := newRig(t)
+	during(r.conductors[1].Server, "conductor_pause", func() {
+		r.rollup.SetActive(false)
+		r.rollup.Intercept(optest.Down)
+		r.belay.With(func(s *agenttest.Script) { s.Nodes = seen })
+	})
+	r.heldUpBy("admin_sequencerActive")
+	return r
+}
+
+func TestANeedlessPauseEndsThoughTheRollupNodeIsDown(t *testing.T) {
+	if paused, _ := pausedInMidHandover(t).conductors[0].Look(); paused {
+		t.Error("the conductor stays paused")
+	}
+}
+
+func TestNoPauseEndsUnderAnotherAgentsRebuild(t *testing.T) {
+	r := pausedInMidHandover(t, api.NodeStatus{Sequencer: true, Replacement: &api.Block{Number: 2, Hash: common.Hash{9}}})
+	r.belay.With(func(s *agenttest.Script) { s.Nodes[0].Replacement = new(r.replacement()) })
+	r.rollup.Intercept(nil)
+	r.passes()
+	if paused, _ := r.conductors[0].Look(); !paused {
+		t.Error("the conductor was resumed below its record")
+	}
+}
+
+// backOnTheOldBranch returns a rig whose only sequencer had built on the replacement when the old branch came back.
+func backOnTheOldBranch(t *testing.T) *rig {
+	r := newRig(t, func(r *rig) { r.conductors, r.config.Obey.Conductors = nil, nil })
+	r.settle()
+	own := r.seal()
+	r.belay.With(func(s *agenttest.Script) {
+		s.Blocks["0x3"] = api.BlockReport{Standing: api.Live, Block: own.Block(), ParentHash: r.replacement().Hash}
+	})
+	must(t, r.rollup.MoveTo(r.oldHead.Block()))
+	return r
+}
+
+func TestASequencerIsNotOvertakenByItsOwnBlocks(t *testing.T) {
+	r := backOnTheOldBranch(t)
+	r.settle()
+	r.wantRunningOn(r.replacement())
+}
+
+func TestARestartedAgentKnowsItsSequencersOwnBlocks(t *testing.T) {
+	if known.Bug(t, "overtaken-by-itself", `nobody sequences`) {
+		return
+	}
+	r := backOnTheOldBranch(t)
+	r.restart()
+	if r.settle(); !r.rollup.Active() {
+		t.Error("nobody sequences")
 	}
 }

@@ -71,6 +71,8 @@ type Obeyer struct {
 	orderIsLeft bool
 	// unmatched, unless zero, is the last block that the agent built. It was not adopted, as another node had another.
 	unmatched common.Hash
+	// startedOn is the head on which this process last started the sequencer.
+	startedOn api.Block
 
 	rebuilds atomic.Uint64
 	failure  atomic.Pointer[failure]
@@ -162,6 +164,11 @@ func (o *Obeyer) pass(ctx context.Context) error {
 	if o.unsaved.Load() != nil {
 		o.save()
 	}
+	return errors.Join(o.stopStandingIn(finishing), o.followOrder(ctx, finishing))
+}
+
+// followOrder carries out the present order, if there is one. It then finishes, unless a new order ends that.
+func (o *Obeyer) followOrder(ctx, finishing context.Context) error {
 	if o.mayTryAgain(ctx) {
 		o.left, o.leftFor = api.Block{}, nil
 	}

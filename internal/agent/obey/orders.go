@@ -141,8 +141,10 @@ func (o *orders) replacementElsewhere(ctx context.Context, owed api.Block, wante
 	if len(shown) > 0 {
 		return shown[0], nil
 	}
-	return common.Hash{}, errors.New("its batch may be on its way, so Belay must first see the sequencer's node replace it")
+	return common.Hash{}, errNotReplacedElsewhere
 }
+
+var errNotReplacedElsewhere = errors.New("its batch may be on its way, so Belay must first see the sequencer's node replace it")
 
 func (o *orders) readUpTo(ctx context.Context, newest uint64) error {
 	if o.read == 0 || o.read > newest {

@@ -35,6 +35,8 @@ type plan struct {
 	BatcherUnsure bool `json:"batcherUnsure,omitempty"`
 	// StoodInFor is the last block for which the agent, as a standby's, has seen the batcher stopped.
 	StoodInFor api.Block `json:"stoodInFor,omitzero"`
+	// LastOrdered is the last block that Belay has wanted replaced while the agent stood in. The node may lack it.
+	LastOrdered api.Block `json:"lastOrdered,omitzero"`
 	// Order and Recipe are set once the agent begins to move the head, as the node may then forget the old blocks.
 	Order  order          `json:"order,omitzero"`
 	Recipe *engine.Recipe `json:"recipe,omitempty"`

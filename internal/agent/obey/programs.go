@@ -46,6 +46,7 @@ func (o *Obeyer) stopSequencer(ctx context.Context, unsent bool) error {
 	}
 	// The conductors may have chosen another sequencer meanwhile. This one must then not be started afterwards.
 	if active, err := o.sequencing(ctx); !active {
+		o.undoNeedlessPause(ctx)
 		return err
 	}
 	o.amend(func(p *plan) { p.Sequencer = true })
@@ -148,7 +149,7 @@ func (o *Obeyer) startUnlessResumed(ctx context.Context) error {
 		return err
 	}
 	head, overtaken := api.Block(status.Unsafe), false
-	if o.plan.Left { // On the old branch, later blocks may be this sequencer's own.
+	if o.plan.Left && head != o.startedOn { // Otherwise later blocks may be this sequencer's own.
 		// Conductors let only one sequencer start, so their chain need not wait for Belay.
 		if overtaken, err = o.overtaken(ctx, head); err != nil && len(o.conductors) == 0 {
 			return fmt.Errorf("asking whether another sequencer has gone on. If none has, call admin_startSequencer: %w", err)
@@ -156,6 +157,7 @@ func (o *Obeyer) startUnlessResumed(ctx context.Context) error {
 	}
 	if !overtaken {
 		if err = o.rollup.Ask(ctx, nil, "admin_startSequencer", head.Hash); err == nil {
+			o.startedOn = head
 			o.logger.Info("started the sequencer", "on", head)
 			return nil
 		}

@@ -51,6 +51,9 @@ func (o *Obeyer) finish(ctx context.Context) error {
 	case len(o.plan.Conductors) > 0: // They will choose a sequencer, so the agent must not start a second.
 		o.amend(func(p *plan) { p.Sequencer = false })
 	}
+	if _, unproven := o.chainHasGoneOn(ctx); unproven != nil {
+		return errors.Join(err, unproven)
+	}
 	if o.holdback != nil {
 		o.holdback.StopWithholding()
 	}
@@ -103,6 +106,9 @@ func (o *Obeyer) mayRelease(ctx context.Context) error {
 		}
 		return fmt.Errorf("block %v is live again, but not yet cross-unsafe. To go on with it anyway, "+
 			"restart the agent with obey.dry_run", owed)
+	}
+	if o.plan.standsIn() {
+		return errors.Join(stoppedUntilAbove(owed), unseen, unknown)
 	}
 	return errors.Join(fmt.Errorf("waiting for the node to have another block in the place of %v. If it has lost blocks for good, "+
 		"void the first of them, or call admin_startSequencer", owed), unseen, unknown)

@@ -1,10 +1,13 @@
 package obey
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/meridian-network/belay/api"
 )
 
 // In a failover, or after an operator's stop, every agent is a standby's, and the batcher runs on with the invalid
@@ -52,6 +55,47 @@ func (p *plan) standsIn() bool {
 	return p.StoodInFor.Number > 0 && p.Batcher && !p.Sequencer && len(p.Conductors) == 0
 }
 
+// chainHasGoneOn reports whether Belay owes no rebuild, and has a sound block above the last that it wanted replaced.
+// It fails while an agent that stands in may not trust its own node instead: the sequencer's agent relies on the
+// stopped batcher in a later rebuild too, of a block that this node may never have had.
+func (o *Obeyer) chainHasGoneOn(ctx context.Context) (bool, error) {
+	if !o.plan.standsIn() || o.config.DryRun {
+		return false, nil
+	}
+	gate, err := o.orders.askGate(ctx)
+	if err != nil {
+		return false, err
+	}
+	owed := o.plan.Owed.FirstReplaced
+	if gate.Rebuild != nil {
+		o.amend(func(p *plan) { p.LastOrdered = gate.Rebuild.FirstReplaced })
+	}
+	last := cmp.Or(o.plan.LastOrdered, owed)
+	if gate.Rebuild == nil {
+		next, err := o.orders.belay.BlockByNumber(ctx, o.orders.chain, last.Number+1)
+		if err != nil || (next.Standing == api.Live && next.Level >= api.CrossUnsafe) {
+			return err == nil, err
+		}
+	}
+	if last != owed && last != o.left {
+		return false, stoppedUntilAbove(last)
+	}
+	return false, nil
+}
+
+// stopStandingIn starts the batcher on Belay's word alone, as a standby's own programs may be down or behind.
+func (o *Obeyer) stopStandingIn(ctx context.Context) error {
+	if goneOn, _ := o.chainHasGoneOn(ctx); !goneOn { // The rest of the pass says what it waits for.
+		return nil
+	}
+	return o.startBatcher(ctx)
+}
+
+func stoppedUntilAbove(block api.Block) error {
+	return fmt.Errorf("the batcher stays stopped until a sequencer has built on a new block %d: "+
+		"if one has, call admin_startBatcher", block.Number)
+}
+
 // awaitOtherSequencer keeps a standby from starting the batcher while the sequencer's rollup node may yet bring the old
 // branch back. That is over once the chain has gone on, or the sequencer's agent has resumed the conductors.
 func (o *Obeyer) awaitOtherSequencer(ctx context.Context) error {
@@ -64,5 +108,5 @@ func (o *Obeyer) awaitOtherSequencer(ctx context.Context) error {
 	if resumed, err := o.conductorsHaveResumed(ctx); resumed || err != nil {
 		return err
 	}
-	return fmt.Errorf("the batcher stays stopped until a sequencer has built on block %d", o.plan.Owed.FirstReplaced.Number)
+	return stoppedUntilAbove(o.plan.Owed.FirstReplaced)
 }

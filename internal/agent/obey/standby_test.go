@@ -6,7 +6,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/agenttest"
 	"github.com/meridian-network/belay/test/eventually"
+	"github.com/meridian-network/belay/test/known"
 	"github.com/meridian-network/belay/test/optest"
 )
 
@@ -120,4 +122,70 @@ func TestAStandbyLeavesTheBatcherToTheActiveSequencersAgent(t *testing.T) {
 	p.itsAgent = p.open(p.itsConfig)
 	p.itsPasses()
 	p.wantRunningOn(p.replacement())
+}
+
+// belayGoesOnTo makes Belay owe nothing, and show a sound block at a height.
+func (r *rig) belayGoesOnTo(number string) {
+	r.belay.With(func(s *agenttest.Script) {
+		s.Gate.Rebuild, s.Blocks[number] = nil, api.BlockReport{Standing: api.Live, Level: api.CrossUnsafe}
+	})
+}
+
+func TestAStandbyStartsNoBatcherDuringALaterRebuild(t *testing.T) {
+	p := newPair(t, asStandby)
+	p.failOver()
+	p.heldUpBy("waiting for the rollup node to reset")
+	p.belaySees(api.NodeStatus{Sequencer: true, Replacement: new(p.replacement())})
+	p.itsPasses()
+	p.settle()
+	p.belay.With(func(s *agenttest.Script) {
+		s.Gate.Rebuild = &api.Rebuild{FirstReplaced: api.Block{Number: 0x100, Hash: common.Hash{9}}}
+	})
+	for _, change := range []func(){
+		func() {},
+		func() { p.belay.Intercept(optest.Down) },
+		func() { p.belay.Intercept(nil); p.belayGoesOnTo("0x3") },
+	} {
+		change()
+		_ = p.itsAgent.pass(t.Context())
+		p.wantBatcherStopped()
+	}
+	p.belayGoesOnTo("0x101")
+	p.itSettles()
+	p.wantTheReplacementBatched()
+}
+
+func TestAStandbyStartsTheBatcherThoughItsOwnProgramsFail(t *testing.T) {
+	for name, fail := range map[string]func(*pair){
+		"the rollup node is down": func(p *pair) { p.second.Intercept(optest.Down) },
+		"the node is down":        func(p *pair) { p.itsBlocks.Intercept(optest.Down) },
+		"the node is behind":      func(p *pair) { p.itsBlocks.FallBack(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t, asStandby)
+			p.failOver()
+			p.settle()
+			fail(p)
+			_ = p.itsAgent.pass(t.Context())
+			p.wantBatcherStopped()
+			p.belay.With(func(s *agenttest.Script) {
+				s.Blocks["0x2"] = api.BlockReport{Standing: api.Live, Block: p.replacement(), ParentHash: p.sound.Hash}
+			})
+			p.belayGoesOnTo("0x3")
+			_ = p.itsAgent.pass(t.Context())
+			p.wantTheReplacementBatched()
+		})
+	}
+}
+
+func TestAStandbyStopsABatcherThatHasRestarted(t *testing.T) {
+	if known.Bug(t, "batcher-restarts-in-failover", `the batcher runs on the invalid block`) {
+		return
+	}
+	p := newPair(t, asStandby)
+	p.rollup.SetActive(false)
+	p.itsPasses()
+	must(t, optest.Dial(t, p.batcher.URL).Call(nil, "admin_startBatcher"))
+	p.itsPasses()
+	p.wantBatcherStopped()
 }
