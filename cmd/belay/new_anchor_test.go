@@ -15,7 +15,7 @@ import (
 )
 
 // loseAnchor adds a chain after the backup, above some history. It then restores, with no record of that anchor.
-func (v *lone) loseAnchor(history func(late *chain)) (late *chain, addAgain string) {
+func (v *lone) loseAnchor(history func(late *chain), beforeTheRestore ...func()) (late *chain, addAgain string) {
 	late = newChain(v.t, 903)
 	v.finalizeRounds(2, v.a, v.b, late)
 	v.awaitFinal(v.a, v.b)
@@ -32,6 +32,9 @@ func (v *lone) loseAnchor(history func(late *chain)) (late *chain, addAgain stri
 	v.awaitFinal(late)
 
 	must(v.t, os.WriteFile(v.path, unnamed, 0o600))
+	for _, do := range beforeTheRestore {
+		do()
+	}
 	v.restoreWithout(v.path + ".memory.chains")
 	return late, add + " --new-anchor"
 }
@@ -172,4 +175,66 @@ func TestAnAnchorThatIsTooLowInTheFileFellsNoFinalizedBlock(t *testing.T) {
 		}
 		return outcome{0, "is finalized"}.mismatch(t, why)
 	})
+}
+
+// hideAnUnsoundBlock loses a chain's anchor, and holds its node just below a finalized block that is unsound.
+func (v *lone) hideAnUnsoundBlock(andItsBatch bool) (late *chain, addAgain string) {
+	var low, beforeItsBatch *chaintest.Block
+	late, addAgain = v.loseAnchor(func(late *chain) {
+		low, _ = late.emit()
+		v.settlement.post(low)
+		beforeItsBatch = v.settlement.Head()
+		_, foreign := newChain(v.t, 77).emit()
+		v.settlement.post(late.consume(foreign))
+	}, func() {
+		if andItsBatch {
+			v.settlement.endpoint.Lag(beforeItsBatch)
+		}
+	})
+	late.endpoint.Lag(low)
+	return late, addAgain
+}
+
+func TestANewAnchorIsRefusedWhileItsNodeIsBehind(t *testing.T) {
+	t.Parallel()
+	v := newLone(t)
+	late, addAgain := v.hideAnUnsoundBlock(false)
+	outcome{exitFailed, "its nodes are behind"}.eventuallyOf(t, on(v.path)("%s", addAgain)...)
+	late.endpoint.Lag(late.Head())
+	v.refuses("would be invalid (unknown-chain", "%s", addAgain)
+}
+
+func TestANewAnchorsReadingKeepsNoPlaceFromANodeThatWasBehind(t *testing.T) {
+	t.Parallel()
+	v := newLone(t)
+	late, addAgain := v.hideAnUnsoundBlock(false)
+	late.endpoint.Tamper("Receipts", func(string) string { return "unreadable" })
+	outcome{exitFailed, "Repeat the command"}.eventuallyOf(t, on(v.path)("%s", addAgain)...)
+	late.endpoint.Heal()
+	late.endpoint.Lag(late.Head())
+	v.refuses("would be invalid (unknown-chain", "%s", addAgain)
+}
+
+func TestANewAnchorsReadingBeginsAgainAfterAForkAboveItsPlace(t *testing.T) {
+	t.Parallel()
+	v := newLone(t)
+	late, consumer, addAgain := v.failToReadASource()
+	late.Move(consumer)
+	_, foreign := newChain(t, 77).emit()
+	unsound := late.consume(foreign)
+	for range blocksAbove {
+		late.emit()
+	}
+	outcome{exitFailed, fmt.Sprintf("its block %d would be invalid", unsound.Number)}.of(t, on(v.path)("%s", addAgain)...)
+}
+
+func TestANewAnchorIsRefusedThoughSettlementsNodeIsBehindToo(t *testing.T) {
+	if known.Bug(t, "both-behind", `The cluster follows chain 903`) {
+		return
+	}
+	v := newLone(t)
+	_, addAgain := v.hideAnUnsoundBlock(true)
+	plain := on(v.path)("%s", strings.TrimSuffix(addAgain, " --new-anchor"))
+	outcome{exitFailed, "give --new-anchor"}.eventuallyOf(t, plain...) // The validator is up.
+	outcome{exitFailed, "behind"}.of(t, on(v.path)("%s", addAgain)...)
 }

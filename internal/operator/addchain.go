@@ -25,13 +25,13 @@ func (o *Operator) addChain(ctx context.Context, request api.ChainRequest) error
 	if err != nil {
 		return err
 	}
-	spec, err := o.verifyChain(ctx, request, verified.State)
+	search := provision.NewBatchSearch(request)
+	spec, err := o.verifyChain(ctx, search, verified.State)
 	if _, worded := errors.AsType[*api.Error](err); worded {
 		return err
 	} else if err != nil {
 		return rpc.Refused("chain %s: %v", request.ChainID, err)
 	}
-	search := provision.NewBatchSearch(request)
 	for {
 		snapshot, err := o.Quorum.Read(ctx)
 		if err != nil {
@@ -83,7 +83,8 @@ func finalizedTimeOf(state *safety.State) uint64 {
 }
 
 // verifyChain makes sure that the request's nodes serve that chain, with that anchor, and that the anchor rests only on what is finalized.
-func (o *Operator) verifyChain(ctx context.Context, request api.ChainRequest, state *safety.State) (safety.ChainSpec, error) {
+func (o *Operator) verifyChain(ctx context.Context, search provision.BatchSearch, state *safety.State) (safety.ChainSpec, error) {
+	request := search.ChainRequest
 	spec := safety.ChainSpec{
 		ID: request.ChainID, Anchor: request.Anchor, AnchorTime: uint64(request.AnchorTimestamp), Endpoints: request.Endpoints, Voided: request.Voided,
 		Name: request.Name, Sequencer: request.Sequencer, Agree: uint64(request.Agree), BlockTimeMS: uint64(request.BlockTimeMS),
@@ -122,5 +123,5 @@ func (o *Operator) verifyChain(ctx context.Context, request api.ChainRequest, st
 	if _, known := state.IndexOf(spec.ID); known || state.Confirmation() == nil {
 		return spec, nil
 	}
-	return spec, o.isSoundAbove(ctx, state, nodes, spec)
+	return spec, o.isSoundAbove(ctx, state, nodes, spec, search)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/provision"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
@@ -29,33 +30,68 @@ const sourcesAtOnce = 32
 
 var errUnsound = errors.New("would be invalid")
 
-// historyReading says that a chain's blocks above next are sound.
+// historyReading says that a chain's blocks above next, up to top, are sound. No higher one had been finalized.
 type historyReading struct {
+	top     api.Block
 	next    ethrpc.Header
 	sources *sourceBlocks
 }
 
-// readingOf goes on with an unfinished reading, unless the chain has left the block that it had come to.
-func (o *Operator) readingOf(ctx context.Context, nodes *ethrpc.Chain, key anchoring) (historyReading, error) {
+// readingOf goes on with an unfinished reading, unless the chain has left the block that it began at.
+func (o *Operator) readingOf(
+	ctx context.Context, nodes *ethrpc.Chain, key anchoring, search provision.BatchSearch, inbox common.Address,
+) (historyReading, error) {
 	head, err := nodes.Concurred(ctx, (*ethrpc.Node).Head)
-	if last, begun := o.historyReadings.Get(key); err == nil && begun && last.next.Number <= head.Number {
-		if shown, err := nodes.AgreedAt(ctx, last.next.Number); err != nil || shown.Hash == last.next.Hash {
+	if err != nil {
+		return historyReading{}, err
+	}
+	if last, begun := o.historyReadings.Get(key); begun && last.top.Number <= head.Number {
+		if shown, err := nodes.AgreedAt(ctx, last.top.Number); err != nil || shown.Hash == last.top.Hash {
 			return last, err
 		}
 	}
-	return historyReading{head, newSourceBlocks()}, err
+	head, err = o.caughtUpHead(ctx, nodes, search, inbox)
+	return historyReading{head.Block(), head, newSourceBlocks()}, err
+}
+
+// caughtUpHead returns the head of a chain's nodes, unless settlement may have finalized a higher block.
+// It asks settlement first, so that nodes which keep up are never behind.
+func (o *Operator) caughtUpHead(
+	ctx context.Context, nodes *ethrpc.Chain, search provision.BatchSearch, inbox common.Address,
+) (head ethrpc.Header, err error) {
+	var posted uint64
+	var final ethrpc.Header
+	if settlement := o.sources.Load().SettlementRPC; search.Derived { // It has no batches to read.
+		final, err = settlement.Concurred(ctx, (*ethrpc.Node).Finalized)
+	} else {
+		posted, err = search.HighestPosted(ctx, settlement, inbox)
+	}
+	if err != nil {
+		return head, fmt.Errorf("asking settlement how far the chain has come: %w", err)
+	}
+	const behind = "its nodes are behind, at block %d, and may hide a finalized block that is unsound: %s %d. " +
+		"Repeat the command once they have come that far"
+	switch head, err = nodes.Concurred(ctx, (*ethrpc.Node).Head); {
+	case err != nil:
+		return head, err
+	case head.Number < posted:
+		return head, fmt.Errorf(behind, head.Number, "it has posted block", posted)
+	case head.Time < final.Time:
+		return head, fmt.Errorf(behind, head.Number, "settlement is finalized up to timestamp", final.Time)
+	}
+	return head, nil
 }
 
 // isSoundAbove fails unless every block that a chain's nodes show above its anchor would be judged sound.
 func (o *Operator) isSoundAbove(
-	ctx context.Context, state *safety.State, nodes *ethrpc.Chain, spec safety.ChainSpec,
+	ctx context.Context, state *safety.State, nodes *ethrpc.Chain, spec safety.ChainSpec, search provision.BatchSearch,
 ) (err error) {
 	head, _, _ := state.SettlementHeads()
 	if state, err = state.Apply(&safety.AddChain{ChainSpec: spec, Through: head}); err != nil {
 		return err
 	}
 	key := anchoring{spec.Anchor.Hash, spec.Activation}
-	reading, err := o.readingOf(ctx, nodes, key)
+	reading, err := o.readingOf(ctx, nodes, key, search, state.Network().Inbox)
 	if err != nil {
 		return err
 	}
@@ -71,10 +107,10 @@ func (o *Operator) isSoundAbove(
 		o.historyReadings.Remove(key)
 		return err
 	case errors.Is(err, errTurnOver):
-		o.historyReadings.Add(key, historyReading{next, reading.sources})
+		o.historyReadings.Add(key, historyReading{reading.top, next, reading.sources})
 		return stillReading("above its new anchor", next)
 	default: // The sources may have changed by the time that the operator tries again.
-		o.historyReadings.Add(key, historyReading{next, newSourceBlocks()})
+		o.historyReadings.Add(key, historyReading{reading.top, next, newSourceBlocks()})
 		return fmt.Errorf("%w. Repeat the command at this validator to go on from its block %d", err, next.Number)
 	}
 }

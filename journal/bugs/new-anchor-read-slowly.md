@@ -6,7 +6,7 @@
 
 **Cause.** Sources were read one after another, and forgotten after each call. Each call judged the last one's final block again. The place was kept only when a call's time was up.
 
-**Cure.** Up to 32 sources are read side by side, and kept between calls. No block is judged twice. The place is kept after any error but an unsound block, for as long as the chain still shows the block there.
+**Cure.** Up to 32 sources are read side by side, and kept between calls. No block is judged twice. The place is kept after any error but an unsound block, for as long as the chain still shows the block that it began at. At first only the place was checked, which gave [a wrong answer](new-anchor.md#nodes-that-are-behind).
 The same case then took 0.5 and 0.8 s a block, in two runs of under 40 blocks each.
 
 **Tests.** `TestANewAnchorsReadingKeepsItsPlaceAfterANodesError` and `TestANewAnchorsReadingAsksForSourcesSideBySide` fail without it. `TestANewAnchorsReadingBeginsAgainOnAnotherBranch` guards the kept place.

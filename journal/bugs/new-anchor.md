@@ -18,3 +18,19 @@ The operator must then write an anchor into the file. That anchor is the operato
 The cure caused [a stall](new-anchor-read-slowly.md).
 
 **Open: low-anchor.** `TestAnAnchorThatIsTooLowInTheFileFellsNoFinalizedBlock` is marked. No cure was tried. The same reading could check an anchor from the file, but the file is the only way out where that reading refuses.
+
+## Nodes that are behind
+
+**Who found it.** A model that tested these cures.
+
+**How it showed.** A node had not yet synced up to the unsound block. The chain was added, and a finalized block became invalid. It was the same if that node failed a call, and the command was repeated after it had caught up.
+
+**Cause.** The reading began at whatever head the nodes showed. The place that the stall's cure kept did not say where that was, and nothing above it was ever read.
+
+**Cure.** A reading begins only at or above the highest block that the chain has posted. A derived chain's head must be no earlier than settlement's finalized block. So no place is kept from a head that is too low. The reading also keeps that head, and begins again if the chain has left it.
+
+**Tests.** Each fails without the cure: `TestANewAnchorIsRefusedWhileItsNodeIsBehind`, `TestANewAnchorsReadingKeepsNoPlaceFromANodeThatWasBehind`, `TestANewAnchorsReadingBeginsAgainAfterAForkAboveItsPlace` and `TestADerivedChainsNewAnchorWaitsForItsNodeToReachSettlement`.
+
+**Cost.** A derived chain that has stopped is refused, and so is a chain that is lower than any batch that it posted. Each must grow, or have its anchor in the file.
+
+**Open: both-behind.** The bound comes from settlement's nodes, which may be behind too. `TestANewAnchorIsRefusedThoughSettlementsNodeIsBehindToo` is marked. There was no time to try a cure. One to try is to wait until settlement shows the takeover, which is later than anything that the lost log finalized.
