@@ -159,6 +159,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [The first version's figures](baseline.md), and [performance up to de916af3](performance-to-de916af3.md).
 - [Leads that were traced, or did not repeat](traced-leads.md).
 - [Mutants and judges after the cures](mutants-after-the-cures.md).
+- [The last promise runs](last-promise-runs.md), and [the other last checks](last-checks.md).
 - [bugs/](bugs) has a file for each bug: how it showed, its cause, its cure, its test, and what the cure cost.
 - [The failures at baa0000](failures-at-baa0000.md), where many of those began, and [the bugs that were found before that](bugs-found.md).
 - [The tests that were replaced](tests-replaced.md), and [the reviews of them](tests-reviewed.md).

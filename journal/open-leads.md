@@ -11,11 +11,12 @@
 - A derived chain stood on a sibling until its nodes counted as frozen, and the sibling then became safe. No notice came in 10 s.
 - After a restore with no archive, a dead chain's blocks that were finalized since the backup stall, though the index has them.
 - Starved validators take on [ever more large fetches](bugs/unread-consumer.md). A healthy one that has lost a race overtakes nobody for 14 s.
-- The audit's seed 2, on three shared cores, failed 21 rules. After made-up announcements no validator agreed with the truth within 30 s, and in its floods halts took over 2 s.
+- [The last checks](last-checks.md#the-recorder) saw logs called invalid that later became canonical.
 - In one of 11 runs with a low disk, and every other at its budget, one of the oldest logs got retry after a restart.
 - After a dead voter's removal beside a tight budget, one segment had no seal on any disk. Its log still checked valid.
 - On a throttled link, a filled reader was refused again and again as "still copying".
 - The random operator's seed 67 had no steady leader for 27 s after a confirmation. Six validators shared one core.
+- In `make promises`, `peak-faults` had a p99 of 5.2 s on busy cores. A regression is not ruled out.
 
 ## By reading
 
@@ -32,16 +33,19 @@
 
 | Bug | Fix |
 |---|---|
+| [A block that is finalized too early after a sync](bugs/synced-then-posted.md) | Its file names one. |
+| [A slow node](bugs/a-slow-node-counts-as-current.md) | Bound the sum of its laps' losses. |
 | `trailing-node` | [Undated nodes must move before they refute.](bugs/no-block-time.md) That passes one marked test, and fails 14 unit tests. |
 | `synced-tags` after a standstill, `rewind-by-a-sibling` beside stalled replicas | Their files name one each. |
 | `slow-copy` | [A notice waits for the store.](bugs/slow-copy.md) That cures a slow store which answers, and breaks the promised wait. |
 | `no-room-for-logs` | Archive single blocks, with each one's digest in the agreed log. |
 | `undone-hashes-lost` | Archive the transactions of blocks that are later than the backup. |
-| `false-same-secret`, `withdrawn-secret`, `low-anchor` | None was tried. |
+| `false-same-secret`, `withdrawn-secret`, `low-anchor`, `both-behind` | None was tried. |
 
 ## A second reader's objections that are not met
 
 - The cures of `stopped-clock` and `rewind-by-a-sibling` pass their marked tests. They were left out for their cost, and did not fail.
+- The scene `exposure` reads only the first of two notices, and so fails. The scene `return` no longer gives the notice that it is for. Meridian [miscounts a killed entry point's checks](bugs/retries-beside-a-spare-node.md).
 - The narrower excuses have no planted defects. No test checks a restore's warning about transactions.
 - Spare copies that have no room have no marked test. One mutant in `scripts/guards.sh` disables two checks at once.
 - A chain whose timestamps mean nothing needs no sign of life, partly for the tests' sake. The twelve tests with `undated` therefore miss the path that real chains take.
