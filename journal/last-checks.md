@@ -10,7 +10,7 @@ They did not all run at one commit, and most shared their cores. After 05c7f1ba,
 | `make promises` | 05c7f1ba | [90 of 108 runs held](last-promise-runs.md). |
 | The audit's seed 2, with five voters | c2a3d3c8 | All 87 rules pass on 16 cores. On three it had failed 21. |
 | New simulated seeds | bf741394 | 200 derived ones and 160 others gave no wrong answer. Three met listed bugs. |
-| A rolling upgrade from 659892ff, under load | f90aceca | Ten runs passed, and one more at f1951045. |
+| A rolling upgrade from 659892ff, under load | f90aceca | Ten runs had no violation, nor had one at f1951045. Seven missed the p99 of 50 ms, on three shared cores. |
 | [The recorder](experiments/recorder.patch), run by a model that wrote none of Belay | 05c7f1ba, db08c2af | Nine storms judged 1,159,004 answers under 518 faults. See below. |
 
 Not run: new chaos seeds, `make audit-all`, most of `make floods`, and `scripts/simulated-defects.sh`.
