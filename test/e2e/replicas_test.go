@@ -46,9 +46,14 @@ func TestThreeRealNodesToAChain(t *testing.T) {
 		"--sequencer", n.one.wsURL(), "--sequencer", n.two.wsURL(), "--block-time", "901=1s", "--name", "901=one",
 	}
 	a, b := n.one.replicas[0], n.one.replicas[1]
-	n.seal(n.one)
+	// A chain with a block time gets retry while it catches up, so this one's blocks must not be old.
+	build := func() {
+		n.now = max(n.now, uint64(time.Now().Unix()))
+		n.seal(n.one)
+	}
+	build()
 	a.saveState()
-	n.meanwhile = every(300*time.Millisecond, func() { n.seal(n.one) })
+	n.meanwhile = every(300*time.Millisecond, build)
 	n.initAndServe(nodes...)
 	n.command(0, "All is well. … 901 (one) … 3/3 ok", "status")
 	n.carries("with three")
@@ -82,7 +87,7 @@ func TestThreeRealNodesToAChain(t *testing.T) {
 	madeUp := n.seal(b, send(n.two, "pay the thief")).messages[0]
 	honest := n.seal(n.one, send(n.two, "seen by one node")).messages[0]
 	n.meanwhile = every(300*time.Millisecond, func() {
-		n.seal(n.one)
+		build()
 		n.seal(b)
 		n.seal(b) // so that the made-up branch is soon the longer
 		n.wantNever(api.Valid, madeUp, honest)
@@ -98,7 +103,7 @@ func TestThreeRealNodesToAChain(t *testing.T) {
 	must(t, a.process.Signal(syscall.SIGCONT))
 	n.one.attach(a)
 	n.meanwhile = every(300*time.Millisecond, func() {
-		n.seal(n.one)
+		build()
 		n.seal(b)
 		n.wantNever(api.Valid, madeUp)
 	})
