@@ -27,3 +27,13 @@ These were not traced:
 - 162 retries that the judge calls needless, and nine cascades that were late during faults.
 
 It examined about half of the promises, many only in part. It left out the agent, the clients, the archive, upgrades and speed.
+
+## Changes to the judges
+
+[Another page](mutants-after-the-cures.md) has the narrower excuses, and the scene `rolling-upgrade`. A second reader accepted those, and these:
+
+- The operators of the scenes and the audit answer a confirmation that lists keys.
+- The simulated operator always gives `--same-secret`, so the simulation does not try that refusal.
+- The simulation's stand-in for credentials has a ledger, and its logs have a parity.
+
+The gate's model also gives its logs a parity. It asserts the same as before.
