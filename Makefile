@@ -21,35 +21,48 @@ demo: build
 demo-stock:
 	go test -v -count 1 -timeout 30m -run '^TestStockRollups$$' ./test/e2e
 
+# Pauses and kills each of a chain's programs before each step of a rebuild, on go-ethereum: 360 rounds.
+.PHONY: rebuild-faults
+rebuild-faults: contracts/node_modules
+	go test -v -count 1 -timeout 120m -parallel $$((($$(nproc) + 1) / 2)) -run '^TestARebuildOutlastsAFault' ./test/e2e -every-step
+
 TEST_INPUTS := needs examples/viem/node_modules contracts/node_modules clients/typescript/dist
 # Kinds of test run side by side, if there are cores for that.
 SIDE_BY_SIDE = $(MAKE) --keep-going --output-sync=target --jobs=$(shell echo $$((($$(nproc) + 7) / 8)))
 
 # All that CI runs, in stages. A validator rightly acts on a node that is unheard for a second, so a test in real time
 # fails if it is starved. Work that takes every core it can get therefore has a stage of its own.
-STAGES := stage-computing stage-packages stage-stories stage-heavy-stories timed
-.PHONY: $(STAGES)
+STAGES := stage-computing stage-real-time stage-heavy-stories timed
+.PHONY: $(STAGES) beside-e2e fake-clock-stories light-stories
 test: $(TEST_INPUTS)
-	$(MAKE) --keep-going --jobs=1 $(STAGES) RACE=-race
+	@failed=0; for stage in $(STAGES); do \
+		began=$$(date +%s); $(MAKE) --keep-going --jobs=1 $$stage RACE=-race || failed=1; \
+		echo "$$stage took $$(($$(date +%s) - began)) s."; \
+	done; exit $$failed
 
 stage-computing:
-	$(SIDE_BY_SIDE) simulation core quick-model compiled lint
-stage-packages:
-	$(SIDE_BY_SIDE) packages whole-runs short-audit other-modules
-stage-stories:
-	$(SIDE_BY_SIDE) stories e2e commands ONLY=light
+	$(SIDE_BY_SIDE) quick-model simulation fake-clock-stories compiled core lint
+# The tests of e2e mostly wait, so all the rest of the stage goes on beside them.
+stage-real-time:
+	$(SIDE_BY_SIDE) e2e beside-e2e
+# Meridian's nodes would take the cores from the stories and the commands, so they do not meet.
+beside-e2e:
+	failed=0; $(SIDE_BY_SIDE) packages whole-runs short-audit other-modules || failed=1; \
+		$(SIDE_BY_SIDE) light-stories commands && exit $$failed
 stage-heavy-stories:
 	$(MAKE) stories ONLY=heavy
 
-# The answer for a developer: every untimed test, without the race detector.
+# The answer for a developer: no race detector, and none of the tests that take minutes of real time.
 quick: $(TEST_INPUTS)
-	$(SIDE_BY_SIDE) simulation core lint other-modules
-	$(SIDE_BY_SIDE) stories e2e commands packages whole-runs AT_ONCE=$$(($$(nproc) * 3 / 2))
+	$(SIDE_BY_SIDE) simulation fake-clock-stories core lint other-modules
+	$(SIDE_BY_SIDE) light-stories commands packages AT_ONCE=$$(($$(nproc) * 3 / 2))
 
 # Fills Go's build cache, so that no compiler runs beside the tests of the later stages.
 compiled: build
 	@go test $(RACE) -tags $(TAGS) -run '^$$' $(PACKAGES) ./meridian ./test/e2e ./cmd/belay >/dev/null
 	go test $(RACE) -tags $(TAGS),twoworlds -c -o /dev/null ./test/stories
+	go test -tags timed -c -o /dev/null ./test/stories
+	go test -c -o /dev/null ./test/stories
 	go -C tools/geth tool -n geth
 	go -C tools/s3 tool -n versitygw
 
@@ -67,14 +80,14 @@ whole-runs:
 	$(GO_TEST) $(RACE) ./meridian
 
 e2e:
-	$(GO_TEST) $(RACE) ./test/e2e
+	$(GO_TEST) $(RACE) -parallel $$((($$(nproc) + 4) / 3)) ./test/e2e
 
 commands:
 	$(GO_TEST) $(RACE) -parallel $(TESTS_AT_ONCE) ./cmd/belay
 
 # Every package that has no target of its own, with the slowest first.
 WITH_A_TARGET := $(CORE) ./test/simulation ./meridian ./test/e2e ./cmd/belay ./test/stories
-SLOWEST := ./internal/ingest/digest ./internal/ethrpc ./internal/logindex ./internal/cluster ./internal/verdict
+SLOWEST := ./internal/ingest/digest ./internal/ethrpc ./internal/logindex/fill ./internal/cluster ./internal/verdict
 PACKAGES = $(SLOWEST) $(filter-out $(shell go list $(WITH_A_TARGET)),$(shell go list ./...))
 packages:
 	@$(GO_TEST) $(RACE) -p $(PACKAGES_AT_ONCE) -parallel $(TESTS_AT_ONCE) $(PACKAGES)
@@ -82,10 +95,15 @@ packages:
 # RUN=^TestRestore selects the stories of one subject.
 stories:
 	scripts/stories.sh $(RACE) -tags $(TAGS),twoworlds
+fake-clock-stories:
+	$(MAKE) stories ONLY=fake
+light-stories:
+	$(MAKE) stories ONLY=light
 
 other-modules:
 	npm test --prefix clients/typescript
 	go -C tools/image test ./...
+	go -C tools/asm test ./...
 	go -C tools/kubernetes test ./...
 	go -C audit test ./rules
 
@@ -95,11 +113,18 @@ short-audit:
 quick-model:
 	nice spec/check.sh --quick
 
-# The tests that are timed against the promises. They come last, one kind at a time, as a busy machine would fail them.
+# The tests that are timed against the promises. They come last, as a busy machine would fail them. The scenes keep a
+# quarter of the cores busy, so from twice TIMED_CORES the lighter others run beside them.
 TIMED_CORES := 16
+# Their files are in memory if there is room. A disk that stalls is a fault, which their limits would not know of.
+IN_MEMORY = $(shell findmnt -bnro AVAIL,OPTIONS /dev/shm 2>/dev/null | awk '$$1 > 8e9 && !/noexec/ { print "TMPDIR=/dev/shm"; exit }')
 timed:
-	@if [ $$(nproc) -ge $(TIMED_CORES) ]; then $(MAKE) -j1 backlog attacks scenes; else \
-		echo "Left out the timed tests (make backlog attacks scenes): they need $(TIMED_CORES) cores, and this machine has $$(nproc)."; fi
+	@if [ $$(nproc) -lt $(TIMED_CORES) ]; then \
+		echo "Left out the timed tests (make backlog attacks scenes): they need $(TIMED_CORES) cores, and this machine has $$(nproc)."; \
+	else \
+		failed=0; $(MAKE) attacks ONLY=heavy || failed=1; \
+		$(MAKE) --keep-going --output-sync=target --jobs=$$(($$(nproc) < 2 * $(TIMED_CORES) ? 1 : 2)) scenes backlog attacks ONLY=light && exit $$failed; \
+	fi
 
 # Gets the programs that the tests run, or says at once how to.
 needs:
@@ -143,17 +168,17 @@ floods: build
 # Hostile chains and nodes, timed against the promises: every story in a file with the tag "timed".
 TIMED_STORIES = grep -l '^//go:build timed' test/stories/*.go | xargs grep -ho '^func Test[[:alnum:]_]*' | cut -c6- | paste -sd'|' -
 attacks:
-	go test -tags timed -run "^($$($(TIMED_STORIES)))$$" -count 1 -timeout 30m ./test/stories
+	$(IN_MEMORY) BELAY_CLOCK=real RUN="^($$($(TIMED_STORIES)))$$" scripts/stories.sh -tags timed
 
-# The story that cannot run with the core's audits, as they are the very cost that it is about.
+# The stories that cannot bear the cost of the core's audits, or of the race detector.
 backlog:
-	go test -run 'AChainWithALongBacklog|VastBatches' -count 1 ./test/stories
+	BELAY_CLOCK=real go test -run 'AChainWithALongBacklog|VastBatches|OnlyTheLastPieceOfADigest' -count 1 ./test/stories
 
 # The scenes of meridian/strict. Each takes a minute or two. One for each core starves them whenever the machine is slow for a moment.
 scenes:
-	go test -tags scenes -count 1 -timeout 30m -parallel $$((($$(nproc) + 1) / 2)) ./meridian/strict
+	$(IN_MEMORY) go test -tags scenes -count 1 -timeout 30m -parallel $$((($$(nproc) + 1) / 2)) ./meridian/strict
 
-# Holds real processes, under load and faults, to docs/promises-checked.md, with new seeds. See meridian/strict/README.md.
+# Holds real processes, under load and faults, to meridian/strict/promises-checked.md, with new seeds. See meridian/strict/README.md.
 # SEED=7 repeats a run's seeds, SIZE=3 plays three times as many, and CORES=12 sets how much runs at once.
 promises: build bin/versitygw clients/typescript/dist
 	go build -o bin/ ./meridian/strict

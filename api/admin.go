@@ -1,6 +1,8 @@
 package api
 
 import (
+	"time"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
@@ -14,6 +16,25 @@ type VoterRequest struct {
 	Replaces string `json:"replaces,omitempty"`
 	// DiskLost says that the disk of that voter, which has stopped, is gone for good, with any logs that only it had.
 	DiskLost bool `json:"diskLost,omitempty"`
+}
+
+// InviteRequest is the parameter of admin_invite, which makes a token for a new validator.
+type InviteRequest struct {
+	// VoterRequest has its name. Replaces and DiskLost are for a voter.
+	VoterRequest
+	// Host is the address or the name at which the others will reach it.
+	Host string `json:"host"`
+	// Voter makes it a voter once it runs, as does Replaces.
+	Voter bool `json:"voter,omitempty"`
+	// Seconds is how long the token lasts. The default is an hour, and the most is a day.
+	Seconds hexutil.Uint64 `json:"seconds,omitempty"`
+}
+
+// Invitation is the result of admin_invite.
+type Invitation struct {
+	// Token is for `belay join`. It works once, and only while the voter that made it keeps running.
+	Token   string    `json:"token"`
+	Expires time.Time `json:"expires"`
 }
 
 // ChainRequest is the parameter of admin_addChain. It is safe to repeat.
@@ -37,10 +58,6 @@ type ChainRequest struct {
 	SettledBy       hexutil.Uint64 `json:"settledBy"`
 	// Voided lists blocks that the chain has posted since its anchor, and has left. They are skipped.
 	Voided []common.Hash `json:"voided,omitempty"`
-	// NewAnchor lets a restored cluster add a chain before its confirmation, though the validator knows no anchor that
-	// the chain had. It is off by default, as the validator then reads every block above the anchor, and refuses if one
-	// is unsound. Set it only if every record of the anchor is lost. See journal/bugs/new-anchor.md.
-	NewAnchor bool `json:"newAnchor,omitempty"`
 }
 
 // AnchoredChain is a chain that a restored cluster lacks, with the anchor that it had. admin_lostChains lists them.
@@ -62,10 +79,11 @@ func FindAnchored(chains []AnchoredChain, id message.ChainID) (_ AnchoredChain, 
 }
 
 const (
-	// UnknownAnchor is why admin_addChain is refused for want of NewAnchor.
-	UnknownAnchor = "the cluster has been restored, and this validator does not know which anchor the chain had, nor does any other that is running. From any other, finalized blocks could become invalid. " +
-		"Start the rest, or copy another validator's *.memory.chains file to this one, or put the chain's old entry in this one's file and restart it. " +
-		"If the cluster never had the chain, add it after the confirmation. Only if every record of its anchor is lost, give --new-anchor"
+	// UnknownAnchor is why admin_addChain is refused before a restore's confirmation.
+	UnknownAnchor = "the cluster has been restored, and no running validator has a note of the anchor that the chain had. " +
+		"From any other, finalized answers could change, so none is taken from a configuration. " +
+		"Start the rest, or copy any validator's *.memory.chains file to this one. " +
+		"If the cluster never had the chain, add it after the confirmation"
 	// StillReading begins the message of the retry that admin_addChain gives while it reads a long history. The same request goes on from there.
 	StillReading = "the validator is reading what the chain has consumed"
 )
@@ -84,6 +102,9 @@ type AbandonRequest struct {
 	Force bool `json:"force,omitempty"`
 	// DryRun changes nothing. The result is then an [Exposure]: what would be undone.
 	DryRun bool `json:"dryRun,omitempty"`
+	// After is the latest notice that the caller knew of. The request is refused if the chain has been abandoned since,
+	// so a delayed copy does nothing. The clients fill it in.
+	After *hexutil.Uint64 `json:"after,omitempty"`
 }
 
 // ReadmitRequest is the parameter of admin_readmitChain, which ends a forced abandon.
@@ -91,6 +112,8 @@ type ReadmitRequest struct {
 	ChainID message.ChainID `json:"chainID"`
 	Reason  string          `json:"reason,omitempty"`
 	By      string          `json:"by,omitempty"`
+	// After is as in an [AbandonRequest].
+	After *hexutil.Uint64 `json:"after,omitempty"`
 }
 
 // VoidRequest is the parameter of admin_voidBlock, which makes a block that is not

@@ -32,7 +32,7 @@ const (
 	CodeHalted       = -320602
 	// CodeRetry: the validator cannot vouch for an answer now. Ask again, or ask another.
 	CodeRetry = -321401
-	// CodeCursorTooOld: the notices after the cursor are no longer all kept.
+	// CodeCursorTooOld: the notices after the cursor are no longer all kept, or a cursor of blocks cannot be placed.
 	CodeCursorTooOld = -32010
 	// CodeRefused: the request is well formed, but makes no sense in the present state.
 	CodeRefused = -32011

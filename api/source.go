@@ -30,6 +30,8 @@ type NodeStatus struct {
 	Name      string    `json:"name"`
 	Sequencer bool      `json:"sequencer,omitempty"`
 	State     NodeState `json:"state"`
+	// Cause, if set, says more closely why it is unreachable or dissenting.
+	Cause NodeCause `json:"cause,omitempty"`
 	// Head is the last that it showed, or nil.
 	Head *Block `json:"head"`
 	// LagBlocks is how far that is below the chain's agreed head.
@@ -83,7 +85,11 @@ const (
 	ProblemOversize ProblemKind = "oversize"
 	// ProblemBacklog: the chain has posted so many blocks that cannot be read that its later batches must wait.
 	ProblemBacklog ProblemKind = "backlog"
-	// ProblemAwaitsSettlement: a block is about to fall, and settlement has yet to show whether it is posted, or displaced.
+	// ProblemUnknownSource: a block from before a restore consumes from a chain that the cluster may have lost.
+	ProblemUnknownSource ProblemKind = "unknown-source"
+	// ProblemAwaitsHashing: a block is not finalized, as no second validator has been able to hash it alike.
+	ProblemAwaitsHashing ProblemKind = "awaits-hashing"
+	// ProblemAwaitsSettlement: settlement has yet to show whether a block is posted, or displaced.
 	ProblemAwaitsSettlement ProblemKind = "awaits-settlement"
 	// ProblemAwaitsNextBlock: a notice waits for a new block, as a sign that nodes have not frozen.
 	ProblemAwaitsNextBlock ProblemKind = "awaits-next-block"
@@ -93,6 +99,8 @@ const (
 	ProblemUnreadRival ProblemKind = "unread-rival"
 	// ProblemNoSafeHead: too few of a derived chain's nodes say which of its blocks are safe.
 	ProblemNoSafeHead ProblemKind = "no-safe-head"
+	// ProblemNoActivation: a derived chain's nodes do not bear out the time from which its logs are messages.
+	ProblemNoActivation ProblemKind = "no-activation"
 	// ProblemSafeInvalid: a derived chain's nodes call a block safe that is invalid.
 	ProblemSafeInvalid ProblemKind = "safe-invalid"
 )
@@ -101,5 +109,19 @@ const (
 var ProblemKinds = [...]ProblemKind{
 	ProblemSilent, ProblemNoAgreement, ProblemUnrecordable, ProblemUnreadable, ProblemOversize, ProblemBacklog,
 	ProblemAwaitsSettlement, ProblemInDoubt, ProblemUnreadRival, ProblemNoSafeHead, ProblemSafeInvalid,
+	ProblemNoActivation,
 	ProblemAwaitsNextBlock,
+	ProblemUnknownSource,
+	ProblemAwaitsHashing,
 }
+
+// NodeCause is why a node is not healthy, where its state does not say.
+type NodeCause string
+
+// The causes.
+const (
+	// NodeServedFalseData: it has served data that does not match its hash.
+	NodeServedFalseData NodeCause = "false-data"
+	// NodeHasUnknownField: it answers, but its headers cannot be verified, as after a fork.
+	NodeHasUnknownField NodeCause = "unknown-header-field"
+)

@@ -15,6 +15,8 @@ type Trouble struct {
 	Warning bool `json:"warning,omitempty"`
 	// ChainID is the chain at fault, which may be settlement. It is zero if there is none.
 	ChainID message.ChainID `json:"chainID,omitzero"`
+	// Chains is set in [Status.Summary], for an entry that stands for the same trouble of several chains.
+	Chains []message.ChainID `json:"chainIDs,omitempty"`
 	// Name is the node or the validator at fault, if it is one of those.
 	Name string `json:"name,omitempty"`
 	// Halt is the number of the halt that it is about, if any.
@@ -46,14 +48,18 @@ const (
 	TroubleSlowCommits TroubleKind = "slow-commits"
 	// TroubleTransfersBehind: the record of transfers lags, passes over blocks, or cannot be written.
 	TroubleTransfersBehind TroubleKind = "transfers-behind"
-	// TroubleListedInVain: the validator's configuration lists a voter that is none.
+	// TroubleListedInVain: the validator's configuration lists a voter that is none, and would be waited for.
 	TroubleListedInVain TroubleKind = "listed-in-vain"
+	// TroubleJoinUnfinished: a validator that this one invited to vote has joined, and is still a reader.
+	TroubleJoinUnfinished TroubleKind = "join-unfinished"
 	// TroubleRestored: the cluster waits for admin_confirmChains, or for an operator to void one of two posted blocks.
 	TroubleRestored TroubleKind = "restored"
 	// TroubleAwaitsTakeover: a restored cluster waits for its takeover on settlement, or for word that the old voters have stopped.
 	TroubleAwaitsTakeover TroubleKind = "awaits-takeover"
 	// TroubleCredential: an admin credential's secret cannot be read, or is another's too.
 	TroubleCredential TroubleKind = "bad-credential"
+	// TroubleSettingsDiffer: a voter's file has other settings than those that are agreed.
+	TroubleSettingsDiffer TroubleKind = "settings-differ"
 	// TroubleCredentialsDiffer: one voter lists an admin credential that another lacks.
 	TroubleCredentialsDiffer TroubleKind = "credentials-differ"
 	// TroubleTakeoverSecret: the voter's takeover secret is not the one that the cluster heeds.
@@ -80,12 +86,15 @@ const (
 	TroubleDiverged            TroubleKind = "diverged"
 	TroubleTakenOver           TroubleKind = "taken-over"
 	TroubleDiskFull            TroubleKind = "disk-full"
+	TroubleStuck               TroubleKind = "stuck"
 	TroubleCopying             TroubleKind = "copying"
 	TroubleLogCopyFailing      TroubleKind = "log-copy-failing"
 	TroubleCertificateExpiring TroubleKind = "certificate-expiring"
 	TroubleReadingsDiffer      TroubleKind = "readings-differ"
+	TroubleHashedOnce          TroubleKind = "hashed-once"
 	TroublePanicked            TroubleKind = "panicked"
 	TroubleArchiveDamaged      TroubleKind = "archive-damaged"
 	TroubleIndexFailing        TroubleKind = "index-failing"
 	TroubleIndexOverBudget     TroubleKind = "index-over-budget"
+	TroubleDiskFilling         TroubleKind = "disk-filling"
 )

@@ -21,6 +21,8 @@ const (
 // AwaitTransaction returns a transaction's report once it has reached a level, or has been undone: its Standing says
 // which. It waits for a transaction that is in no block yet, and through the loss of validators. If ctx ends first, it
 // returns the last report that it got, if any, with an error.
+//
+// Each wait reads the chain's nodes, which are rationed. For many users, give their receipts' blocks to [Client.AwaitBlock].
 func (c *Client) AwaitTransaction(
 	ctx context.Context, chain message.ChainID, hash common.Hash, level api.Level,
 ) (api.TransactionReport, error) {
@@ -36,10 +38,7 @@ func (c *Client) AwaitTransaction(
 	// Each validator has a turn, as one may be unable to vouch for a level that another can.
 	for turn, order := 0, c.router.trustedFirst(); !definite(err) && (err != nil || !report.Settles(level)); turn++ {
 		pause, held := time.After(transactionPause), make(chan returned, 1)
-		go func() {
-			v := order[turn%len(order)]
-			held <- v.callThrough(v.waits, transactionHold+c.options.Timeout, body)
-		}()
+		go func() { held <- c.callAside(order[turn%len(order)], transactionHold, body) }()
 		var next api.TransactionReport
 		select {
 		case got := <-held:
@@ -48,9 +47,6 @@ func (c *Client) AwaitTransaction(
 			}
 		case <-ctx.Done():
 			return report, errors.Join(context.Cause(ctx), err)
-		}
-		if err != nil && len(order) == 1 { // as in [race.onIncomplete]
-			order[0].waits.renew(c.options.Timeout)
 		}
 		if !next.Settles(level) {
 			select {

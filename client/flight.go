@@ -21,10 +21,13 @@ type flight struct {
 	unsure []outcome
 	// replied is closed once each call has had a result.
 	replied chan struct{}
+	// mostPassed, unless nil, is called once three quarters of the calls have ended their passes here. It must not block.
+	mostPassed func()
 
 	stages []stage
 	// unreplied counts the calls that are asked, and open those that are not over.
 	unreplied, open int
+	passed          int
 }
 
 // stage is how far one check of a flight has come.
@@ -64,7 +67,7 @@ type report struct {
 	endedPass, released bool
 }
 
-// flights matches a stream's results with its checks. It is passive, and calls nobody back.
+// flights matches a stream's results with its checks. It is passive, and calls no caller back.
 type flights struct {
 	mu sync.Mutex
 	// open has the flights that await results, by their IDs.
@@ -144,11 +147,21 @@ func (fs *flights) take(f *flight, result *checkstream.Result, in *incoming) {
 	} else if result.Held {
 		next = heldToo
 	}
+	if endsPass {
+		f.notePassed()
+	}
 	r := fs.move(f, i, next, said)
 	r.endedPass, r.released = endsPass, r.released || (endsPass && next == over)
 	in.reports = append(in.reports, r)
 	if was == asked && f.unreplied == 0 {
 		in.replied = append(in.replied, f)
+	}
+}
+
+func (f *flight) notePassed() {
+	if f.passed++; f.mostPassed != nil && 4*f.passed >= 3*f.Count {
+		f.mostPassed()
+		f.mostPassed = nil
 	}
 }
 

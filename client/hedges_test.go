@@ -6,6 +6,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +15,7 @@ import (
 
 func TestSlowValidatorsAreSentFewRepeats(t *testing.T) {
 	r := router{validators: []*validator{{}, {}, {}}}
-	l := new(lane)
+	l := new(requestKind)
 	const requests = 10_000
 	repeats := 0
 	for n := range requests {
@@ -33,7 +35,7 @@ func TestSlowValidatorsAreSentFewRepeats(t *testing.T) {
 func TestADeadValidatorDoesNotTakeAllTheProbes(t *testing.T) {
 	good, dead, stumbled := new(validator), new(validator), new(validator)
 	r := router{validators: []*validator{good, dead, stumbled}}
-	l := &lane{hedgeDebt: maxHedgeDebt / 2}
+	l := &requestKind{hedgeDebt: maxHedgeDebt / 2}
 	r.rate(dead, false)
 	r.rate(stumbled, false)
 	for n := range 3 * hedgePrice {
@@ -132,4 +134,41 @@ func answerOnce(paused bool) net.Conn {
 		_, _ = io.Copy(io.Discard, theirs)
 	}()
 	return ours
+}
+
+// withDead is an errand whose attempts at the first validator fail at once.
+type withDead struct{ scripted }
+
+func (s *withDead) prepare(v *validator) func() (bool, showing) {
+	if v.index == 0 {
+		return func() (bool, showing) { return false, unreached }
+	}
+	return s.scripted.prepare(v)
+}
+
+// With the budget spent, a pass has only one attempt among validators that are all distrusted.
+func TestADeadValidatorIsNotAskedInPlaceOfASlowOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, err := New([]string{"http://127.0.0.1:1", "http://127.0.0.1:2"}, Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		var missed atomic.Int32
+		ask := func() {
+			s := withDead{scripted{spent: true, attempt: func(*validator) bool { time.Sleep(2 * maxPatience); return true }}}
+			if err := run(t.Context(), c, &c.checks, &s); err != nil || !s.completed {
+				missed.Add(1)
+			}
+		}
+		ask()
+		var all sync.WaitGroup
+		for range 100 {
+			all.Go(ask)
+			time.Sleep(10 * time.Millisecond)
+		}
+		if all.Wait(); missed.Load() > 0 {
+			t.Errorf("%d passes ended without asking the validator that lives", missed.Load())
+		}
+	})
 }

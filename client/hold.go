@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -48,8 +49,11 @@ func (v *validator) maxHoldSilence() time.Duration {
 // finish goes on with calls whose passes the caller has ended. Those with time left are held, or asked again.
 func (c *Client) finish(passed []*call) {
 	now, toHold := time.Now(), map[*validator][]*call{}
+	if slices.ContainsFunc(passed, (*call).wasRefused) {
+		c.retries.backOff(now)
+	}
 	for _, call := range passed {
-		nobodyWillHold := call.from == nil || call.answer.Reason == api.ReasonOverloaded
+		nobodyWillHold := call.from == nil || call.wasRefused()
 		if nobodyWillHold || call.endsWith(call.outcome, now) {
 			c.goOn(call, call.outcome, now, now)
 			continue
@@ -70,9 +74,11 @@ func (c *Client) finish(passed []*call) {
 	}
 }
 
+func (c *call) wasRefused() bool { return c.answer.Reason == api.ReasonOverloaded }
+
 // holdAll asks a validator to hold calls. Those that it does not take are asked again.
 func (c *Client) holdAll(v *validator, calls []*call) {
-	said, err := c.askOnStream(v, calls, false)
+	said, err := c.askOnStream(v, calls, false, nil)
 	now, inJSON := time.Now(), errors.Is(err, errNoStream)
 	for i, held := range calls {
 		switch {

@@ -43,7 +43,11 @@ type connection struct {
 }
 
 func newPool(dial func(ctx context.Context) (net.Conn, error)) *pool {
-	p := &pool{dial: dial, slots: make(chan struct{}, maxConnections), idle: make(chan *connection, maxConnections)}
+	return newPoolOf(maxConnections, dial)
+}
+
+func newPoolOf(size int, dial func(ctx context.Context) (net.Conn, error)) *pool {
+	p := &pool{dial: dial, slots: make(chan struct{}, size), idle: make(chan *connection, size)}
 	p.renewing.Interval = minRedial
 	p.closing, p.stop = context.WithCancel(context.Background())
 	return p

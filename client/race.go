@@ -38,7 +38,7 @@ type errand[R any] interface {
 // race is the state of one errand's pass over the validators.
 type race[R any] struct {
 	client   *Client
-	lane     *lane
+	lane     *requestKind
 	errand   errand[R]
 	patience time.Duration
 	// A validator moves from unasked to pending, and leaves that when its attempt ends.
@@ -64,7 +64,7 @@ type reply[R any] struct {
 // run puts an errand to one validator after another, without giving up on the
 // earlier ones, until it is complete, all have had their turn, or enough are unsure.
 // It fails only if ctx ends or the client is closed.
-func run[R any](ctx context.Context, c *Client, lane *lane, errand errand[R]) error {
+func run[R any](ctx context.Context, c *Client, lane *requestKind, errand errand[R]) error {
 	order, atOnce := c.router.route(lane, time.Now())
 	r := race[R]{client: c, lane: lane, errand: errand, patience: lane.patience(), unasked: order}
 	r.replies = make(chan reply[R], len(order))
@@ -109,6 +109,7 @@ func (r *race[R]) ask() {
 		result, showing := attempt()
 		took := time.Since(began)
 		v.outstanding.Add(-1)
+		v.unreached.Store(showing == unreached)
 		if showing != unreached {
 			v.noteReply(took)
 		}

@@ -94,6 +94,11 @@ func (c *Client) Notices(ctx context.Context, after uint64) ([]api.Notice, error
 	return read[[]api.Notice](ctx, c, "belay_notices", hexutil.Uint64(after))
 }
 
+// Incident tells how the cascade of a notice went, as far as the validator that answers remembers.
+func (c *Client) Incident(ctx context.Context, notice uint64) (api.Incident, error) {
+	return read[api.Incident](ctx, c, "belay_incident", hexutil.Uint64(notice))
+}
+
 // FormerNotices returns the next few notices after a number, of those that are kept from before the numbers leapt, as they do
 // at a restore. There are more until it returns none. They are history, and no orders: others may have been lost between and after them.
 func (c *Client) FormerNotices(ctx context.Context, after uint64) ([]api.Notice, error) {

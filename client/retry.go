@@ -13,6 +13,8 @@ const (
 	// retryReward is what a retry earns if it is the first to be answered or held. It is more than the retry cost, so
 	// the checks that waited through a fault are sent at a rate that doubles with each round trip.
 	retryReward = 2
+	// Nothing is earned for overloadLasts after a check has ended its pass as overloaded.
+	overloadLasts = 100 * time.Millisecond
 
 	// Two passes of one check are apart by its age, within these bounds, even if nobody will hold it.
 	minPassInterval, maxPassInterval = 10 * time.Millisecond, 500 * time.Millisecond
@@ -26,14 +28,29 @@ type retryBudget struct {
 	// spent is how far it is from full, as of countedAt.
 	spent     float64
 	countedAt time.Time
+	// overloadedUntil is zero unless the validators have lately been overloaded.
+	overloadedUntil time.Time
 }
 
 func (b *retryBudget) earn(retries int) {
 	if retries > 0 {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		b.spent = max(0, b.spent-float64(retries))
+		if b.overloadedUntil.IsZero() || time.Now().After(b.overloadedUntil) {
+			b.spent, b.overloadedUntil = max(0, b.spent-float64(retries)), time.Time{}
+		}
 	}
+}
+
+// backOff follows a check that no validator had room for. Each retry would now take a new check's place, so the budget
+// loses what it had saved for them. It keeps only retriesPerSecond until the overload is over.
+func (b *retryBudget) backOff(now time.Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.refill(now); b.overloadedUntil.IsZero() {
+		b.spent = max(b.spent, maxRetries-reservedRetries)
+	}
+	b.overloadedUntil = now.Add(overloadLasts)
 }
 
 func (b *retryBudget) reward(successes int) { b.earn(retryReward * successes) }

@@ -15,7 +15,7 @@ func TestNoCycleOfQuestionsAlwaysMeetsTheSameValidators(t *testing.T) {
 	for cycle := 1; cycle <= 8; cycle++ {
 		asked := map[int]bool{}
 		for k := range 100 * cycle {
-			if order, _ := r.route(new(lane), time.Now()); k%cycle == 0 {
+			if order, _ := r.route(new(requestKind), time.Now()); k%cycle == 0 {
 				asked[order[0].index], asked[order[1].index], asked[order[2].index] = true, true, true
 			}
 		}

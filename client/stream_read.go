@@ -54,7 +54,7 @@ func (s *stream) hear(frame []byte, in *incoming) error {
 	if beganHolding {
 		wake(s.holding)
 	}
-	s.deliver(in.reports)
+	s.deliver(s.setCrowdAside(in.reports))
 	for _, f := range in.replied {
 		close(f.replied)
 	}
@@ -85,8 +85,10 @@ func (in *incoming) decode(frame []byte) error {
 }
 
 // deliver shows each report to the observer, and goes on with the calls that were this stream's to finish.
-func (s *stream) deliver(reports []report) {
-	c, received, won := s.client, time.Now(), 0
+func (s *stream) deliver(reports []report) { s.deliverAsOf(reports, time.Now()) }
+
+func (s *stream) deliverAsOf(reports []report, received time.Time) {
+	c, won := s.client, 0
 	for i := range reports {
 		r := &reports[i]
 		c.observe(s.to, r.call, r.sent, received, r.outcome)

@@ -123,6 +123,32 @@ func TestAnAnswerDoesNotWaitForTheRestOfItsBatch(t *testing.T) {
 	}
 }
 
+// The validator never answers the first check of a frame, as if that waited for a second hashing.
+func TestBatchesWithOneSlowCheckEachKeepNoOtherFromLeaving(t *testing.T) {
+	const batches, each = 300, 256
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{checkstream.Protocol}})
+		for err == nil {
+			conn.SetReadLimit(checkstream.MaxFrameBytes)
+			var frame []byte
+			_, frame, err = conn.Read(t.Context())
+			var out checkstream.ResultWriter
+			if in, kind := checkstream.Open(frame); kind == checkstream.Checks {
+				for k, header := 1, in.Header(); k < header.Count; k++ {
+					out.Add(&checkstream.Result{ID: header.ID(k), Answer: valid})
+				}
+				err = conn.Write(t.Context(), websocket.MessageBinary, out.Frame)
+			}
+		}
+	}))
+	t.Cleanup(server.Close)
+	belay := (&cluster{urls: []string{server.URL}}).connect(t, client.Options{})
+	var answered atomic.Int64
+	one := client.Submission{Check: checkOf(0), Done: func(api.Answer, error) { answered.Add(1) }}
+	belay.SubmitAll(slices.Repeat([]client.Submission{one}, batches*each))
+	eventually.Holds(t, "all the others are answered", func() bool { return answered.Load() == batches*(each-1) })
+}
+
 func TestACheckThatIsTooLargeFailsAlone(t *testing.T) {
 	vast := checkOf(0)
 	vast.AccessList = slices.Repeat(vast.AccessList, 40_000)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -36,7 +37,7 @@ type validator struct {
 	// bare is set if url has nothing that could be even a short key.
 	bare bool
 	pool *pool
-	// waits has the connections of calls that wait for a transaction, so that those leave other calls theirs.
+	// waits has the connections of calls that wait for a transaction or a block, so that those leave other calls theirs.
 	waits *pool
 	// streams is for what fasthttp cannot do: WebSockets, and a backup.
 	streams *http.Client
@@ -47,6 +48,8 @@ type validator struct {
 	streamer streamer
 
 	outstanding atomic.Int32
+	// unreached is set if its latest attempt got no reply.
+	unreached atomic.Bool
 	// lastTook is how long its latest reply took, in nanoseconds.
 	lastTook atomic.Int64
 	// slowest, unless nil, is the slowest of its recent replies, and heardAt the time of its last.
@@ -67,13 +70,21 @@ func newValidator(index int, address string, options Options) (*validator, error
 	secure := parsed.Scheme == "https"
 	v := &validator{index: index, url: address, host: fasthttp.AddMissingPort(parsed.Host, secure)}
 	v.keys, v.bare = urlkeys.Of(parsed, nil), parsed.User == nil && parsed.RequestURI() == "/"
-	dial := new(net.Dialer).DialContext
-	if secure {
-		dial = (&tls.Dialer{Config: options.TLS}).DialContext
+	dial := options.Dial
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
 	}
-	connect := func(ctx context.Context) (net.Conn, error) { return dial(ctx, "tcp", v.host) }
-	v.pool, v.waits = newPool(connect), newPool(connect)
-	v.streams = &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: options.TLS.Clone()}}
+	connect := func(ctx context.Context) (net.Conn, error) {
+		conn, err := dial(ctx, "tcp", v.host)
+		if err != nil || !secure {
+			return conn, err
+		}
+		return handshake(ctx, conn, options.TLS, parsed.Hostname())
+	}
+	v.pool, v.waits = newPool(connect), newPoolOf(maxWaitConnections, connect)
+	v.streams = &http.Client{Transport: &http.Transport{
+		Proxy: http.ProxyFromEnvironment, DialContext: options.Dial, TLSClientConfig: options.TLS.Clone(),
+	}}
 	if options.Key != "" {
 		v.token = func() (string, error) { return options.Key, nil }
 	}
@@ -81,6 +92,18 @@ func newValidator(index int, address string, options Options) (*validator, error
 	v.streamer.life, v.streamer.end = context.WithCancelCause(context.Background())
 	v.lastTook.Store(int64(firstReplyGuess))
 	return v, nil
+}
+
+// handshake secures a connection to a host, or closes it.
+func handshake(ctx context.Context, conn net.Conn, config *tls.Config, host string) (net.Conn, error) {
+	config = cmp.Or(config.Clone(), new(tls.Config))
+	config.ServerName = cmp.Or(config.ServerName, host)
+	secured := tls.Client(conn, config)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return secured, nil
 }
 
 // post sends a request's body, and lends the reply's to read.

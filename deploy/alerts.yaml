@@ -1,5 +1,5 @@
 # Prometheus rules for validators scraped as the job "belay". With several clusters, give
-# each target a "cluster" label. docs/runbook.md has an entry for each alert.
+# each target a "cluster" label. docs/running/runbook.md has an entry for each alert.
 # belay_trouble is the list that `belay status` shows. Each validator that follows the chains has one belay_applied_index.
 groups:
   - name: belay-network
@@ -9,13 +9,21 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "A halt is in force, and only an operator can lift it."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayhalted
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belayhalted
       - alert: BelayChainIgnoresHalt
         expr: max by (cluster, chain, chain_name) (belay_trouble{kind="ignores-halt"})
         labels: { severity: page }
         annotations:
           summary: "Chain {{ or $labels.chain_name $labels.chain }} has consumed messages against a halt."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaychainignoreshalt
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belaychainignoreshalt
+      - alert: BelayLateNotice
+        expr: >
+          max by (cluster, cause) (increase(belay_doubt_to_notice_seconds_count[10m])
+          - ignoring (le) increase(belay_doubt_to_notice_seconds_bucket{le=~"10|10.0"}[10m])) > 0.5
+        labels: { severity: ticket }
+        annotations:
+          summary: "A notice of the cause {{ $labels.cause }} came over 10 s after the first doubt."
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belaylatenotice
       - alert: BelayRebuildOwed
         expr: >
           count by (cluster, chain, chain_name) (belay_trouble{kind="rebuild-owed"})
@@ -24,13 +32,13 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Chain {{ or $labels.chain_name $labels.chain }} has not obeyed a notice."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayrebuildowed
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belayrebuildowed
       - alert: BelayInvalidBlock
         expr: max by (cluster, cause) (increase(belay_notices_total{cause=~"invalid-message|cycle|settlement-conflict"}[10m])) > 0
         labels: { severity: ticket }
         annotations:
           summary: "A sequencer published a block that cannot stand: {{ $labels.cause }}."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayinvalidblock
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belayinvalidblock
       - alert: BelayChainSilent
         expr: >
           count by (cluster, chain, chain_name) (belay_trouble{kind="silent"})
@@ -39,36 +47,36 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "No validator hears chain {{ or $labels.chain_name $labels.chain }}."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaychainsilent
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belaychainsilent
       - alert: BelayChainAbandoned
         expr: max by (cluster, chain, chain_name) (belay_trouble{kind="abandoned"})
         labels: { severity: ticket }
         annotations:
           summary: "Chain {{ or $labels.chain_name $labels.chain }} was abandoned, and has not returned."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaychainabandoned
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belaychainabandoned
       - alert: BelayCannotFollow
         expr: >
           max by (cluster, chain, chain_name, kind)
-          (belay_trouble{kind=~"no-agreement|unrecordable|unreadable|oversize|backlog|awaits-settlement|awaits-next-block|in-doubt|unread-rival|no-safe-head|safe-invalid"})
+          (belay_trouble{kind=~"no-agreement|unrecordable|unreadable|oversize|backlog|awaits-settlement|awaits-next-block|in-doubt|unread-rival|no-safe-head|no-activation|safe-invalid"})
         for: 30s
         labels: { severity: page }
         annotations:
           summary: "Belay cannot follow chain {{ or $labels.chain_name $labels.chain }}: {{ $labels.kind }}."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaycannotfollow
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belaycannotfollow
       - alert: BelayCrossUnsafeStalled
         expr: max by (cluster, chain, chain_name) (belay_trouble{kind="stalled"})
         for: 30s
         labels: { severity: page }
         annotations:
           summary: "Blocks do not become cross-unsafe, for want of a block of chain {{ or $labels.chain_name $labels.chain }}."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaycrossunsafestalled
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belaycrossunsafestalled
       - alert: BelayFinalityStalled
         expr: max by (cluster, chain, chain_name, kind) (belay_trouble{kind=~"not-posting|not-finalizing"})
         for: 1m
         labels: { severity: ticket }
         annotations:
           summary: "Finality has stopped, because chain {{ or $labels.chain_name $labels.chain }} is {{ $labels.kind }}."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayfinalitystalled
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belayfinalitystalled
 
   - name: belay-nodes
     rules:
@@ -78,7 +86,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Node {{ $labels.name }} of chain {{ or $labels.chain_name $labels.chain }} shows another branch than the others, or false data."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaynodedissents
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belaynodedissents
       - alert: BelayNoNodeToSpare
         # A chain that was given no more nodes than must agree never had one to spare, and `belay doctor` says so.
         expr: >
@@ -88,7 +96,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "If one more node of chain {{ or $labels.chain_name $labels.chain }} fails, {{ $labels.instance }} cannot follow it."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaynonodetospare
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belaynonodetospare
 
   - name: belay-validators
     rules:
@@ -98,39 +106,39 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "No validator can answer, so no chain can consume messages."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayunavailable
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belayunavailable
       - alert: BelayValidatorDown
         expr: up{job="belay"} == 0 or belay_ready == 0
         for: 2m
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} is down, or cut off from the quorum."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayvalidatordown
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belayvalidatordown
       - alert: BelayValidatorSlow
         expr: max by (cluster, name) (belay_trouble{kind="validator-slow"})
         for: 1m
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.name }} is slow, and the other validators are doing its share."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayvalidatorslow
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belayvalidatorslow
       - alert: BelayReadingsDiffer
         expr: belay_trouble{kind="readings-differ"}
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} found that two readings of one block differ: some validator computes wrongly."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayreadingsdiffer
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belayreadingsdiffer
       - alert: BelayDiverged
         expr: belay_trouble{kind="diverged"}
         labels: { severity: page }
         annotations:
           summary: "The state of {{ $labels.instance }} differs from its peers'."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaydiverged
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belaydiverged
       - alert: BelayMethodPanicked
         expr: belay_trouble{kind="panicked"}
         labels: { severity: ticket }
         annotations:
           summary: "A call to {{ $labels.instance }} met a bug."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaymethodpanicked
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belaymethodpanicked
       - alert: BelayEndpointSilent
         expr: >
           belay_trouble{kind="silent"} and on (cluster, chain)
@@ -139,53 +147,53 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} cannot hear chain {{ or $labels.chain_name $labels.chain }}, though another validator can."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayendpointsilent
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belayendpointsilent
       - alert: BelayChecksSlow
         expr: histogram_quantile(0.99, rate(belay_check_duration_seconds_bucket[2m])) > 0.05
         for: 5m
         labels: { severity: ticket }
         annotations:
           summary: "The p99 of checks on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaychecksslow
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belaychecksslow
       - alert: BelayOverloaded
         expr: rate(belay_rpc_refused_total[2m]) > 0
         for: 5m
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} is refusing work at its limit of {{ $labels.limit }}."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayoverloaded
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belayoverloaded
       - alert: BelayArchiveFailing
         expr: increase(belay_archive_failures_total[5m]) > 0 or belay_trouble{kind=~"archive-failing|log-copy-failing"}
         for: 15m
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} cannot use the archive's store."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayarchivefailing
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belayarchivefailing
       - alert: BelayArchiveDamaged
         expr: belay_trouble{kind="archive-damaged"}
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} found an object in the archive damaged or gone."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayarchivedamaged
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belayarchivedamaged
       - alert: BelayIndexDiskFailing
         expr: belay_trouble{kind="index-failing"}
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} cannot write its log index, or read it back."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayindexdiskfailing
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belayindexdiskfailing
       - alert: BelayIndexOverBudget
         expr: belay_trouble{kind="index-over-budget"}
         for: 15m
         labels: { severity: ticket }
         annotations:
           summary: "The log index of {{ $labels.instance }} exceeds its budget."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belayindexoverbudget
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belayindexoverbudget
       - alert: BelayCertificateExpiring
         expr: belay_trouble{kind="certificate-expiring"}
         labels: { severity: ticket }
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaycertificateexpiring
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belaycertificateexpiring
 
   # Each trouble that has no alert of its own raises one of these.
   - name: belay-other-troubles
@@ -194,12 +202,12 @@ groups:
         expr: >
           max by (cluster, chain, chain_name, kind) (belay_trouble{warning="false",
           kind!~"halted|ignores-halt|rebuild-owed|silent|stalled|not-posting|not-finalizing|diverged|no-quorum",
-          kind!~"no-agreement|unrecordable|unreadable|oversize|backlog|awaits-settlement|awaits-next-block|in-doubt|unread-rival|no-safe-head|safe-invalid"})
+          kind!~"no-agreement|unrecordable|unreadable|oversize|backlog|awaits-settlement|awaits-next-block|in-doubt|unread-rival|no-safe-head|no-activation|safe-invalid"})
         for: 1m
         labels: { severity: page }
         annotations:
           summary: "Something is held up: {{ $labels.kind }} {{ or $labels.chain_name $labels.chain }}."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaytrouble
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belaytrouble
       - alert: BelayWarning
         expr: >
           max by (cluster, chain, chain_name, kind, name) (belay_trouble{warning="true",
@@ -209,4 +217,4 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Something needs attention: {{ $labels.kind }} {{ $labels.name }} {{ or $labels.chain_name $labels.chain }}."
-          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/runbook.md#belaywarning
+          runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belaywarning

@@ -1,7 +1,7 @@
 # Three validators on one machine, which is for trying Belay: it survives no failure of that machine.
 #
 #   make build image && docker load -i dist/belay-image.tar
-#   bin/belay init cluster --voter validator-0,validator-1,validator-2 --settlement URL --inbox ADDRESS --chain URL...
+#   bin/belay init cluster --voter validator-0,validator-1,validator-2 --no-archive --settlement URL --inbox ADDRESS --chain URL...
 #   sudo chown -R 65532:65532 cluster/validator-*
 #   docker compose --project-directory . -f deploy/compose.yaml up -d
 #   docker compose --project-directory . -f deploy/compose.yaml exec validator-0 belay status

@@ -68,11 +68,11 @@ func TestTheRunbookHasEachAlert(t *testing.T) {
 	var want, got []string
 	for _, rule := range alerts(t) {
 		want = append(want, rule.Alert)
-		if link := rule.Annotations["runbook_url"]; !strings.HasSuffix(link, "/docs/runbook.md#"+strings.ToLower(rule.Alert)) {
+		if link := rule.Annotations["runbook_url"]; !strings.HasSuffix(link, "/docs/running/runbook.md#"+strings.ToLower(rule.Alert)) {
 			t.Errorf("%s links to %q", rule.Alert, link)
 		}
 	}
-	for _, heading := range regexp.MustCompile(`(?m)^### (\w+)$`).FindAllSubmatch(read(t, "../docs/runbook.md"), -1) {
+	for _, heading := range regexp.MustCompile(`(?m)^### (\w+)$`).FindAllSubmatch(read(t, "../docs/running/runbook.md"), -1) {
 		got = append(got, string(heading[1]))
 	}
 	if len(want) == 0 || !slices.Equal(got, want) {

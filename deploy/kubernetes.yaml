@@ -1,4 +1,4 @@
-# Three voters. docs/deployment.md says how to make their Secret, and how to found the cluster.
+# Three voters. docs/running/deployment.md says how to make their Secret, and how to found the cluster.
 apiVersion: v1
 kind: Service
 metadata:
@@ -11,6 +11,7 @@ spec:
   ports:
     - { name: rpc, port: 9650, targetPort: rpc }
     - { name: peer, port: 9652, targetPort: peer }
+    - { name: agents, port: 9653, targetPort: agents }
 ---
 # For the console, and for clients that take only one URL. Give Belay's own clients every pod's name instead.
 apiVersion: v1
@@ -97,12 +98,13 @@ spec:
               valueFrom: { fieldRef: { fieldPath: metadata.name } }
             - name: BELAY_NAMESPACE
               valueFrom: { fieldRef: { fieldPath: metadata.namespace } }
-          # The variables that nodes' URLs refer to, if any do.
+          # The archive's credentials, and any variables that nodes' URLs refer to.
           envFrom:
             - secretRef: { name: belay-environment, optional: true }
           ports:
             - { name: rpc, containerPort: 9650 }
             - { name: peer, containerPort: 9652 }
+            - { name: agents, containerPort: 9653 }
           readinessProbe:
             httpGet: { path: /readyz, port: rpc }
             periodSeconds: 2

@@ -1,7 +1,9 @@
 # The journal
 
 There is one entry for each decision: the problem, what was tried, the numbers, and the wrong guesses. An entry's figures are those
-of its own day. [Performance](../docs/performance.md) has the present ones. Language models did all the work that it records, the testing and the reviews included.
+of its own day. [Performance](../docs/guarantees/performance.md) has the present ones. Language models did all the work that it records, the testing and the reviews included.
+
+The work between 12f1ce31 and 5256c82e is kept as that one commit. Hashes from in between, which entries and patches name, no longer resolve.
 
 To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls that wait for nothing](quick-falls.md) and [the target on one machine](target.md).
 
@@ -15,8 +17,10 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Blocks that come back](returning-blocks.md): announced rewinds, replicas that trail, and chains that flap.
 - [A batch that differs from what was published](conflicts.md): displacing at once against holding a trial first; and junk.
 - [Derived chains](derived.md): turning a safe head into batches, and what unposted can mean.
+- [What shows that a derived chain's block is posted](proof-of-derivation.md), and why [its activation comes from its nodes](activation-from-the-nodes.md).
 - [Declared links](declared-links.md): naming a block's dependents before its receipts are read.
 - [Routes, exposure and heads](routes.md): a table for each check's route, counts that the core only stores, and what a route's level buys.
+- [A least age for a route](least-age.md): why two timestamps do not do, a cut for each age, and what 12 s buys and costs.
 
 ## The gate: when a block falls
 
@@ -24,6 +28,8 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [A gate that can be read](readable-gate.md): its names and manner, and the size of the product.
 - [Read, or unreached](read-or-unreached.md): why no wait ends in a guess, the timers that are left, and where Belay is late instead.
 - [Doubts](doubts.md): what only looks like a rollback, and why the gate waits.
+- [One rule says that a node is current](current-nodes.md): timestamps against the voters' clock, a sole voter, and an abandon that outlasts old heads.
+- [A rival proves nothing until it has a child](childless-rivals.md): its cost, the time won back, and a replica's low head.
 - [Falls that wait for nothing](quick-falls.md): the sequencer's word, the agent's, the fence, and the warning.
 - [Several nodes](nodes.md): when a block stands, is in doubt or has fallen.
 - [Witnesses](witnesses.md): what a verdict must have heard, and why settlement is part of it.
@@ -34,6 +40,8 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [The cascade's path](cascade-path.md): each step from a rewind to the last chain, beside its floor.
 - [What no system can do](what-no-system-can-do.md): the limits of the promises, each with its proof.
 - [The late notices that were looked at again](late-notices-left.md): one more cure, and why the others stay.
+- [Clocks that are 2 s slow, and scenes that failed by chance](slow-clocks.md).
+- [A forgery's cascade, and a stock chain's second notice](reading-ahead.md)
 
 ## The agreed log
 
@@ -47,10 +55,12 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [The read path](read-path.md): floors against linearizable reads.
 - [A paced read barrier](paced-barrier.md), and cheap streams between peers.
 - [Formats](formats.md): numbered rules, stopping at what a later release wrote, and the saved data of each release.
+- [Agreed settings](agreed-settings.md): the strictest limit, and credentials that most voters list.
 
 ## Restores
 
 - [Anchors and restores](anchors-and-restores.md): beginning in the middle of a history, with no guess.
+- [Chains that a restore has lost](lost-chains.md): why no anchor is guessed.
 - [The takeover on settlement](takeover.md).
 - [The agreed log in the object store](log-copy.md): tails against whole backups, and drills that share the bucket.
 - [A backup's notices after a restore](notices-after-a-restore.md).
@@ -59,6 +69,9 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 ## Checks, clients and floods
 
 - [The target on one machine](target.md): why it collapsed, what each change gave, and what is left.
+- [Where the time goes](where-the-time-goes.md): the whole target beside its limit, phase by phase, and why the last are last.
+- [The target's other shapes](other-shapes.md): the runs behind today's figures, with the ones that collapsed.
+- [Scaling out](scale-out.md): twice the target, what each validator repeats, and 1,200 chains.
 - [The target on separate machines](target-on-machines.md): the loops that made a slow cluster slower, six validators, and the promises at that load.
 - [Deciding a check](deciding-checks.md): one decision, a table of blocks, waiting by block, and overload.
 - [The front door, and its client](front-door.md): reading checks quickly, bounding them, and hedging.
@@ -69,11 +82,17 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Overload, and the return of a silent chain](overload.md).
 - [Floods](floods.md): why the public waits its turn, and is not refused at once.
 - [Slots, not prices](slots.md): clients are charged the time that they take, and why not a process at idle priority.
+- [A stream of blocks](stream-of-blocks.md), and waits for a crowd.
+- [What a check costs at the target](checks-at-the-target.md), and [the pool's single calls to an agent](filter-calls.md).
+- [Checks in a burst](checks-in-a-burst.md): why checks collapsed after a deep rollback, the small held record, and what a check costs now.
+- [The OP Stack's single calls to a validator](single-calls.md): a shortcut beneath fasthttp, against a loop on `epoll`.
+- [A stock chain's cascade](stock-cascades.md): links from access lists, and holding a block.
 
 ## Reading the chains
 
 - [Sharing the work](sharing-the-work.md): who digests which block, and keeping bursts away from checks.
 - [Stepping in](stepping-in.md): evidence in place of timers, second readings, and one notice for late consumers.
+- [Valid needs one hashing, and invalid two](second-hashing.md): each copy's sum against two validators' hashings, and why finality does not wait.
 - [One slow validator](slow-validator.md): overtaking, resting, and a leader that hands over.
 - [Simpler digesting](simpler-digesting.md): which mechanisms and timers went, and why the rest stayed.
 - [Bursts of receipts, and 1,200 chains](bursts.md): how a full link made more work, and each bottleneck after that.
@@ -88,6 +107,8 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Hours of unposted blocks](unposted-hours.md): what it costs to hold them, and to roll them all back.
 - [The agent](agent.md): asking after the drop, a lost state file, who may speak, and falling back to the nodes.
 - [Acting for a stock sequencer](stock-sequencers.md): obeying with no list of steps, a failsafe that asks at each poll, and a block with only deposits.
+- [One agreed record for each rebuild](rebuild-record.md).
+- [One order of work](one-order-of-work.md), [the cost of a log](cost-of-a-log.md), and [what 120 idle chains cost](idle-work.md).
 
 ## Keeping history
 
@@ -95,8 +116,11 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Sealed segments](sealed-segments.md): a week read by address, two holders for each segment, and pages from peers.
 - [The archive](archive.md): a week of history in an object store, against the validators' own disks; what vouches for a page; who gets the reads.
 - [A dead chain's only copies](only-copies.md): receipts, scrubbing, and marks of finality.
+- [No last copy is deleted for room](no-last-copy.md): why a node is no copy, and what it costs to read another before each deletion.
+- [Archive what no disk has](archive-what-no-disk-has.md): single blocks, a given-up copy's digests, and blocks' transactions.
 - [The record of transfers](transfers.md): deliveries by block, hashes kept once until they fall, and a fixed share.
 - [Following a transaction](transactions.md): finding one that was undone, with no index.
+- [The log index as a store, its filling and its archive](log-index-split.md).
 
 ## Running it
 
@@ -106,6 +130,9 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [One list of troubles](troubles.md): for the status, the log and the alerts, with or without a quorum.
 - [The console and the report](console.md): legible at 120 chains, and without colour.
 - [Switches that are off by default](switches.md).
+- [Telling how a cascade went](incidents.md): what a validator remembers of each, and why only in memory.
+- [An operator's view of 120 chains](many-chains-for-an-operator.md): grouped troubles, and a quicker `init`.
+- [Joining with a token](joining.md): where a token is kept, who signs, and why a stale list of voters stops nothing.
 
 ## Meridian, and how Belay is tested
 
@@ -115,6 +142,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Simulated chains](simulated-chains.md): 120,000 real logs a second, cheaply and without accidents.
 - [Simulated nodes](simulated-nodes.md): replicas that cost little, nodes that mislead, and a transaction for each log.
 - [A quicker simulator](quick-simulator.md): its limit, what each change gave, and de916af3's figures under it.
+- [A simulator that fits](a-simulator-that-fits.md): shared prefixes of Keccak, hashing before the start, and what is still late at the target.
 - [The entry points' load](entry-load.md): waking on time, and retrying without a storm.
 - [Cheaper entry points](cheaper-entry-points.md), and statuses.
 - [Real faults, without root](real-faults.md): partitions, slow links, kills and bad disks.
@@ -124,6 +152,8 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Testing the core](testing-the-core.md): a naive model, a million histories, and breaking it on purpose.
 - [What the core's model and the mutants did not see](bugs/e-the-cores-model-and-mutants.md): doubts, lapses, and three planted defects that no test noticed.
 - [Fake chains](fake-chains.md): which tests share one, and why the others do not.
+- [Real timestamps for the tests' chains](test-chains.md): fillers, and why not a chain that always builds.
+- [Stories on a fake clock](fake-clock.md): a bubble for each story's process, a network in memory, and CI's stages.
 - [Quicker tests](quicker-tests.md): what runs side by side, and what cannot.
 - [Steadier tests](steadier-tests.md): why `make test` has stages, and what a thousand repeats found.
 - [Moving code](moves.md): taking `validator` apart, with the same simulated traces before and after; and the side files.
@@ -141,11 +171,17 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Trying to break the storage and the upgrade](testing-storage-and-upgrades.md): four losses of logs, and what held.
 - [A second round of attacks](second-attacks.md): what a model that had not written the defences got past them, and what still does.
 - [Trying to break the last changes](breaking-the-last-changes.md): three wrong answers about abandoned derived chains, and a slow validator that held up the rest.
+- [Breaking the cures for halts and crashes](breaking-halts-and-crashes.md): a note that outlived its history, and what held.
+- [Trying to break the rules for current nodes, siblings, derivation and activation](breaking-current-nodes.md).
+- [Trying to break the cures of storage and restores](breaking-last-copies.md): two losses that stay, and what held.
 - [Hunting with chaos](hunting-with-chaos.md): three times the faults, power loss, and a slow disk.
 - [New seeds, after the doubts](seeds-after-the-doubts.md): what the simulation found, and three questions about the gate.
 - [Software that we did not write](real-software.md): what go-ethereum and viem turned up.
 - [Following the documents](following-the-documents.md): a new user's walk through routes, transfers, credentials and recovery.
 - [Following the rewritten documents](following-the-rewritten-documents.md): a second walk, from the README to an upgrade and back.
+- [A newcomer's walk](newcomer.md): a third, with a join token, restores on new machines, and an agent on go-ethereum.
+- [Trying ages and streams](trying-ages-and-streams.md): a crowd that kept returning to a paused validator, a relayer that stuck, and what held.
+- [Breaking the cures for stopped clocks, second hashings and skips](breaking-clocks-hashings-and-skips.md): seven holes that were mended.
 
 ## Runs and bugs
 
@@ -160,9 +196,11 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Leads that were traced, or did not repeat](traced-leads.md).
 - [Mutants and judges after the cures](mutants-after-the-cures.md).
 - [The last promise runs](last-promise-runs.md), and [the other last checks](last-checks.md).
+- [Every change, by release](changes-in-full.md), with what each fix cost.
 - [bugs/](bugs) has a file for each bug: how it showed, its cause, its cure, its test, and what the cure cost.
 - [The failures at baa0000](failures-at-baa0000.md), where many of those began, and [the bugs that were found before that](bugs-found.md).
 - [The tests that were replaced](tests-replaced.md), and [the reviews of them](tests-reviewed.md).
 - [Reviewing the judges](reviewing-the-judges.md): which allowances the contract bears out, and the wrong answer that one hid.
 - [Reviewing the tests again](reviewing-the-tests-again.md): what changed in the judges and the simulator as routes, transfers and the target came.
 - [The last reading of the judges](last-reading-of-judges.md): each change since de916af3 that allows more, and the sentence that allows it.
+- [A review of the tests that the cures changed](reviewing-the-cures-tests.md): no judge hides a wrong answer; two promises got weaker, and two late cases need marks.

@@ -1,7 +1,7 @@
 # The agent
 
 Two problems led here. A rollback of a chain that announces nothing waited a second for settlement, since a batch may have landed just before the drop.
-And every log crossed the network as 1,100 bytes of hex, which geth took [7 µs or more](moving-logs.md) to serve. [The manual](../docs/agent.md) says what the agent does.
+And every log crossed the network as 1,100 bytes of hex, which geth took [7 µs or more](moving-logs.md) to serve. [The manual](../docs/using/agent.md) says what the agent does.
 The frames are in [compact receipts](compact-receipts.md).
 
 ## Ask after the drop, and keep no fence

@@ -188,3 +188,20 @@ In one, two forged rivals named each other's height. In the other, a forged mess
 [The journal](bugs-found.md#in-the-gate-by-the-audit) lists the later findings. The first five here are fixed, though the promises now allow the third. For the first two, such answers now need settlement's head too. The price is that while no validator can reach settlement, a
 forged message waits instead of being refuted, and after 8 s checks below cross-safe get retry. Neither needed a cut link to show:
 the first appeared in the milliseconds before a settlement block was read, and the second just after a quorum came back.
+
+## The time of day
+
+Belay came to hold timestamps against the voters' clock. The audit's began in 2023 and ran 2.5 times too fast, so no node counted as current, and it failed at once.
+Its blocks now carry the time of day. Rings and late consumers no longer get a second of their own, as ten in a row would run ahead of the clock. A frozen world keeps settlement building, as each notice waits for a block of it.
+
+The short audit then passed with no other change. The long scenes broke three rules, all for one cause. Settlement's blocks come every 0.9 s, and out of turn, so some share a timestamp, and its next block is always due.
+A notice therefore waits for a block that is dated a second after its proof, which takes up to 2.9 s in place of 1.
+
+| Seen | Allowance |
+|---|---|
+| A low head's notice came after 10.27 s, 0.17 s after that block. | It is due 1 s after that block. |
+| Logs of the new branch got retry for up to 2.7 s, until the notice. | They are owed valid from 1 s after that block. |
+| By reading: a rollback in a flood could not be told within 2 s. | The flood may still delay the proof by 1 s. |
+
+Timestamps that are rounded up would have hidden this, but no real chain publishes a block before its timestamp. A least gap of a second cannot be kept through reorganizations that build 20 blocks at once.
+With these, one full audit (seed 1, three voters) held all 87 rules over 1.5 million checks.

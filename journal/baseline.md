@@ -28,4 +28,4 @@ On one quiet 32-core AMD EPYC machine, with each validator held to 4 cores. They
 Three runs made at the time, on a machine that was busy with much else and under its own simulator, gave 399, 106 and 44 ms.
 
 It also has two wrong answers that no workload showed, and the audit did: see [witnesses](witnesses.md).
-[Performance](../docs/performance.md) sets the present version beside it.
+[Performance](../docs/guarantees/performance.md) sets the present version beside it.

@@ -1,6 +1,6 @@
 # Trying to break derived chains
 
-We followed [the manual](../docs/derived-chains.md) with the real commands, against Meridian's nodes and a stand-in for op-node, and then wrote stories against a real validator.
+We followed [the manual](../docs/using/derived-chains.md) with the real commands, against Meridian's nodes and a stand-in for op-node, and then wrote stories against a real validator.
 
 ## An abandon finalized blocks that had no final batch
 

@@ -15,7 +15,7 @@ The chain was not abandoned, abandoned and back, forced out, readmitted, retired
 | The chain was back | The sound consumer fell for ever, in the moment between the rival's notice and the abandon's end. | A wait for any block that is not final first gives the chain time to return. |
 | The chain was retired by force | The replaced block was finalized, and the consumer was called forged. | A rival un-posts a retired chain's block too. |
 
-A validator that cannot hear the chain still [believes the abandon](../docs/known-issues.md#what-can-still-be-wrong-or-lost).
+A validator that cannot hear the chain still [believes the abandon](../docs/guarantees/known-issues.md#wrong-answers).
 The price of the first rule is that a forgery of a forced-out chain's credited log waits for that chain's next block, as it does with no abandon.
 The simulation had missed all three. It gives an abandoned derived chain no new batch, and retires no chain.
 

@@ -45,8 +45,8 @@ Each of these tests fails at d5541dd. To see a story do so, build that commit an
 | A chain that flapped kept unrelated chains from sealing. | `BeforeSeal` compared the number of the latest notice of all. | `TestCheck_AFlappingChainKeepsNoUnrelatedChainFromSealing` |
 | A late consumer got no notice, though one validator could hear its source. | Only the first two validators in a block's order ever looked at it. | `TestCascade_TheOnlyValidatorThatHearsASourceDecidesItsLateConsumer` |
 | A rewind as the OP Stack makes it, by way of a sibling block, cost an innocent chain a block. | A rival that stood for 3 ms was taken for a rollback. | `go test ./test/e2e -run ByWayOfASibling`; `TestARewindByWayOfASiblingSparesItsTarget` |
-| One flipped bit in one validator made all three call a real log invalid, for ever. | One reading of the source was enough to refute a block. | `TestDigest_AValidatorThatFlipsBitsFellsNoSoundBlock`, `TestDigest_AValidatorAloneReadsAgainBeforeItRefutes` (the old build has no hook to flip a bit) |
-| A block with 450,000 messages of its own timestamp stalled its chain, unreported. | Its digest was too large for a record. | `TestADigestOfAnySizeGoesInPieces`, a test of the core; `BenchmarkEdges`. For still larger receipts, [a limit remains](../docs/threat-model.md#not-covered). |
+| One flipped bit in one validator made all three call a real log invalid, for ever. | One reading of the source was enough to refute a block. | `TestDigest_AValidatorThatFlipsBitsInvalidatesNoSoundBlock`, `TestDigest_AValidatorAloneReadsAgainBeforeItRefutes` (the old build has no hook to flip a bit) |
+| A block with 450,000 messages of its own timestamp stalled its chain, unreported. | Its digest was too large for a record. | `TestADigestOfAnySizeGoesInPieces`, a test of the core; `BenchmarkEdges`. For still larger receipts, [a limit remains](../docs/guarantees/threat-model.md#not-covered). |
 | Three replies of 64 MB from a node took 7.5 GB. | Receipts were decoded whole, with no budget. | `TestDigest_RepliesThatSwellWhenDecodedTakeNoMemory` |
 | With one small chain dead, nine checks in ten got retry until it returned. | A chain had one node, and nothing could end the wait. | `workloads/node-faults.yaml`; `TestAbandon_NoBlockWaitsForAnAbandonedChain` (the old build has neither) |
 | Clients could make a validator ask a node 22,000 times a second. | Each unknown hash, status or forged check caused a read. | `TestAccess_AFloodOfUnknownHashesReachesANodeAtASetRate`; `go test ./internal/ethrpc -run Ration` |
@@ -228,7 +228,7 @@ The tests are in [`batch_misplaced_test.go`](../test/stories/batch_misplaced_tes
 | The diagnosis advised a void that undid a cross-safe block. | Its hash was posted again higher up, and the header withheld. | `TestBatch_AHashThatIsPostedAgainHigherUpIsMisplaced` |
 | The diagnosis advised abandoning an honest chain. | Another chain's block named one that it had not built. | `TestDiagnosisBlamesTheBlockThatNamesAnUnbuiltSource` |
 | A sound block became invalid. | It was compared with a branch that a misplaced batch had put it on. | `TestBatch_NoBlockIsRefutedAboveOneThatMayBeMisplaced` |
-| The consumer of a cross-safe log became invalid. | It matched a twin of its source that a notice had named, but that had never been live. | `TestCascade_NoConsumerFallsWithABlockThatWasOnlyAstray` |
+| The consumer of a cross-safe log became invalid. | It matched a twin of its source that a notice had named, but that had never been live. | `TestCascade_NoConsumerFallsWithABlockThatWasOnlyOffBranch` |
 | A consumer held up its source for 55 s. | Each of 3,000 forgeries had the source read again, all at once. | `TestForgery_ManyForgeriesOfOneChainHaveTheirSourceReadOnlyAFewTimes` |
 | One careless batch displaced sound blocks. | A pause used up the time for a run of conflicts, which a cure above had brought in. | `TestBatch_APauseDoesNotUseUpTheWaitForAMisplacedBlocksHeader` |
 | The advised void did not end a wait. | The consumer went on waiting for the voided block's logs. | `TestDigest_AVoidEndsTheWaitForAPublishedBlockThatCannotBeRead` |
@@ -304,7 +304,7 @@ The tests are in [`batch_misplaced_test.go`](../test/stories/batch_misplaced_tes
 | A log was valid 12 s after its rollback (3164287 at c0c3a22). | Its block was agreed, from the replicas, only once a quorum was back. The sequencer's low head cast no doubt until the next poll. | `TestABlockThatIsAgreedLongAfterItWasDroppedSupportsNoAnswer` |
 | A log was valid 13 s after its rollback (3112603 at c0c3a22). | The validator that recorded its block had not seen the sequencer's node show it. Those that had did not say so, as the node had left it. | `TestWhoeverSawANodeShowAndLeaveAnAgreedBlockRecordsThat` |
 | A posted block was rolled back (a simulated seed, between campaigns). | A record of finality alone was held up, and its batch waited behind that. Only a record with blocks made a rollback wait for over 5 s. | `TestARollbackWaitsForSettlementsNewsForAsLongAsItsNodesAnswer` |
-| A sound consumer became invalid (history 1826 of the gate's model, at c1678a1). | Nodes froze while astray, and were taken for replicas that keep a dropped branch. The chain had obeyed, and built the same log. | `TestNodesThatAreAstrayShowALogAbsentOnlyIfTheyMove` |
+| A sound consumer became invalid (history 1826 of the gate's model, at c1678a1). | Nodes froze while astray, and were taken for replicas that keep a dropped branch. The chain had obeyed, and built the same log. | `TestNodesThatAreOffBranchShowALogAbsentOnlyIfTheyMove` |
 | A late consumer was not told (history 1487). | A replica kept a block that the sequencer had dropped before it was agreed, and that counted as new for good. | `TestAReplicaThatKeepsABlockWhichTheSequencerDroppedHoldsUpNoRefutation` |
 | A slow chain was sent back late (history 764, at d05f1d2). | It went back to a fallen rival and built on it at once, yet a further block was awaited as a sign of life. | `TestAChainThatBuildsOnAFallenRivalOfAPostedBlockIsSentBackInTime` |
 | One liar and one frozen node undid a block (history 5969, at 1c34208). | The frozen one had trailed, and got the older rival only after the others had left it. | `TestALiarAndANodeThatFrozeJustAfterItGotAnOlderRivalUndoNothing` |
@@ -313,14 +313,14 @@ The tests are in [`batch_misplaced_test.go`](../test/stories/batch_misplaced_tes
 | A posted block was rolled back (3491363 at 64d089e). | Every validator had read its batch, but that record was refused, and settlement was then cut off. The block fell as if nobody had seen it. | `TestABlockWhoseBatchHasBeenReadIsNotRolledBack` |
 | A chain was abandoned while settlement's node was frozen (seed 2470627, in the fourth campaign of [the journal](simulation.md#campaigns-and-the-cause-of-each-failure)). | A restarted validator took settlement for heard before it had seen it move. | `TestAbandon_NoChainIsAbandonedBeforeSettlementIsSeenToMove` |
 | Behind links of 400 ms, no chain was sent back (2570125). | A poll waited its pace after the last reply, so each reading was over 1 s old for a moment, and the suspicion began again. | `TestNode_ADistantNodeIsPolledAgainAsSoonAsItAnswers` |
-| A canonical log was called rolled back (seeds 1743513 and 1753005 at a4f0765). | It was built while its chain was astray, and counted as undone though no notice had named it. | `TestConflict_WhatAChainBuiltWhileAstrayCountsOnceTheBatchIsDropped` |
+| A canonical log was called rolled back (seeds 1743513 and 1753005 at a4f0765). | It was built while its chain was astray, and counted as undone though no notice had named it. | `TestConflict_WhatAChainBuiltWhileOffBranchCountsOnceTheBatchIsDropped` |
 | A sound consumer became invalid (1704828 at a4f0765; 2042717, 2060045 and 2152570 at 5d8db25). | Nodes that held its source block were taken for replicas that keep a dropped branch, with no sign that it had been dropped again. | `TestCascade_NodesThatHoldALogsBlockRefuteNoConsumer`, `TestAnnouncement_AnAnnouncedRewindToABlockRefutesNoConsumerOfIt` |
 | A log was valid 16 s after its rollback (1751501 at a4f0765). | A replica got the last dropped block after the notice, and that counted as a new one on top. | `TestBlocksDoNotReturnUnderOneThatTheSequencerDroppedWithThem` |
 | A displaced log was valid for 15 s (1714079 at a4f0765; 2040575 and 2073327 at 5d8db25). | The time that a freeze takes to show was added to an answer's 8 s. | `TestNoAllowanceIsAddedToTheTimeThatAFreezeTakesToShow` |
 | A posted block was rolled back (1712387 at a4f0765; 2040380 at 5d8db25). | Its batch had been read and was held up. Settlement's node then froze, and what it had shown no longer counted as news. | `TestABlockWhoseBatchHasBeenReadIsNotRolledBack`, `TestABlockWhoseBatchHasBeenSeenIsNotUnposted` |
 | A late consumer was never told (1704209 at a4f0765; 2031997 at 5d8db25). | Its source had rewound and stopped, so all its nodes counted as frozen. | `TestCascade_ALateConsumerOfASourceThatHasRewoundAndStoppedFallsByAnAbandon` |
 | A chain was sent back to a dropped batch, or a message refuted by it (2063579, 2063617 and 2112457 at 5d8db25). | Slow settlement had frozen. Its next block was awaited only if Belay remembered that the chain had shown the posted block. | `TestAChainThatNeverShowedAPostedBlockIsSentBackOnlyOnceSettlementHasMoved` |
-| A low head was not reported after every validator had restarted. | Only the sequencer's node was remembered to have shown a block. | `TestALowHeadIsReportedOnlyIfEnoughNodesWereSeenToComeDown` |
+| A low head was not reported after every validator had restarted. | Only the sequencer's node was remembered to have shown a block. | `TestALowHeadOfUnmarkedNodesIsOnlyADoubt`, as such a head is now no rollback |
 | After a restore, a lower finalized head was shown. | A cure above let a chain catch up before a batch that it rested on was taken whole. The core's model had been given the same wrong rule. | The simulation, once in 600 seeds; now the model too. |
 | A displaced block was valid for 15 s (3493829 at 64d089e). | There was no quorum, and settlement's node restarted behind. Its old head counted as a sign that it had no more. | `TestANodeThatComesBackBehindDoesNotShowThatThereWereNoMoreBlocks` |
 | A dropped block was valid again for 300 ms (5020999, in an aimed run). | Its sequencer ended a long dip with a rival, which the replicas had yet to get. | `TestALowHeadGoesOnForAnswersUntilTheReplicasCanHaveTheRival` |
@@ -372,7 +372,7 @@ The tests are in [`batch_misplaced_test.go`](../test/stories/batch_misplaced_tes
 |---|---|---|
 | A validator panicked an hour after its start, if a chain had never been heard. | The reporter's timer began armed. | None now; that timer is gone |
 | Settlement was never followed past two blocks with 16,000 posted blocks each. | A record's limit was checked only before a block was added. | `TestSettlementBlocksTooLargeForOneRecordGoInSeveral` |
-| A consumer of a branch that settlement had displaced waited until that chain obeyed. | A higher head was taken to mean that the source might yet be canonical. | `TestSettlement_AConsumerOfABranchAstrayFallsThoughTheSourceNeverObeys` |
+| A consumer of a branch that settlement had displaced waited until that chain obeyed. | A higher head was taken to mean that the source might yet be canonical. | `TestSettlement_AConsumerOfABranchOffBranchFallsThoughTheSourceNeverObeys` |
 | One block stamped in milliseconds wiped its chain's log index on every validator. | Expiry went by the highest block, final or not. It now needs the finalized head and the machine's clock to agree. | `go test ./internal/logindex -run FromTheFuture` |
 | A forgery that named a block which the node had pruned waited for ever. | Only receipts could refute it, though timestamps would have. | `TestForgeryThatNamesAPrunedBlockDoesNotWaitForEver` |
 | A block with one source fallen and another finalized could not be reported. | Its digest kept a link below finality, which the core refuses. | `TestABlockFallsWithOneSourceThoughAnotherWasFinalizedMeanwhile` |
@@ -437,7 +437,7 @@ Their records were not kept, and a seed does not fix the timing. [The journal](a
 | What broke | Who was wrong | Reproduced by |
 |---|---|---|
 | Seed 178275108735: a chain was never told of a doomed block. | Belay. Two forged batches each named the other's chain, and each judgment waited for the other. No judgment waits now. | `TestBatch_TwoForgedBatchesThatComeFirstAndNameEachOtherStopNoChain` |
-| Seed 555000014608: a validator had not recovered after 20 s. | Belay. Some twenty forged batches had queued up, and most refutations waited for their source's next block. It recovered after about 25 s. **[It is as slow now](../docs/promises.md#what-the-promises-cost).** | `TestBatch_ForgedBatchesInARowAreEachReportedAndTheRealOneRises` shows the order, and not the time |
+| Seed 555000014608: a validator had not recovered after 20 s. | Belay. Some twenty forged batches had queued up, and most refutations waited for their source's next block. It recovered after about 25 s. **[It is as slow now](../docs/guarantees/promises.md#what-the-promises-cost).** | `TestBatch_ForgedBatchesInARowAreEachReportedAndTheRealOneRises` shows the order, and not the time |
 | Three late cascades in 2,800 aimed seeds. | Belay, inferred. Their seeds were not kept, and 2,800 more had two. One was the first row again. In the other, a forged message named a chain that was in dispute behind a queue of forged batches. Each of those is now a rollback at once, with a clock of its own. | Both of those tests |
 
 ## In the simulator and the judge

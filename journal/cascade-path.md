@@ -86,3 +86,35 @@ So it gains half a trip, where we had guessed a whole one. The leader had applie
 The checks' p99 was not traced. Each run has two partitions in a minute, and an invalid or cross-safe answer also needs a node in another region.
 
 Delaying only the links between voters would have been simpler to simulate. But then every client and node would be near all three, and no network looks like that.
+
+## The last leg at the target
+
+With 120 chains the last was told 10 to 20 ms after the first. Go's trace of a validator showed why. Each of 132 subscribers waited for the notice, then for the quorum, and then for a turn.
+Each time it queued behind all else that a notice wakes: 120 watchers, 360 polls and most held checks. Up to 270 goroutines were ready to run.
+
+- **One goroutine waits for all who share a cursor,** and writes to those with keys itself, sequencers first. A client that has stopped reading would block it, so two more join it each millisecond.
+  A write that never blocks was not built, as the WebSocket library and TLS both hold locks across it.
+- **The watchers and the held checks hear of a notice once it has been pushed,** or after 5 ms.
+- **A check that has waited for a poll takes a newer notice into account,** so it gives no stale valid.
+
+These are the runs of [checks in a burst](checks-in-a-burst.md#measured). Times are in ms after the rewind.
+
+| | Without | With |
+|---|---|---|
+| The deep rollback, between two blocks: the first chain is told; the last | 21, 34; 5.9, 8.4; 6.7, 13.8 | 4.8, 7.9; 5.1, 18.8; 5.1, 11.5 |
+| Its last stale valid | 18.4; 4.9; 8.3 | 4.6; 4.6; 5.8 |
+| The shallow one, 200 ms after all chains publish: the first; the last | 35, 52; 61, 73; 25, 39 | 20, 27; 50, 64; 27, 34 |
+| `real-peak.yaml`, the worst of three rollbacks | 8.7; 7.7; 10.1 | 9.5; 6.6; 10.7 |
+
+So the gain is within the noise, but for stale valids, and the aims of 15 and 5 ms are missed. In the shallow rollback most of the time passes before the notice, while the validators have no core to spare.
+The simulator adds its own part: in one trace every push had left a validator by 10 ms, and the chains, which share a process, read them at 19 to 21.
+
+**A notice no longer waits for the rest of its batch of the agreed log,** neither to be sealed nor to be published. That came after those runs, and its gain has not been measured.
+Its one run, at half the target on a busy machine, had rollbacks 200 ms after all chains published. The first notices took 45 and 83 ms, and twice 4.4 s.
+In the one of those that was traced, the announcement was applied within 15 ms, and made no notice. The dropped block had probably not been agreed yet, so that its consumers had to be refuted. [That was shown, and cured, later](bugs/announced-and-never-agreed.md).
+
+## What the gate and the log cost at the target
+
+In a profile of three validators at half the target, through rollbacks, the gate's own looks took 0.4% of the processor time. What checks ask of `verdict` took 1.5%, the agreed log and applying it 1.6%, and the barrier 1.3%. Polls took 5%. So nothing in the gate was made quicker.
+
+One trace of the steps with 120 chains had only 8 cores, and was not a valid run: the simulator was 13 s late. In its seven rollbacks, the call arrived after a median of 2.8 ms, and the first push left at 6.9. The last chain was told at 21. The time after the first push was not split between Belay and the starved simulator.

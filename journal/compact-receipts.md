@@ -42,6 +42,6 @@ An agent takes 930 ns a log, with the test's node. About half of that is the two
 
 ## Not done
 
-- A kernel of our own for AVX2. A round has about 190 vector operations, as AVX2 cannot rotate, so the library's 140 ns is about the limit of a shared core.
+- A kernel of our own for AVX2. A round has about 190 vector operations, as AVX2 cannot rotate, so the library's 140 ns is about the limit of a shared core. That was a wrong guess: [ours](cost-of-a-log.md) later took a third less.
 - Receipts over 8 kB are still hashed one at a time, in scalar code. Real blocks have few.
 - Parsing RLP takes about 80 ns a log, and joining the parts 30.

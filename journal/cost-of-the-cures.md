@@ -27,7 +27,7 @@ The host withheld 5, 6 and 87 core-seconds in the old runs, and 22, 15 and 2 in 
 
 ## Every run
 
-Times are in ms unless marked. [The report](../docs/meridian.md#the-report) defines the figures.
+Times are in ms unless marked. [The report](../meridian/README.md#the-report) defines the figures.
 
 ### Cascades
 
@@ -137,3 +137,30 @@ On both workloads, each new run took more cores than each old one, by about 9% a
 - Cross-safe checks apart, as the report does not split times by level. They are 5% of the checks.
 - Which retries were needless, and why attempts failed. The report only counts them.
 - Every other workload, checks sent as JSON, capacity, restores, the archive, and real nodes.
+
+## The cures after 12f1ce31
+
+These are three alternate runs each of 12f1ce31 and cc7a12bf, with agents, on a quiet machine of 32 cores. cc7a12bf has every first cure but the second hashing. Times are in ms.
+
+| | Check p99 | Wait p99 | Worst cascade |
+|---|---|---|---|
+| `real-peak` | 11-13 to 11-16 | 99-118 to 104-114 | 20-33 to 25, 29 and 119 |
+| `stock-peak` | 222-496 to 368-403 | 1,239-1,468 to 1,355-1,396 | 4,170-5,302 to 3,787-5,175 |
+| `heavy-blocks` | 279-649 to 2,018-2,038 | 1,239-1,527 to 2,945-2,975 | 1,590-1,871 to 3,110-3,121 |
+
+The rise on `heavy-blocks` was not traced. The last two rows are suspect, as Meridian's anchor then [shortened settlement's least gap](slow-clocks.md), and half of all unannounced rollbacks waited for its next block.
+
+## With the speed work
+
+These are three alternate runs each of 12f1ce31 and 680f85f1, for 46 s with agents, on a quiet EPYC of 32 cores with no AVX-512. All were valid, with no violation. Times are in ms.
+
+| | `real-peak`: 12f1ce31 | 680f85f1 | `heavy-blocks`: 12f1ce31 | 680f85f1 |
+|---|---|---|---|---|
+| Worst cascade; from the rival for `heavy-blocks` | 6.2, 8.2, 5.3 | 5.5, 14.3, 6.2 | 223, 240, 257 | 1,058, 1,063, 1,061 |
+| Resume | 805, 759, 720 | 218, 291, 290 | 821, 913, 873 | 1,553, 1,642, 1,538 |
+| Check p99 | 8.3, 7.7, 7.8 | 7.5, 8.3, 8.0 | 7.3, 8.3, 7.8 | 11.7, 13.1, 11.9 |
+| Freshness p99 | 477, 411, 445 | 147, 191, 207 | 784, 966, 884 | 884, 841, 808 |
+| Messages consumed | 100% | 100% | 99.2 to 99.3% | 97.6 to 98% |
+| Validators' cores | 3.0 | 2.6 to 2.9 | 2.7 to 3.0 | 2.7 to 2.9 |
+
+`heavy-blocks` does not announce, so its notice now waits a second for its proof.

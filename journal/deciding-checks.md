@@ -19,7 +19,7 @@ to 0.73, vouching from 0.32 to 0.05, and matching from 0.46 to 0.37. Huge pages 
 | One queue for each request or stream, with one timer and no goroutine of its own | `check/queue.go`, `held.go` |
 | One decision, after the barrier. Checks that need a poll go on in groups, by the chain that they need. | `check/round.go`, `checker.go` |
 | A held check waits for one block. One goroutine looks whether unvouched blocks stand again. | `check/topic.go` |
-| A table of blocks, and 64 look-ups at a time, for checks and for the digester | `verdict/table.go`, `logindex/lookup.go` |
+| A table of blocks, and 64 look-ups at a time, for checks and for the digester | `match/table.go`, `logindex/lookup.go` |
 | A chain's observation is kept until one of its nodes answers, the state changes, or 100 ms pass | `check/heard.go` |
 | A stream that stays behind refuses whole frames | `check/backlog.go` |
 

@@ -1,6 +1,6 @@
 # Derived chains
 
-No real rollup emits `BatchPosted`. Its nodes read settlement, and call blocks safe. [The manual](../docs/derived-chains.md) says what Belay makes of that.
+No real rollup emits `BatchPosted`. Its nodes read settlement, and call blocks safe. [The manual](../docs/using/derived-chains.md) says what Belay makes of that.
 
 ## One way to finalize
 
@@ -8,6 +8,8 @@ We could have copied the nodes' `safe` and `finalized` tags into the heads. That
 reorganizations and restores. Instead the record `Safe` becomes a batch in a settlement block, and all the rest is the old code.
 
 ## Which settlement block
+
+This section is the first design. [The credit now goes to the block that the node's record names.](proof-of-derivation.md)
 
 The credit must be no earlier than the batch. `current_l1` looks right and is not: it may trail the safe head's origin, and the tag has nothing like it.
 So the credit goes to settlement's head, read *afterwards*.

@@ -1,6 +1,6 @@
 # The failures that were open at baa0000
 
-This is a record. [The README](../docs/known-issues.md) has the bugs that are open now, and the files named `bug-…` say what became of these.
+This is a record. [The README](../docs/guarantees/known-issues.md) has the bugs that are open now, and the files named `bug-…` say what became of these.
 
 A simulated seed replays with `make simulate SEED=N`, at 4fa8931 unless another commit is given. Each cause was read from the trace, and none was confirmed by a cure.
 

@@ -9,7 +9,7 @@ first could take it all.
 ## The design
 
 Go's scheduler has no priorities, and looks at the network only when a processor is idle, or every 10 ms. So the only way to protect the agreed log
-is to leave processors idle. [`admit`](../internal/rpc/admit) gives each class of client a rate of CPU time, and a request waits for its turn.
+is to leave processors idle. [`admit`](../internal/admit) gives each class of client a rate of CPU time, and a request waits for its turn.
 
 - **Prices, not measurements.** Go cannot say how much CPU time a goroutine has used, and a check's wall time is mostly its wait for the quorum. So a
   request is priced by its bytes, its calls and its result. A governor corrects for wrong prices: while the public has a queue and the process is

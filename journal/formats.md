@@ -14,7 +14,7 @@ By reading, a heartbeat with one more field was dropped. No test opened a whole 
 
 ## What was chosen
 
-It follows pebble's format major versions. [Formats](../docs/formats.md) has the result.
+It follows pebble's format major versions. [Formats](../docs/internals/formats.md) has the result.
 
 | Question | Chosen | Not chosen |
 |---|---|---|
@@ -35,6 +35,9 @@ The code that read versions before de916af3 is deleted, with `scripts/simulate-e
 
 The cluster is 143 kB. `TestUpgradeInPlace… -save-release` made it, with de916af3's program.
 
+Those chains stand still in 2023, so that every run builds the same blocks. Since timestamps withhold, a release concludes nothing from such chains, and the save failed.
+So a save now begins its chains ten minutes ago, and adds fillers while the release works. It writes their timestamps to `times.json`, from which a later run builds the same blocks. A trial save passed all 11 stories that read one. It took 7.8 MB, mostly the log's encrypted copy.
+
 For the logs, [a patch](experiments/save-simulated-logs.patch) makes the simulation write what its replicas applied:
 
 ```
@@ -46,6 +49,9 @@ The first 36 reached 818 of the core's blocks of statements, and all 494 reached
 They have no keys and no archive, which the saved cluster has. A replay must also give the very state of the release's last checkpoint, as one validator may replay while another is sent that.
 
 659892ff's 100 logs were chosen in the same way from 331, and reach all 1,635 blocks that those do. 82 have derived chains. The patch now applies to that release.
+
+12f1ce31's came from 320, by the same patch. 47 reach all 1,662 blocks that those do, and the other 53 are small ones. 44 have derived chains.
+That release refuses to abandon a derived chain, so its cluster with derived chains has a void in place of the abandon. It also tells a copied folder from its original, so the stories delete `data/log/origin` as they unpack one.
 
 ## Tried with real processes
 
@@ -60,3 +66,30 @@ No later release exists yet. `TestUpgradeOfOneValidatorAtATimeActivatesNewRulesA
 ## Not foreseen
 
 A [seal](seal.md) stores the state's fingerprint, which until then was only compared between running validators. So the fingerprint is a format too, and a test pins it.
+
+## The upgrade from 12f1ce31
+
+The strict check's scene `rolling-upgrade` was played once with the real 12f1ce31 as the first program, and 2e5151e7 as the later one. Each validator got 600 checks a second, and a rollback came before each step. No rule broke in 151,861 valid answers, and the longest gap between them was 0.25 s. That was before the second hashing, and it is far below peak.
+The scene's `init` gives `--no-archive`, which a wrapper took out.
+
+## What each number of the rules changed
+
+Rules 3 refuse an abandon of a derived chain, and note where a chain was retired, where settlement last turned, and the chains' latest timestamp at each notice. They also bound the edges that a chain's blocks keep, and the halts of one credential.
+
+They refuse the retirement of a restored chain that may have posted more, send a retired derived chain back to its finalized blocks, and need no room for an `unsent` announcement. Under them each part of the log's copy is signed, and a restored cluster ignores the takeovers that it knows to be earlier.
+
+A restore from earlier rules notes its time. Blocks up to then are judged by 659892ff's view of [activation](../docs/using/derived-chains.md#activation), as the lost log may have finalized them.
+
+Rules 4 add these:
+
+- The confirmation of a restore notes its time, the chains that only the archive knows of, and whether the restore went without the archive's latest copy. An earlier block that consumes from an unknown chain waits.
+- After a restore, a conflict with a posted block does not wait for rivals that are above it.
+- A `Configure` record sets the agreed settings: chains' nodes, admin credentials, `auto_halt` and `abandon_after`. An `AddChain` may bring its nodes encrypted.
+- `SetFork` gives a derived chain the activation that its rollup nodes have, and says when that has passed.
+- The core keeps [the record of each chain's latest rebuild](../docs/using/rebuilds.md#the-record), which agents and operators change.
+- The digests of [blocks that are archived singly](../docs/running/archive.md#a-disk-that-is-new-or-short-of-room), in the records `ArchivedBlock` and `ForgetBlocks`.
+- `KeepDigests` gives a restored cluster [the digests of a copy that it gives up](../docs/running/archive.md#the-archive-after-a-restore).
+- A route may have [a least age](../docs/running/routes.md#demand-an-age), and a second setting that its destination's key makes. A `SetRoute` may keep the level.
+- A digest makes finality wait for its block's second hashing, which a `Hashed` record reports. `ArchivedOnce` lists the blocks that were archived without one.
+- A head may be marked as old. It then leaves its chain abandoned.
+- An `unsent` announcement of a block that was never agreed [invalidates the blocks that had declared it](bugs/announced-and-never-agreed.md).

@@ -124,7 +124,7 @@ Most attacks ran once or twice, on one voter, on a busy machine of 32 cores. Man
 |---|---|---|---|
 | Wait for a settlement that is being read. | A gap of 1,900 blocks, with healthy nodes 150 ms away. Or one of 1,000, with one node stuck and one 300 ms away. | **The same false notice,** after 5 s in place of 1. | Mended afterwards |
 | After a restore, take no run of conflicts on trust. | One off-by-one batch, whose header takes 600 ms after the restore. | **Finalized B1 was invalid.** | Mended afterwards |
-| After a restore, digest again all that the backup had not finalized. | Die after A1 and B1 are cross-safe, and be abandoned as advised. The backup is from before they were finalized. | **B1 was not finalized again,** and the advice was to void finalized A1. Before that cure it took 0.1 s. | **Stays:** a restore needs a node that serves those blocks, as [the promises](../docs/promises.md) say. The advice now warns of that. |
+| After a restore, digest again all that the backup had not finalized. | Die after A1 and B1 are cross-safe, and be abandoned as advised. The backup is from before they were finalized. | **B1 was not finalized again,** and the advice was to void finalized A1. Before that cure it took 0.1 s. | **Stays:** a restore needs a node that serves those blocks, as [the promises](../docs/guarantees/promises.md) say. The advice now warns of that. |
 | Compare a block's parent at each look. | Move X during its second reading. | **The same false notice.** | Mended: the core compares it |
 | Count a node as heard while its blocks are read, and advise a plain abandon of a silent chain. | Show heads whose parents are not served, or answer in 1.7 s. | B was retry, and the only command advised was refused each time. | Mended |
 | Add up a block's waits for one source. | Publish 150 blocks, each of which names the next that C will build. C is read in 200 ms. | After 20 s the advice was to abandon C by force. | Mended |

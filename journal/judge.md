@@ -2,7 +2,7 @@
 
 ## The problem
 Millions of answers must each be held against a truth that moves, by a model that shares nothing with the
-validator. `meridian/internal/judge` was written from [the promises](../docs/promises.md), without reading
+validator. `meridian/internal/judge` was written from [the promises](../docs/guarantees/promises.md), without reading
 the code that decides: `internal/safety`, `verdict`, `ingest` or `validator`.
 
 ## The model
@@ -150,6 +150,15 @@ The second, on a later commit, broke nothing. The rule was left as it is: it can
 Without the excuse for the second before a freeze, the Belay from before the gate breaks that rule in 3 seeds of the first 22 from 300000. Each of the three passed, once, with the gate.
 
 One mistake was too kind, and no run could have shown it. The excuse for consuming from a hidden batch also covered a source that was published a moment after its consumer. It was seen in a dump of another block.
+
+## Two mistakes about abandons
+Seed 9561404, with two rounds and agents, was flagged twice in two runs against 12f1ce31, and each time the judge was wrong.
+
+- It dates an abandon's falls a second before the abandon's notice was seen. A flap's notice came in that second, and was blamed for sending back a block that "was only abandoned".
+  That history was lost, so a story in `chaos_test.go` stands for it. Dating the falls no earlier than the previous notice would be wrong, as that notice too may have existed unseen.
+  So a notice is now judged without the falls of any later abandon. That is also stricter: such a fall used to excuse a false notice just before it.
+- A block came back after a flap, at 31 s, and was reported live. The judge lets no block come back while its chain is abandoned, but looked only at when the abandon ended, not at when it began: 75 s.
+  Judged again, that history passes.
 
 ## What it does not test
 The simulator makes no oversize block, no blocks that share a timestamp, and no posted rival that consumes messages. The last two are judged only in scripted stories.

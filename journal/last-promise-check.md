@@ -1,7 +1,7 @@
 # The last promise check
 
 A model that wrote none of Belay's code listed the promises afresh, and held recorded runs to them with [the strict check](../meridian/strict/README.md).
-It added P88 to P93 to [the list](../docs/promises-checked.md), and runs and rules for P79 to P90. It widened no rule.
+It added P88 to P93 to [the list](../meridian/strict/promises-checked.md), and runs and rules for P79 to P90. It widened no rule.
 
 **At 492c4c01 it found no wrong answer and no lost data. Thirteen of 108 runs broke promises of time.**
 
@@ -31,7 +31,7 @@ A replay has the same seed, and was made once. The first three below shared the 
 | `low-head-restart`, `low-head-node-restart` | P4, P48: 20 and 22 s | Belay's, and marked: C-restart | None |
 | `low-head-slow-receipts` | P4, P48: 11.7 s | Belay's, and marked: C-slow-receipts | None |
 
-[Known issues](../docs/known-issues.md) has those entries. In `five`, which is far below peak and so does not count for P10, the p99 was 129 ms, and 80 ms in the replay. Its voters all fail at once too.
+[Known issues](../docs/guarantees/known-issues.md) has those entries. In `five`, which is far below peak and so does not count for P10, the p99 was 129 ms, and 80 ms in the replay. Its voters all fail at once too.
 
 The rules caught their planted lies in 75 cases, and missed in 26. The check had planted none in the records of `features-N` and `stock-N`. `strict plant` on those two records caught all 26.
 The whole check now includes them, and has not been run since.

@@ -7,7 +7,7 @@ The check shared its cores with `make mutants`, and at first with the audit. A m
 
 ## Each failure
 
-The names are those of [the known issues](../docs/known-issues.md), and of [the gate's](../docs/known-issues/gate.md).
+The names are those of [the known issues](../docs/guarantees/known-issues.md), and of [the gate's](../docs/guarantees/known-issues.md).
 
 | Run | What broke | Cause |
 |---|---|---|

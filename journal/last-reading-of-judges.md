@@ -28,10 +28,10 @@ No planted defect has shown that the four narrower rules can fire. A second mode
 
 | What | Why it stays |
 |---|---|
-| The simulation gives derived chains longer to recover, and to refute a message. It counts such seeds as clean. | Belay misses those bounds, as [the known issues](../docs/known-issues.md#derived-chains-are-slower) say. |
+| The simulation gives derived chains longer to recover, and to refute a message. It counts such seeds as clean. | Belay misses those bounds, as [the known issues](../docs/guarantees/known-issues.md#derived-chains-are-slower) say. |
 | It posts nothing for a derived chain that is dark or abandoned, and no reorganization posts such a block again. | Its truth cannot tell which blocks the nodes would call safe. Only stories try those cases. |
 | A break after a low head was seen leaves only a doubt. The contract says so only of a break between the two heads. | Belay is late then. That is C-restart. |
-| No test pins this release's checkpoint, as `TestCheckpointFormatIsPinned` did. | [Its data must be saved](../docs/formats.md#saved-data) once it is released. |
+| No test pins this release's checkpoint, as `TestCheckpointFormatIsPinned` did. | [Its data must be saved](../docs/internals/formats.md#saved-data) once it is released. |
 | `TestCheck_AValidatorThatIsReadyAnswersForOldMessages` runs only on 16 cores. | It is timed. At de916af3 it was expected to fail. |
 
 ## Looser as far as a sentence allows

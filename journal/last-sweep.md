@@ -44,7 +44,7 @@ Each cure has a test that was seen to fail without it.
 
 For the third, the simple rule is to wait that second for every block. It was not tried, as it would hold every forged check of a new block.
 
-Three cases stay, and are [known issues](../docs/known-issues.md#what-can-still-be-wrong-or-lost).
+Three cases stay, and are [known issues](../docs/guarantees/known-issues.md#wrong-answers).
 
 | Case | Seeds |
 |---|---|
@@ -54,7 +54,7 @@ Three cases stay, and are [known issues](../docs/known-issues.md#what-can-still-
 
 ## Other seeds that failed
 
-These were late, for reasons that [the known issues](../docs/known-issues.md) give. The judge has no test of those causes, so they count as failures.
+These were late, for reasons that [the known issues](../docs/guarantees/known-issues.md) give. The judge has no test of those causes, so they count as failures.
 
 | Cause | Seeds |
 |---|---|

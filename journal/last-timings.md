@@ -1,6 +1,6 @@
 # The last timings
 
-These are all the runs behind [Performance](../docs/performance.md), with the failed and the worse ones. Each batch had a fresh virtual machine of 32 cores: an AMD EPYC of family 25, with no AVX-512.
+These are all the runs behind the figures of 12f1ce31, with the failed and the worse ones. Each batch had a fresh virtual machine of 32 cores: an AMD EPYC of family 25, with no AVX-512.
 Up to three runs went side by side, on separate cores but one disk. *Withheld* gives the core-seconds that the host kept from the machine during a run, if over 40.
 
 ```sh

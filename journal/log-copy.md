@@ -51,7 +51,7 @@ A run with 120 chains did not fit those cores: the simulator took 2.2 of them, t
 
 ## What it does not do
 
-- A start gives the store one second. If every machine has gone back and the store is down too, a bare cursor may still get a gap.
+- A start gave the store one second. [It now waits](#a-start-waits-for-the-store).
 - A restore compares only the disks of voters that are running.
 - With no backup and no disk, nobody has the key.
 - A cluster that is cloned from the voters' disks, with no restore, looks like their restart. Its copy would be taken for the later.
@@ -79,3 +79,50 @@ told that the copy was damaged. If the voters died just then, every later restor
 
 The reply to a halt just after a start now waits its 80 ms for the whole log, which holds the halt. It used to wait for the empty tail, which does not.
 If every disk is lost while that first whole log is being written, and within those 5 s, a restore takes the copy from before the start. A slow write of any tail costs the same.
+
+## A notice waits for the store
+
+A notice used to wait for at most 80 ms, so [a slow store lost notices](bugs/slow-copy.md) that had been told. Now a notice, and the reply to any act, waits as a halt's reply did: until a restore could read it, or the store is down.
+
+| Choice | Taken | Not taken |
+|---|---|---|
+| A write is under way | A second tail begins at once, and overlaps it. | To wait for it. That was an earlier try, which took 7.2 s with writes of 4 s. |
+| A reader | It asks the voters whether they have stored the entry. | It told at once, as it writes nothing. Its own tails would have no signature, so a restore would ask about them. |
+| Where the wait is | At the notice's telling. One goroutine waits for all subscribers. | To hold back the seal: every check would then wait for the store. |
+| A store that is down | The notice is told. | To wait: an outage of the store would stop every notice. |
+
+Three voters ran as processes on three cores, with a gateway that delayed each write. The time is from a call of `admin_voidBlock` until another voter gave the notice.
+Each cell has the medians of three runs of 12 notices, and then the worst notice. The first two columns ran alternately.
+
+| A write takes | 12f1ce31 | First version | As it is |
+|---|---|---|---|
+| no delay | 8 to 12 ms; 86 | 9 to 11 ms; 769 | 11 to 12 ms; 205 |
+| 30 ms | 38 to 41 ms; 83 | 39 to 41 ms; 773 | 41 to 43 ms; 164 |
+| 300 ms | 4 to 5 ms, unsaved; 84 | 308 to 310 ms; 965 | 310 to 313 ms; 552 |
+
+Where the first version's worst times were traced, the gateway had failed a write. The notice then waited for the next tail and the next audit, each of which came twice a second. Whoever waits now hurries both.
+It was not timed under load. The first notice after a start of every voter also waits for the whole log.
+
+A test found that the first version took two writes if the history's first tail was the one under way. An overlapping tail may now follow the whole log.
+
+## A voter whose own writes fail asks the others
+
+Each voter decided alone that the store was down. One whose writes were refused then told notices and acknowledged halts, while the others' writes were still under way. [A second model lost a notice so](breaking-last-copies.md), in 4 of 4 runs.
+
+It now asks the other voters, as a reader does, and the store is down only if most say so, and none that is heard is still writing. The first version needed no majority, and a second model had a voter that was cut off from both the store and its peers tell a notice. A voter that sends heartbeats and gives no answer counts as still writing. One of 12f1ce31 cannot be asked, and counts as down.
+To list the store instead would need no peer. But a voter with a bad route cannot list either, and a listing does not say that another's write is about to end.
+
+**The cost.** While the store is down, each notice and act takes one more round trip among the voters, and 500 ms if one of them is paused or cut off.
+
+**Tests.** `TestRestoreHasANoticeThatWasToldByAVoterWhoseOwnWritesFail`, `TestRestoreHasAHaltThatWasAcknowledgedByAVoterWhoseOwnWritesFail`.
+
+## A start waits for the store
+
+Snapshots of every voter's machine look just like a restart, and only the store can tell. A start gave it 5 s, and then served without a halt that the store had. It now waits until the store answers.
+A model that reviewed the known issues had tried that, and kept the 5 s for each try. A store whose listing takes 12 s would then never let a cluster start, so only the first small read has a limit.
+
+A restored cluster and a drill do not wait. The first decides nothing until its confirmation, which waits for the store.
+
+**The cost.** While the store is down, a cluster that has stopped altogether stays so, and so does a lone validator that restarts. An operator can take `archive` out of the files.
+
+**Tests.** `TestDisk_SnapshotsOfTheVotersMachinesWaitForAnArchiveThatIsDown`, and `test/stories/restore_slow_store_test.go`.

@@ -11,7 +11,7 @@ None had a test, and three were thought beyond any cure. Each was examined again
 | The file system is full while the archive is down. | A dead chain's segment never goes unless its object has just been read. Live chains' segments go, or the new block is refused. `TestAFullFileSystemKeepsADeadChainsSegmentWhileItsObjectCannotBeRead` | |
 | Copies of most voters' folders are started. | None. With `belay recover` they stop: `TestRestore_MostVotersThatRecoverGaveUpConfirmNothingWhenTheyWake` | Tell that from a restart. |
 | The takeover's secret is not the cluster's. | None. A restore prints no takeover if its log shows that: `TestTakeover_NoTakeoverIsMadeWithoutTheVotersSecret` | Tell its signer from a stranger. |
-| No disk has room for new logs. | None. No level is lost, and nothing falls: `TestDisk_LogsThatNobodyHasCostNoLevelAndFellNoBlock` | Keep them. |
+| No disk has room for new logs. | None. No level is lost, and nothing falls: `TestDisk_LogsThatNobodyHasCostNoLevelAndInvalidateNoBlock` | Keep them. |
 
 [What no system can do](what-no-system-can-do.md#old-voters-that-no-takeover-reaches) has the proofs for the last column.
 

@@ -3,16 +3,47 @@
 [The known issues](../README.md#known-issues) have the bugs that a test shows. These are suspicions, and ground that no testing model has covered.
 [Another page](traced-leads.md) has those that were traced. [`recorder.patch`](experiments/recorder.patch) has a harness, and a checker that shares no code with Belay's judges.
 
+## Left by the last checks
+
+[Their page](last-checks.md#after-12f1ce31) has the runs.
+
+- Simulated seed 1000811101142 has a late notice with no listed cause, and 1000811101265 a slow recovery that did not come again. Seed 1000812100019 was not traced.
+- The simulation's judge calls a right `finalized` wrong, if a derived chain has left the block for a moment and batched it again.
+- A simulated seed can go otherwise in a search on starved cores than in its replay.
+- Meridian does not name `early-freeze`, by which over half of the seeds of `make regressions` that were run fail.
+
+## Left by the speed work and the agreed settings
+
+- [Two of three whole runs of the target at b4a707c2](where-the-time-goes.md#the-whole-target-afterwards) were slower at the leader's death than 5256c82e's better runs, one of them on a quiet host. In one run of each commit, a rollback took seven notices.
+- The TypeScript client asks its preferred validator first when none is trusted, even if that is dead. [The Go client had such a bug](bugs/dead-validator-asked-first.md). This is by reading only.
+- [A full link keeps itself full](scale-out.md#the-loop), as validators then read the nodes' JSON too. Six validators collapsed so at half the target.
+- [1,200 chains no longer keep up](scale-out.md#what-1200-chains-would-need) at peak's load, and a validator holds about 15 files for each.
+- The scene `features-1` once had a cascade of 11.24 s, on a busy machine.
+- [A trial of the stream and its examples](trying-ages-and-streams.md#what-is-left) left a stop that takes 5 s beside single calls, and three leads from reading.
+
+## Left by the cures after 12f1ce31
+
+- Anybody can post again a withdrawal that 12f1ce31 made, and so withdraw a later secret. A restore by 12f1ce31 does not see [a dated one](bugs/replaced-secret.md#a-withdrawal-that-was-posted-again).
+- No second model has tried the scheduler, the second hashing that skips the trie (beside a faulty voter and a lying agent), or the rule for [a conflict below rivals](bugs/conflict-below-rivals.md).
+- Chaos seed 600002 gives retry beside a spare node, with or without its ages. Its sequencer is killed just after a forced abandon and a rebuild.
+- `TestForgery_TwentyForgedBatchesInARow` took 24 s once on a starved machine, and `TestLowHeadDuringARollingRestart` 10.2 s. They took 12 and 9.1 s in 16 runs after that.
+- Three of the gate's 700 model histories (96, 352 and 599) are late with no listed cause. Seed 106 stalled at 18a27ce1, with a clock an hour ahead.
+- Meridian's test of a slow witness broke isolation once, at a load of 188 on 32 cores.
+- `make floods` has [one story that fails at times](bugs/old-checks-flood.md#the-parts-of-make-floods-at-2b9a27ad), probably by its own noise. It has not been run whole since.
+- A restore that voids a block waits up to four block times for that chain, and says nothing meanwhile.
+- Three blocks of settlement that came at once, with one timestamp, seemed not to lower its least gap: later notices did not wait. Blocks 250 ms apart do lower it.
+- The status says nothing of a retired chain's posted blocks that were never read.
+- Seed 20270113033 at 341ab28e has a late notice that the judge does not know. Settlement counted as read only at each of its blocks. So a refutation's second concurrence waited for the next one, for a posted forgery and then again for its published sibling.
+
 ## Seen, and not traced
 
+- Chaos seed 600002 broke `cascade` in one of four runs, on starved cores. A forced abandon was lifted 2 s after its notice, and the chain returned with its block. Consumers from in between stood, and the judge took them to have fallen.
 - In one of 23 starts under load, a voter of a new cluster was "still copying" a chain for over 27 s.
-- In one of six runs with kills and a tight budget for the index, a dead chain's oldest log got retry everywhere, though filling was `done`.
 - One slow node of three makes some `invalid` answers take 1.6 s.
 - A derived chain stood on a sibling until its nodes counted as frozen, and the sibling then became safe. No notice came in 10 s.
 - After a restore with no archive, a dead chain's blocks that were finalized since the backup stall, though the index has them.
 - Starved validators take on [ever more large fetches](bugs/unread-consumer.md). A healthy one that has lost a race overtakes nobody for 14 s.
 - [The last checks](last-checks.md#the-recorder) saw logs called invalid that later became canonical.
-- In one of 11 runs with a low disk, and every other at its budget, one of the oldest logs got retry after a restart.
 - After a dead voter's removal beside a tight budget, one segment had no seal on any disk. Its log still checked valid.
 - On a throttled link, a filled reader was refused again and again as "still copying".
 - The random operator's seed 67 had no steady leader for 27 s after a confirmation. Six validators shared one core.
@@ -20,11 +51,11 @@
 
 ## By reading
 
+- A chain may leave a block, post another, and return, all unseen and within a second. A consumer of that other block [could then fall](bugs/refuted-by-a-newer-block.md), if settlement's nodes trail and its batch is slow to be read.
 - Two chains may each leave a posted block that names a block above the other's top, and wait for each other.
 - `awaitsSources` holds back all of a derived chain's new blocks while a source is silent.
 - A halt that was never acknowledged, on a voter that was rightly skipped, halts every chain when that voter returns.
 - Blocks that stay unlinked below a hole count against a leaving voter, and never for those that stay. Beside a low disk, that may refuse a replacement.
-- `regainLead` may take the lead from a live sequencer whose blocks are not yet agreed.
 - `belay_gate` may say retry for a raised order while the agent's own stop keeps the nodes frozen.
 - `belay doctor agent` does not test `belay.key`. `belay recover` cannot list what was lost with tails that have no whole log.
 - The 256 blocks in which a withdrawal is sought may be too few on a fast settlement.
@@ -33,19 +64,16 @@
 
 | Bug | Fix |
 |---|---|
-| [A block that is finalized too early after a sync](bugs/synced-then-posted.md) | Its file names one. |
 | [A slow node](bugs/a-slow-node-counts-as-current.md) | Bound the sum of its laps' losses. |
 | `trailing-node` | [Undated nodes must move before they refute.](bugs/no-block-time.md) That passes one marked test, and fails 14 unit tests. |
-| `synced-tags` after a standstill, `rewind-by-a-sibling` beside stalled replicas | Their files name one each. |
+| `rewind-by-a-sibling` beside stalled replicas | Its file names one. |
 | `slow-copy` | [A notice waits for the store.](bugs/slow-copy.md) That cures a slow store which answers, and breaks the promised wait. |
-| `no-room-for-logs` | Archive single blocks, with each one's digest in the agreed log. |
-| `undone-hashes-lost` | Archive the transactions of blocks that are later than the backup. |
 | `false-same-secret`, `withdrawn-secret`, `low-anchor`, `both-behind` | None was tried. |
 
 ## A second reader's objections that are not met
 
 - The cures of `stopped-clock` and `rewind-by-a-sibling` pass their marked tests. They were left out for their cost, and did not fail.
-- The scene `exposure` reads only the first of two notices, and so fails. The scene `return` no longer gives the notice that it is for. Meridian [miscounts a killed entry point's checks](bugs/retries-beside-a-spare-node.md).
+- The scene `return` no longer gives the notice that it is for. Meridian [miscounts a killed entry point's checks](bugs/retries-beside-a-spare-node.md).
 - The narrower excuses have no planted defects. No test checks a restore's warning about transactions.
 - Spare copies that have no room have no marked test. One mutant in `scripts/guards.sh` disables two checks at once.
 - A chain whose timestamps mean nothing needs no sign of life, partly for the tests' sake. The twelve tests with `undated` therefore miss the path that real chains take.

@@ -1,9 +1,9 @@
 # Performance up to de916af3
 
-This was the manual's page before the quick falls, the check stream and the agent. "Now" means de916af3. [Today's figures](../docs/performance.md) replace it.
+This was the manual's page before the quick falls, the check stream and the agent. "Now" means de916af3. [Today's figures](../docs/guarantees/performance.md) replace it.
 
 A *cascade* runs from a rollback until the last dependent chain has its notice and the last stale valid has been sent. `check_ms` times the checks whose answer had been true
-for a second, and leaves out about a fifth. `wait_ms` has nearly all, including those that wait for a new block, and is what a user feels. [The report](../docs/meridian.md#the-report) defines both.
+for a second, and leaves out about a fifth. `wait_ms` has nearly all, including those that wait for a new block, and is what a user feels. [The report](../meridian/README.md#the-report) defines both.
 
 **A rollback's cascade now takes a second longer than this page says, and misses every aim for it,** as settlement is first asked whether the blocks were just posted. On one machine it takes 1.0 s if announced,
 and 1.2 to 1.3 s if not. There, `peak.yaml`'s `check_ms` p99 rose from 11–13 to 24–28 ms, and its `wait_ms` p99 from 0.2–0.3 to 1.1 s. [The journal](read-or-unreached.md#what-it-costs) has those runs. The ones below are older, and were not repeated.
@@ -27,7 +27,7 @@ Three validators had 4 cores each, and checks left in ticks of 1 ms. Times are i
 | All validators, cores | 4.3, 4.3, 4.6 | 3.9, 4.0, 3.7 |
 | The simulator, cores | 2.7, 2.6, 3.0 | 2.0, 2.0, 1.9 |
 
-All six runs were valid. In the third of `real-peak.yaml` the host was busy, and [the simulator was late](../docs/meridian.md#what-the-simulator-costs). **The second had two violations** of `verdict/invalid-only-if-false`, whose cause is not known.
+All six runs were valid. In the third of `real-peak.yaml` the host was busy, and [the simulator was late](../meridian/README.md#what-the-simulator-costs). **The second had two violations** of `verdict/invalid-only-if-false`, whose cause is not known.
 
 **de916af3 collapses on `target.yaml`.** With 6 cores a validator, it answered 66,000 of the 400,000 checks a second, and the run was not valid. The simulator too is short of CPU for that load on this machine:
 it takes 12 cores between rollbacks, and is late. [The journal](quick-simulator.md) has all the runs.
@@ -170,12 +170,12 @@ One later run of `scripts/capacity.sh` at 0db7770, on one Intel machine of 32 co
 The aims for one validator were 60,000 and 500,000. At those rates p99 was 4 to 5 ms and 10 to 14 ms, on about 2 cores. Growth was to be 3.2 times: batches miss that
 against the best run of three validators. Several validators all get the same rate, in steps of 11 to 17%, so the slowest machine sets the figure, and twelve have a slower one than three.
 
-`scripts/capacity.sh` also searches on [the check stream](../docs/check-stream.md), through eight Go clients. The aim there is 2 million checks a second. That has not been shown:
+`scripts/capacity.sh` also searches on [the check stream](../docs/using/check-stream.md), through eight Go clients. The aim there is 2 million checks a second. That has not been shown:
 [the only runs](check-stream.md#two-million-checks-a-second-was-not-shown) were on machines short of CPU, and missed 1.5 million.
 
-![Latency against load](../docs/charts/latency.svg)
+![Latency against load](charts/latency.svg)
 
-These figures are from before validators [reserved capacity](../docs/threat-model.md#floods). Clients without a key now get half of the cores by default, and those with
+These figures are from before validators [reserved capacity](../docs/guarantees/threat-model.md#floods). Clients without a key now get half of the cores by default, and those with
 keys (`meridian capacity --key`) a few slots, so both reach less. One key was timed in turn with aadf8e7, on 16 cores of a busy machine. Each figure is one run's p99, in ms.
 [The journal](slots.md#with-no-flood-still-worse-than-prices) has the cause, the other rates, and the runs under floods.
 
@@ -186,7 +186,7 @@ keys (`meridian capacity --key`) a few slots, so both reach less. One key was ti
 | 700,000 in batches, at 1c34208 | 211 | 36 |
 | `peak.yaml`, at 3e18200 | 20.1, 19.5, 18.1 | 19.7, 17.3, **24.1** |
 
-![Capacity against validators](../docs/charts/validators.svg)
+![Capacity against validators](charts/validators.svg)
 
 A dot at 7,000 ms is a step in which over 1% of checks got no answer. One at zero is the run that did not hold the lowest rate offered. Past the limit ingest falls behind, and
 an overloaded validator makes the others say retry for new blocks: leave headroom. [The journal](capacity.md) has the bottlenecks, and earlier, lower figures.
@@ -198,7 +198,7 @@ scripts/capacity.sh runs/capacity    # one validator, on one quiet machine
 taskset -c 0-3 meridian capacity --dir out --validator NAME --out batch.json --batch 100 --rates 900000,1050000,1200000,1350000,1500000
 taskset -c 0-3 meridian capacity --dir out --validator NAME --out single.json --rates 70000,80000,90000,100000,112000
 meridian capacity sum */batch.json
-go generate ./meridian/charts          # redraws the charts from docs/charts/data
+go generate ./meridian/charts          # redraws the charts from journal/charts/data
 ```
 
 ## Return

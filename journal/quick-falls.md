@@ -74,4 +74,4 @@ Reading the new branch early was not timed by itself. It can save the time of on
 - **No wait for settlement in refuting an announced block's late consumer.** `unsent` speaks only of the dropped blocks. A rival with the same log may have been sent since. The agent's word is by height, and covers that.
   So a consumer that declares nothing, and is first shown after the notice, still takes up to a second and a block time if its source has no agent.
 - **Consumers of an announced block that was never agreed.** If no agreed block falls, there is no notice for `nextNotice` to name. Only a message of the same timestamp can consume so new a block.
-  Its consumers fall by refutation, which took 1.4 to 4.8 s in chaos seed 500004.
+  Its consumers fell by refutation, which took 1.4 to 4.8 s in chaos seed 500004. [That was cured later](bugs/announced-and-never-agreed.md).

@@ -1,5 +1,7 @@
 # A quicker simulator
 
+What came after is in [A simulator that fits](a-simulator-that-fits.md).
+
 ## The problem
 
 At de916af3 the simulator needed 24 machines for the target. On one machine it took 10 cores for a twentieth of that load, in 376 processes with 16,000 feeds. On `real-peak.yaml` it

@@ -28,7 +28,7 @@ To count any `agree` that answer would let one liar, beside one dead node, hold 
 
 ## The timers that are left
 
-Each of these can lead to a record that cannot be taken back. The quotations are from [the promises](../docs/promises.md).
+Each of these can lead to a record that cannot be taken back. The quotations are from [the promises](../docs/guarantees/promises.md).
 
 | Timer | Leads to | What demands it |
 |---|---|---|
@@ -96,7 +96,7 @@ declarations that are recorded before their reply, and the copying of fallen log
 In the cases of [the table above](#where-belay-is-now-late) the retry lasts beyond the promised 10 s, and in some until a node or an operator acts. Those were not timed here.
 
 **Formats and protocol.** The agreed log has a new record, `Announce`, and two new optional fields, `Fall.Abandon` and `Rewind.Basis`. Peers serve `/word` and `/loan/`.
-A cluster at baa0000 [moves by backup and restore](../docs/upgrading.md). A node of settlement that hangs is probed four times a second by each validator, each time on a new connection.
+A cluster at baa0000 [moves by backup and restore](../docs/running/upgrading.md). A node of settlement that hangs is probed four times a second by each validator, each time on a new connection.
 
 ## What a separate model's review found
 

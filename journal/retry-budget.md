@@ -8,7 +8,7 @@ Each of those pauses also had a goroutine and a timer. The validators came back 
 
 ## What was built
 
-Each client has one budget for attempts after a check's first. [The guide](../docs/integration.md#when-validators-fail) has its numbers. Pauses share a timer for each 5 ms.
+Each client has one budget for attempts after a check's first. [The guide](../docs/using/integration.md#when-validators-fail) has its numbers. Pauses share a timer for each 5 ms.
 
 `go test ./client -run - -bench Outage` offers 40,000 checks a second to three validators that have no quorum for 5 s. These are single, rough runs on four busy cores.
 The CPU time includes the three front doors. The second row also has the check stream, and the two were not timed apart.

@@ -9,8 +9,8 @@ A judge that is changed after a run fails can hide the fault that it had found. 
 | The simulation let a derived chain's block stay cross-safe, after a rival had un-posted it, until the notice. | Only a level *below* cross-safe may outlast a rollback. It hid a wrong answer: a validator that was cut off from the chain said cross-safe for 8 s. | Belay needs a reading from the last second, which is a healthy node's lag. The judge allows no more. `TestDerived_WhatRestsOnASilentChainGetsRetryUntilThatIsAbandoned` failed without the cure. |
 | With derived chains, all of recovery had settlement's finality delay added. | Only a finalized head waits for its credit. | Any other lack has 20 s, except after a restore. |
 | A late consumer could fall once its source had shown any rival. | A return to a block that a notice had rolled back is only a doubt. | Such a rival does not count. |
-| Two cases of old voters moved from the known issues to the premises: a dropped takeover, and copied folders. | The contract accepts neither premise. | [The known issues](../docs/known-issues.md#what-can-still-be-wrong-or-lost) have them again. |
-| Derived chains have four longer waits. | "No clock is longer unless this file says so." | They cost only time, and are [listed](../docs/known-issues.md#derived-chains-are-slower). The simulation still allows them. |
+| Two cases of old voters moved from the known issues to the premises: a dropped takeover, and copied folders. | The contract accepts neither premise. | [The known issues](../docs/guarantees/known-issues.md#wrong-answers) have them again. |
+| Derived chains have four longer waits. | "No clock is longer unless this file says so." | They cost only time, and are [listed](../docs/guarantees/known-issues.md#derived-chains-are-slower). The simulation still allows them. |
 
 ## What was right
 

@@ -38,3 +38,23 @@ An announcement that reached only readers waited a whole timeout for a silent le
 So a stolen key can have the roll called 2% of the time, and can use up the honest readers' turn, which leaves them where they were.
 Passing the announcement to a voter was the other option. It needs a new call between peers, and the reader may pick the silent leader.
 `TestRollCallServesAReadersUrgentRecord` and `TestRollCallCannotBeKeptUpByAReader` hold the two sides.
+
+## Distant voters
+
+Between regions 70 ms apart, a cascade with the leader cut off took 633 ms in a review's trace: 200 to miss the leader, 70 to agree on that, 290 to elect, commit and seal, and 75 to push. The roll call allowed two round trips, as quick heartbeats began only on request.
+
+| Option | Three cascades with the leader cut off, at a light load |
+|---|---|
+| Before | 594 to 684 ms |
+| The leader always beats quickly, and silence counts from the last beat | 455 to 457 in that review. Near voters would get 400 beats a second all day, and gain nothing. |
+| **Only a voter from 10 ms away gets steady beats, four in a round trip** | Chosen: at most 441 ms |
+
+The leader says its pace in each status, so a leader of 12f1ce31 is timed as before. It may miss three beats, or a fourteenth of a timeout, plus twice the spread of the round trips or the longest stall. A lost packet can hold a stream up for longer. But an election needs a quorum to have lost the leader during a roll call.
+
+The floor is 365 ms: a healthy cascade of 225, and two round trips for the election.
+
+## Placements
+
+A review guessed that regions 20 ms apart would keep 50 ms. At peak their p99 was 63, and 58 with the third voter 70 ms away. The likely cause is that a check which needs a new reading polls only after the barrier, and so pays two round trips. At 10 ms both placements gave 39.
+
+A local `valid` was not built. In that review it took the median from 76 to 1.7 ms, and gave 2 valid answers after a notice, 9 breaches of order and 8 wrong invalid ones. Nor was settlement's second skipped while its next block cannot exist: that took 7 of 12 cascades from 1,160 to under 200 ms, but a late block would make it wrong.

@@ -101,3 +101,11 @@ The nodes' folders took 29 GB. In the first 30 s of load, 39,800 checks a second
 - A read of the store is not hedged. It is now rare.
 - The catalog of segments takes about 100 bytes for each, and the agreed digests about as much. Only those grow with the history.
 - The simulation has seals, holders and peers' pages, on files that it damages. It has no object store.
+
+## Slow links and restarts
+
+One run on a week of history, with a few milliseconds on every link and voters restarting, had left over 1% of checks unanswered, with the simulator late.
+[`history-restarts.yaml`](../workloads/history-restarts.yaml) has that case for a day, which is twice the segments that stay open. One run on 16 cores of a busy Xeon was valid, with no violation, and **left no check unanswered.**
+Old and recent checks both had a p99 of 36 ms, and sequencers' 96. Each voter was back within 0.5 s.
+
+The week itself was not run. Over those links the day took 165 s to archive, or about one block of each chain for each round trip. Two attempts at the week reached 1% and 3% on a crowded machine.

@@ -27,7 +27,7 @@ Now a newcomer's turn raises the level by its share, and that connection takes 0
 
 ## What still does
 
-Handshakes by the thousand, and the peer port. A chain that forked without end grew each validator by 6 MB a second, and there is now a cap on its blocks. [The threat model](../docs/threat-model.md#not-covered) has the figures.
+Handshakes by the thousand, and the peer port. A chain that forked without end grew each validator by 6 MB a second, and there is now a cap on its blocks. [The threat model](../docs/guarantees/threat-model.md#not-covered) has the figures.
 
 ## What did not
 

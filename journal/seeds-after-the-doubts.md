@@ -46,7 +46,7 @@ A second reader checked each change.
 | 7103380 | A rollback is true of no moment | A chain left a block whose batch 429s hid. Every validator then lost settlement for 5.7 s. One read the batch in the 5 ms between the fall's proposal and the notice. | A batch that is first read after the proposal, and is not recorded, was unseen. |
 | 7104676 | The same | The same, but the chain went back to the block 0.4 s after settlement was lost. The judge looked only at the time when the chain built its rival, and settlement was then still refusing. | It looks at all the time until the chains' next change. |
 
-In the last two a posted block fell, and in the first of them its consumers too. The promises allow that while settlement is unreached, and [the known issues](../docs/known-issues.md#what-can-still-be-wrong-or-lost) say so.
+In the last two a posted block fell, and in the first of them its consumers too. The promises allow that while settlement is unreached, and [the known issues](../docs/guarantees/known-issues.md#wrong-answers) say so.
 Refusals make it likelier than it looks: the proof of a drop waits through them, and any outage of 3 s that follows lets it fall.
 
 To see that the judge was still strict, a validator was made to take a 429 for unreached again. With `-only 'too many'`, 7 of 20 seeds then broke containment.
@@ -92,3 +92,12 @@ It now remembers eight. The test is `TestFindingOnePostedHeaderDoesNotLoseAnothe
 | 7111170 | A chain went back to a branch, and built on it in the same instant. The judge overlooked that block, and called the notice unproved. |
 | 7112633 | A validator was paused for 10 s before it replied `rolled-back`. The block had meanwhile been posted, and reported for the first time, and the judge wanted a notice for it. |
 | 7112330, 7117755 | An operator voided a dead chain's posted block, and then restored an earlier backup. The judge held the restored cluster to that void. |
+
+## Five seeds at a8bceb42
+
+| Seed | Cause | Outcome |
+|---|---|---|
+| 20270110083, 20270112926 | [A posted block and its consumer waited for each other.](bugs/consumer-under-its-source.md) | Cured |
+| 20270112106 | A chain had left a posted block, whose source had too few healthy nodes. | `unproven-posted-block`, which the judge now knows |
+| 20270112336 | A chain went back to a block that it had announced, and then announced each child within 300 ms, for 18 s. | `C-old-branch`, likewise |
+| 20270110052 | A sole voter waited for one block of settlement to give a notice. The source then built anew, and the refutation waited for the next. | `sole-voter`, now also for a wait behind a notice |

@@ -27,7 +27,7 @@ A fetch counts as stalled only against that validator's own recent pace, so slow
 ## Wrong guesses
 
 - I first kept a read time only for each chain. When every fetch went from 100 to 1,500 ms, chains that a validator had not read since still looked quick, and 240 blocks were read 288 times. The median of its last nine fetches, of any chain, made that 240.
-- Overtaking hid a faulty validator. One that misreads a message waits a second for proof, and its second reading used to raise the alarm. Now another validator matched the message first, and `TestDigest_AValidatorThatFlipsBitsFellsNoSoundBlock` failed. A validator that is overruled now reads both blocks again.
+- Overtaking hid a faulty validator. One that misreads a message waits a second for proof, and its second reading used to raise the alarm. Now another validator matched the message first, and `TestDigest_AValidatorThatFlipsBitsInvalidatesNoSoundBlock` failed. A validator that is overruled now reads both blocks again.
 
 ## Figures
 

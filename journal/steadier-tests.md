@@ -60,3 +60,35 @@ Each of the five failures came while several threads waited for each core. So di
 Reading found one more risk. All clusters in `cmd/belay`'s tests shared one address and fixed ports, though their tests had begun to run in parallel. Each now has its own address.
 
 No limit was widened. [What a stall can still fail](bugs/e-tests-that-failed-now-and-then.md#what-a-stall-can-still-fail) stands.
+
+## Tests that failed by chance after the agreed settings
+
+Two whole runs of CI in a row had each failed on a test that passed here. So the real-clock stories were played again and again beside other load, which makes a race several times likelier.
+
+| Test | Cause | How often |
+|---|---|---|
+| `TestOPStack_SyncStatusDoesNotGoBackWhileANodeIsSlow` | The harness did not wait for the polls of a node with any fault. The chain's next block then came before the first poll, and was not seen as a move. | 1 in 150, and 16 in 400 under load |
+| The same | It took two chains' blocks to be of the same second. | 4 in 300 under load |
+| `TestUserFollowsATransactionUntilItIsUndone` | A real fault: a long version made the console 396 pixels wide on a phone. A worktree's build has a short version, so 12 runs there passed. | once |
+| `TestDoctorTestsEveryNodeAndTheInbox` | Settlement added a block while `doctor` started. | once |
+| `TestRoute_ALevelThatWasSetAndReplacedIsNotCalledRefused` | It replaced a level that nobody had yet been shown. | once |
+| `TestASegmentMakesRoomOnlyIfItsObjectIsStillSound` | One round of eviction took nothing. Why was not traced. | once, and not in 120 more |
+
+Three failures were not cured. `TestTakeoverThatSettlementDropsMustBePostedAgainBeforeAHaltIsAcknowledged` had no commit for 10 s, at a load average of 1,100. In `TestChaos/4` an entry point ended as if it had been sent a signal.
+Simulated seed 190 takes 45 s of a core, and passed the five minutes for a hung seed on a starved machine.
+
+## A third refusal, and a story with no slack
+
+CI then failed once more, on a commit that it had just passed here.
+
+| Test | Cause | Cure |
+|---|---|---|
+| `TestRealNodes` | Belay and the agent replaced its forged block within 50 ms, while the test's sequencer was still reading that block by `latest`. | It reads its block by hash, and accepts a refused forkchoice once the block is replaced. With 1.5 s of sleep after the block, the old test fails and the new one passes. |
+| `TestDigest_ACircleThatOnlyTheLastPieceOfADigestClosesIsFound` | Under the race detector it took 46 to 50 s, and its one wait gives up at 60. It failed beside other load. | It runs in `make backlog`, without the detector, in 2.3 s. |
+| The TypeScript client's `check.test.js` | A mocked `clearTimeout` let a real timer outlive its connection, about once in 45 runs under load. | See [the list of replaced tests](tests-replaced.md). |
+
+Four more passes of `test/e2e` and one of `cmd/belay`, on eight crowded cores, had no failure. One of the light stories had five, at a load average of 400.
+`TestDigest_ASlowStoreDelaysNoForgeryBeyondItsQueue` missed its 10 s once, by 1.3 s, at a load average near 100. It is unchanged.
+
+A whole run at b4a707c2 then failed 34 tests by one data race, which a cure of that day had added: a goroutine read a peer's address from a slice that its caller went on to change. That cure had not been run under the race detector.
+The first mend of it did not build in the simulation, which cannot rewrite a `go` statement that has arguments.

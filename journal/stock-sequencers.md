@@ -3,7 +3,7 @@
 **Problem.** Belay followed a stock rollup through all four levels, but its sequencer obeyed no notice, and its pool sealed messages that had been withdrawn. `examples/rebuild` moved only a go-ethereum node's head, and stopped no other program.
 
 No OP Stack program could be run. A review had read their source, in mixed versions, and listed the traps. [`test/optest`](../test/optest) has a fake for each program, with those traps.
-So the options below were argued, and none was timed against a rival. [The guide](../docs/op-stack.md#what-was-run-and-what-was-only-read) lists what is unconfirmed.
+So the options below were argued, and none was timed against a rival. [The guide](../docs/using/op-stack.md#what-was-run-and-what-was-only-read) lists what is unconfirmed.
 
 ## Obeying
 

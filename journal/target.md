@@ -133,3 +133,96 @@ One run each of 9349519c or a7558ba1, alone on an AMD EPYC of family 25 with no 
 
 One validator of 4 cores missed a p99 of 50 ms at every rate that was tried: 201 to 320 ms at 70,000 single calls a second, and 82 to 127 ms at 1.5 million on the stream.
 `many-chains.yaml` never began its load, as the simulated chains kept exiting. Their log was not kept.
+
+## Third attempt: the burst
+
+[One order of work](one-order-of-work.md), [single logs](second-hashing.md#single-logs) and [cheaper checks](checks-at-the-target.md) have the changes. This section has the runs.
+Unless it says otherwise, each used `scripts/measure.sh` with `--agents`, on 32 virtual cores of an AMD EPYC of family 25 with no AVX-512. Times are in ms. *Stolen* is the core-seconds that the host withheld.
+
+**The first 45 s of `target.yaml`,** in three alternate runs each. They have one deep rollback and one shallow one.
+
+| | d9eea475 | a8bceb42 |
+|---|---|---|
+| Valid | no; no; yes | yes; yes; no |
+| Violations | 957; 2,800; 992 of `keeps-up` | none |
+| Check p99 | 47,289; 57,702; 40,732 | 3,629; 10,014; 26,290 |
+| Consumed | 36%; 44%; 43% | 97%; 90%; 94% |
+| Validators' cores in the calm; in the burst | | 10 to 11; 17 |
+| Stolen | 10; 89; 5 | 2; 31; 24 |
+
+**The target's load for 72 s.** A deep rollback comes at 11 s, and a shallow one at 26 s. At 35 s the leader dies in a deep rollback, and it comes back at 55 s with an empty disk.
+
+| | e5fe457f | With single logs, and no second hashings while blocks wait | The same again | The same, paced |
+|---|---|---|---|---|
+| Check p99 of each 4 s, from 8 to 24 s | 71,000 to 83,000 | 60 to 101 | 57 to 98 | 63 to 144 |
+| Check p99; in the worst 10 s | 73,266; 79,336 | 1,215; 2,296 | 52,759; 54,901 | 532; 1,497 |
+| Freshness p99 | 11,626 | 3,739 | 23,565 | 2,747 |
+| Consumed | 22.5% | 93.2% | 42.7% | 94.9% |
+| A validator's memory, MB | 3,838 | 3,927 | 5,592 | 3,694 |
+| Violations | none | none | **`agrees-with-truth`, once** | none |
+| Stolen | 233 | 183 | 144 | 85 |
+
+In the third of those, the two survivors fell 25 s behind, and one had not caught up 20 s after the leader's return. Its history was not kept. Smaller runs then showed two loops that fit: drafts that were forgotten before their turn, and blocks that were read again as JSON. Both are cured, but that run was not repeated.
+
+**A whole run of `target.yaml`** at 0372bdf3, before any of those changes, was valid with no violation. But the check p99 was 2 to 8 s after each deep rollback, the validators never caught up after the leader's death, and 68% of the messages were consumed.
+
+**Whole runs at a12664fd,** one each, had all of the changes. [Another entry](other-shapes.md#at-ten-times-peak) has their figures.
+
+- `target-paced.yaml` was valid with no violation. Until the leader died, the check p99 of each 6 s was 63 to 257. For 12 s after that it was about 90 s, though freshness was 4 s at worst. That was not traced.
+- `target.yaml` was invalid, and broke `keeps-up` 342,602 times and `agrees-with-truth` 3 times. So it did worse than the run above, on a host that withheld 141 core-seconds. Its calm took 13 cores, where the paced run's took 10.6.
+  The validators stayed near 16.5 cores from the first rollback on, and collapsed at the second. Agents took 4.9 cores, against 1.5 in the short runs of a8bceb42.
+- **Putting work off does not shrink it.** In the paced run the validators took 16 to 17 cores for about 24 s of each 30: first the burst, and then its second hashings. With a fifth more cost they never finish.
+  A guess for the collapse is that single logs then go on for ever, and that agents drop blocks after a minute and read them again as JSON. Nobody has profiled that state. It is the first thing to do next.
+
+### The floor with the leader lost
+
+These are cores for two validators, scaled up from profiles at two fifths and half of the load. They have 12.
+
+| | In the calm | While chains rebuild at twice real time |
+|---|---|---|
+| First hashings, at 2.9 µs a log with receiving and matching | 3.5 | 7.0 |
+| Checks, the sequencers' too | 2.3 | 2.6 |
+| Polls, the agreed log, transfers and Go's runtime | 1.8 | 1.8 |
+| Single logs | 0.1 | 0.55 |
+| **In all, with no second hashing** | **7.7** | **12.0** |
+
+So a paced rebuild just fills them, and an instant one leaves 11 million logs to 4 spare cores: 8 s. Keccak is three quarters of the workers' time, and no other part has a tenth.
+To keep checks under 200 ms through that needs more cores, AVX-512, or a fourth validator. The aim of 6 cores in all is below what the two hashings and the checks take in the calm.
+
+### Other shapes
+
+Each is one valid run of 30 s with no violation and one deep rollback, at a reduced size. A validator had 3 virtual cores of a Xeon, with AVX-512 turned off.
+
+| Shape | Chains; rate | Check p99; in the worst 10 s | Wait p99 | Freshness p99 | Consumed | Cascade |
+|---|---|---|---|---|---|---|
+| `target-hot-chain` | 36; 120,000 | 14; 17 | 391 | 624 | 98.8% | 6 |
+| `target-block-times` | 120; 100,000 | 28; 73 | 717 | 1,410 | 96.6% | 241, in 10 notices |
+| `target-sparse` | 120; 100,000 | 49; 72 | 219 | 491 | 99.8% | 32 |
+| `target-archive` | 36; 120,000 | 784; 1,089 | 1,791 | 2,614 | 86.7% | 55 |
+| the same again | | 70; 361 | 1,016 | 1,773 | 94.8% | 60 |
+
+- In the second run with an archive, one validator lost a race in the burst and gave up its share, so two did all the work. Why it lost was not traced, and the host was withholding much of the CPU at about that time.
+  It takes its share back only once each of the others has blocks of over 16 chains waiting, which 36 chains never give. That bound should follow the number of chains.
+- The ten notices were not traced.
+- At its full size the hot chain's block takes 182 MB, so its agent keeps fewer than three. Second hashings that wait out a burst would then have the node asked again. That was not run.
+
+**`heavy-blocks.yaml`,** for 46 s on the same processor with 4 cores a validator, had a check p99 of 17, and 173 in the worst 10 s. Cascades took 1,058 from the rival, of which 1,000 is settlement's second, and chains resumed 480 after the cascade.
+Freshness p99 was 330 to 390 in the calm, and 761 in all. The node and the agent take 250 ms over the largest block, each on one goroutine, and the validator finishes about 75 ms later.
+A quarter of the agent's time is growing buffers for long receipts, and a third is compacting, which could run beside the reading. Neither was changed: in that workload the second of doubt before each notice sets the p99.
+
+## Whole runs at 5256c82e
+
+These are three whole runs of `target.yaml`, with agents and 6 cores a validator, on 32 virtual cores of an AMD EPYC with no AVX-512. None had a violation, and the simulator was late in each. Times are in ms.
+
+| | The three runs |
+|---|---|
+| Check p99 | 618; 1,573; 1,901 |
+| In the worst 10 s | 2,200 to 5,100 |
+| Wait p99 | 1,500 to 2,800 |
+| Freshness p99 | 3,000 to 3,900 |
+| Worst cascade: healthy; leader lost | 56 to 131; 30 to 93 |
+| Messages consumed | 88 to 94% |
+| Cores: validators; agents | 12.6 to 14.8, and about 10 in the calm; 2.3 to 3.0 |
+| A validator's memory | 3.8 GB |
+
+The worst spans were the leader's death at 111 s, and the next rollback at 141 s. [Where the time goes](where-the-time-goes.md) takes such a run apart, and explains the collapse above.

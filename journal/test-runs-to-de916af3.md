@@ -1,6 +1,6 @@
 # The test runs up to de916af3
 
-This is the record that [testing](../docs/testing.md) held at release de916af3, whole. "Now", "open" and "known issue" mean as of that release.
+This is the record that [testing](../docs/internals/testing.md) held at release de916af3, whole. "Now", "open" and "known issue" mean as of that release.
 The testing and the reading were done by language models that had not written the code.
 
 ## Results
@@ -153,7 +153,7 @@ not over. Most of the 3,777 ms is a stall of up to 6.7 s soon after the disk slo
 
 ### The soak
 
-![Six measures of one validator over an hour](../docs/soak.svg)
+![Six measures of one validator over an hour](charts/soak.svg)
 
 At 058551a, with 2,000 messages and 2,000 checks a second, 118 rollbacks and 24 kills: valid, with no violation. The chart, from
 `scripts/soak-chart.py`, is of the validator that was never restarted.
@@ -269,7 +269,7 @@ Four earlier audits, at 4268754 and a draft of 0891bd6, broke the rule on floods
 
 Testing models ran [the strict check](../meridian/strict/README.md) with new seeds: at 107ba43 on 10 cores, and last at 3b30b090 on 22, of a busy machine. Only documents have changed since. Earlier checks are in this file's history.
 
-**Of the 69 promises, 31 are broken, 38 held, and none went unexamined.** The last check's runs broke 12, and the [known issues](../docs/known-issues.md) break 19 more.
+**Of the 69 promises, 31 are broken, 38 held, and none went unexamined.** The last check's runs broke 12, and the [known issues](../docs/guarantees/known-issues.md) break 19 more.
 No run of either check gave a wrong verdict or a false notice, or lost data. A rule can test several promises, and a break counts against them all. "Held" means that some rule examined the promise, and not that every clause was tried.
 
 | Belay | Played | Runs | Result |
@@ -324,7 +324,7 @@ The first cases of each row were traced one by one, and the rest were matched to
 
 ## The guides, followed to the letter
 
-A model that wrote none of it typed the commands of the README, [operations](../docs/operations.md) and [integration](../docs/integration.md) at 19f3e4f, with real validators on the demo's chains. They moved the folders, issued keys, replaced a dead voter,
+A model that wrote none of it typed the commands of the README, [operations](../docs/running/operations.md) and [integration](../docs/using/integration.md) at 19f3e4f, with real validators on the demo's chains. They moved the folders, issued keys, replaced a dead voter,
 renewed the certificates with no restart, took a backup, and restored it twice, though it was from before the replacement. They also ran `recover` onto two new voters, added and revoked a reader, turned on TLS, added, abandoned and retired a chain,
 voided a block, and ran the examples of the Go and TypeScript clients. Every procedure worked. Not tried: systemd, containers, the archive, the move from baa0000, `chains readmit`, and `examples/rebuild`.
 
@@ -336,7 +336,7 @@ voided a block, and ran the examples of the Go and TypeScript clients. Every pro
 ## Models that tried to break it
 
 From 0bf08f2 on, testing models attacked the unchanged programs: one each the core, the clients and connectors, and the operator's tools. They found 19 bugs that the check above had not, among them false finality after a restore, false notices and lost logs.
-Nine more testing models then each attacked a set of cures, and **every one of them found something:** 40 finds, of which about a third were caused by a cure. Most are mended. The rest are in [the known issues](../docs/known-issues.md).
+Nine more testing models then each attacked a set of cures, and **every one of them found something:** 40 finds, of which about a third were caused by a cure. Most are mended. The rest are in [the known issues](../docs/guarantees/known-issues.md).
 Each bug's file in the journal says who found it. So more bugs are likely, above all in restores, in a full log index, and around announcements.
 
 From 107ba43 on, four more testing models took the same parts and the promises, and found 14 more bugs. Among them were lost logs, finalized blocks made invalid after a restore, and valid answers after a halt.

@@ -3,6 +3,389 @@
 Since d5541dd the promises have changed, and the agreed log has left etcd. These tests asserted what is no longer true, or tested code that is gone.
 A separate model's review compared each with its replacement and with the promises. It made six stricter, which are marked *tightened*.
 
+## Since 12f1ce31
+
+A right answer now outranks time and service, so tests that demanded what a cure gives up were replaced. Changes that allow more are in bold.
+
+### Snapshots after a restore, and a reader's credential
+
+With no archive, [a list that could be a restored cluster's is waited for](bugs/snapshots-after-a-restore.md). Six tests demanded a start from such lists.
+*Checked:* as it says, but for the row on a reader that is still copying, and the last sentence of the next.
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestMember_AStaleListOfVotersStopsAStartOnlyIfTheMemoryFilesAreLost` | The same, with an archive; and `TestMember_WithNoArchiveARemovalNeedsAnEditOfTheListsAndNoRestart` | The faults and assertions are the same. **With no archive the start now waits for an edit.** The new story demands the warning, the advice, and service after the edit. |
+| `TestAConfigurationThatStillListsADeadFormerVoterDelaysABootstrapButLittle` | The same, with the newcomer's file as a token gives it; and `TestAReaderThatWasMadeAVoterWaitsForADeadFormerVoterUntilItsOwnListIsEdited` | The second has the old set-up. **It demands a wait,** and service once one file is edited. |
+| `TestMember_ADeadVoterIsShutOutThoughItsReplacementFailsHalfway` and `TestMember_AReplacementCannotBeFinishedWithoutShuttingOutTheDeadVoter` | The same, as they were at 12f1ce31 | The assertions are the same. **Their operator edits the files again.** |
+| `TestMember_AReplacementCannotBeFinishedWithoutShuttingOutTheDeadVoter`, which asked once after the restart | It asks again while the reader is refused as unheard or still copying | It failed once in 20 runs, at a load of over 300, on that passing refusal. Any success, or another refusal, still fails it. *Checked:* as strict. |
+| `TestRestoreWaitsForVotersThatHaveRemovedItsOwnAndTakesEffectOnceTheirLogsAreMoved` | The same faults | The two voters used to go on serving. Now none may say valid, they must name the way out, and the restore must then take effect. `TestRestore_AVoterBesideThoseThatServeWithoutItSaysWhatEndsItsWait` has the old demands, with an archive and clean stops. |
+| `TestAnEmptyDiskFindsTheClusterThoughEveryVoterOfItsFileHasGone` | The same, with the third voter listing itself too at the last start | The assertions are the same. |
+| `TestAReadersCredentialStaysRevokedOnceTheVotersAreReplaced`, gone with the ledger of revocations | `TestAccess_AReadersCredentialStaysRevokedOnceTheVotersAreReplaced` | Both assertions, on whole validators: the revoked credential is refused, and the reader's own works. It adds an applied removal, a reader that was wiped, and a restart. |
+| `TestSettings_ALoneVoterKeepsNoSkipOfACredentialThatOthersKnowRevoked` | The same, with a second case | Stricter. |
+
+### The manual's folders
+
+`TestTheListOfPromisesIsFrozen` has a new checksum for the table of changes, since the list moved beside `meridian/strict` and one link's target changed with it.
+With that target put back, the old checksum matches. The checksum of the promises themselves is unchanged.
+*Checked:* that link is the only difference.
+
+### The tests' chains
+
+All are in one commit, "Give the tests' chains real timestamps, block times and marked sequencers". None is deleted.
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| Every story and command's test: timestamps of 2023, no block time, no marked sequencer, chains that stand still | The same, on live chains (`chaintest/live.go`, `harness_live_test.go`) | The faults and assertions are the same. Sources and settlement now build during a wait against a notice, so one could come. `told`, `owes`, `standing` and `undid` name blocks without counting the empty ones. |
+| A story's rival had no child | It gets one at once, unless the story pauses its chain | A childless rival is only a doubt. The stories of siblings pause the chain, and demand what they did. |
+| About 100 stories and 15 commands' tests | With `Pause`, `KeepFilling`, `seesMove`, `countSeconds`, `longAgo` or `End` | These only say when a chain builds, and how it is dated. |
+| Waits for settlement's head to be one block | `hasRead`, `hasFinalized` | They accept only that block or a descendant, as settlement goes on. |
+| `TestSettlement_ABlockIsReadWithinARateLimit`, `..._ASlowReplyIsNoOutageOfSettlement`, `..._AProbeOfADistantNodeIsNoOutage`, `TestSettlementIsTooFarAwayToBeRecorded`: settlement made one block | It makes one every 4 or 6 s | The same delays and limits, with more to read. |
+| `TestNode_OneLiarFlickersBesideADeadNode`: the liar showed a made-up block and the true head in turn | It shows that block and its parent, while settlement goes on | The old true head never moved, so it is the same two heads. |
+| `TestRestore_NoAbandonChoosesBetweenRivalsThatARestoreMissed` and three of `TestTakeover...` | Their restores have no block time for settlement, as before, but say so | With one, a restore refuses the node that these stories hold back. |
+| `TestDigest_AFaultyValidatorThatAloneHearsTheChainsInvalidatesOnlyAForgery`: the forgery's first message was of an unbuilt block of A | Of B | A must build for the second message to be refuted. The first still proves nothing. |
+| `TestDiagnosis...Unbuilt...` (two): the message was dated 40,000 s after the genesis | 3,000 s, and its source is paused | The source still never reaches it. |
+| `TestDerived_ARestoredChainShowsItsHeadsInTime/alive` was marked | It is unmarked | It passes now that its chain has a block time. `restored-derived-chain` keeps the case of a dead chain. |
+| `TestAChainThatConsumesDuringAHaltShowsInTheMetrics`, `TestStatusNamesAChainThatIgnoresAHalt`: blocks dated 5 s ahead | They wait until that time | The same timestamps, relative to the halt. |
+
+### The fake clock, and the audit
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| About 640 stories on real processes, in real time | The same stories on a fake clock, in one process with a network in memory | No assertion, limit or step changed, and a stopped validator must still leave no goroutine. Work takes no time there and no connection fills, so stories that time work or fill sockets stay on real processes, as do kills and pauses. They lose real parallelism (one Go processor) and the socket code of `admit`. [Planted defects](fake-clock.md#planted-defects). |
+| The audit's world: timestamps from 2023 at 2.5 times the clock, a fresh second for each ring and late consumer, and a frozen world with a block on settlement and 901 every 4.8 s | The time of day, so seven blocks in ten share a timestamp. A frozen world has empty blocks on settlement every 0.9 s, and on every rollup every 4.8 s. The burst's timestamps run ahead on its own chain only. | The same scenes and faults. Chains 902 and 904 stay unmarked and without a block time. |
+| The audit: a low head on unmarked chain 904 gets its notice in 10 s | The same scene, with the clock stopped until the first rival; and a new one on 903, a marked single node, with the old demand | Only a marked sequencer's low head counts. No check may be valid after 10 s in either. |
+| The audit: a low head's notice is due in 10 s; a rebuilt log is owed valid after 2 s; a flood's notice is due in 2 s | Each may also wait for settlement's first block dated 1.3 s after the proof (in a flood 2.3 s), and then 1 s (in a flood 0.3 s) | **Not as strict**, by up to 2.2 s: it is the known issue settlement-overdue, as the audit's settlement has blocks that share a timestamp. No rule of safety changed. |
+
+### The gate
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| verdict: about 60 tests in which one rival proved a rollback | The same tests, with a child on the rival | Each withholds the same evidence. `TestARewindByWayOfASibling…` demand the doubt meanwhile. |
+| verdict: scenes with no block time, or timestamps that were no time of day, needed no sign of life | The rig gives those readings every sign of life (`alive`), and the chain's node is marked | The product has no such case. `current_test.go` and `signs_of_life_test.go` withhold those signs. |
+| `TestOnlyTheFirstSiblingAfterAGapIsADoubt` | `TestARewindByWayOfASiblingSparesATargetWhoseChildNoNodeShowed`, `TestSettlementIsReadWhileARivalWaitsForItsChild` | It demanded a wrong answer. The new ones demand the doubt, and the notice at the child. |
+| `TestALowHeadIsReportedOnlyIfEnoughNodesWereSeenToComeDown`; the case "two unmarked nodes stay low" | `TestALowHeadOfUnmarkedNodesIsOnlyADoubt`; that case now refutes nothing | The same fault. Retry meanwhile, and the notice at the rival's child. |
+| `TestAFastClockCostsAWaitOnlyUntilItsOffsetIsKnown`, `TestAFastClockKeepsNoValidatorFromRecoveringInTime` (marked) | quorumclock's tests, and `TestAFastClockBesideADeadVoterStopsNoAnswer` (marked) | A learnt offset is what let a trailing node pass. One fast clock of three now costs nothing. |
+| `TestAClockThatStoodStillShowsNothingUnposted`, `…StoodStillUnseen…` (marked), `TestABlockThatIsFirstSeenAfterBothClocksStoodStillIsNotYoung` | `clock_test.go` | The rival shows no lost time, as in the marked one. It is played with a peer and with none. |
+| `TestAForgeryIsRefutedInTimeThoughItsSourcesSequencerCatchesUp`: the control, 30 s behind at the chain's pace | `TestANodeThatTrailsRefutesOnlyOnceItHasABlockFromAfterTheConsumer` | The control demanded a wrong answer. The marked case stays. |
+| The gate's model: a node that trailed counted as a liar, so most never did | Any number may trail or climb. An unmarked low head and a childless rival excuse no notice. | Stricter on wrong answers. **Wider on time:** it knows `childless-rival` (at most 1 history in 12), and `settlement-overdue` may be 1 in 6, not 8. A sign of life must be a new block. Sources with blocks over 4 s always have a block time. |
+| The simulation: wrong clocks lasted for ever | An operator sets them during the storm, but for one that is outvoted. The cascade's clock stops while the voters' clock may be wrong. | A wrong wall clock may cost a retry or a wait. Wrong answers are judged throughout. **This is wider on time.** |
+| The simulation: a tenth of all sources had no block time, and their frozen nodes were liars | Only those with blocks up to 4 s have none, and any number may freeze. Two new faults: nodes trail steadily, or import slowly. | Stricter. An unmarked low head excuses no notice. **Wider on time:** `childless-rival` covers any rival, and `sole-voter` is listed. |
+| `TestConflict_ARestartWhileAChainIsOffItsPostedBlock`: a sole voter, and a batch out of settlement's turn | Three voters, all killed together, and the batch in its slot. The same deadline. | The same fault. A sole voter's extra wait is the listed `sole-voter` (A8). |
+| `TestSettlement_TheWaitForSettlementEnds/it keeps replacing its newest block`: a notice within 10 s while it flaps | It flaps for 15 s. Nothing is valid meanwhile, and the notice comes within 10 s of the end. | It passed only because settlement had no block time (G4). **Wider on time:** this is the listed `settlement-overdue`. |
+| `TestSettlementIsQuickAndTooFarAway`: a sole voter | Three voters, all 1.2 s from settlement, which has a `block_time` of 12 s. The same deadline. | The same fault. With one voter or 1 s it is late, which `settlement-overdue` now says. |
+
+### Two hashings
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestDigest_TimestampThatIsMisreadInTheOldestIndexedBlockInvalidatesNothing` began by demanding invalid for a real log. | It forbids that, and the node serves the oldest block's receipts only once. | The spoiled timestamp is still in the index, and the story still fails without the second reading of the header. |
+| `TestIsolation_AChainsForgeriesHaveARationOfItsSourcesReadings` counted the receipts of all of A's blocks. | It counts those of the block that is forged, as its message says, and wants some. | The limit is the same. A's 70 new blocks are now read twice each, which no forger causes. |
+| `TestRollbackDoesNotWaitForReceipts` took any held request for that of the new block. | It first waits until that block needs its receipts. | The request could be the second hashing of an older block. |
+| `TestAHashThatFlipsBeforeItIsPackedIsNotShared` tested the parity. | `TestABlockWhoseSumIsRefusedIsNotShared`, and `TestCheck_ASpoiledFingerprintMakesNoRealLogInvalid` as it was | The same flip changes the block's sum, which a second hashing must give. |
+| `TestSimulation` played 40 seeds with index files, and wanted 35 clean. | It plays those and 20 more, and wants 55 clean. | No more may meet a listed bug. Each path must still come ten times, but in more seeds: a spare copy made room 7 times in the 40, against 26 before, and 58 times in the next 20, against 89. |
+| The stories' flip `both-hashes` spoiled a hash and its parity. | `log-hash` | With no parity, the two are the same fault. |
+
+### Derived chains
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestWithOnlyTagsABlockIsCreditedOnceItsNodeCallsItFinalized`, `TestTagsThatLeapToAnOldBlockPostIt`, `TestTagsThatKeepLeapingPostTheirBlocks`, `TestAnExecutionNodeGivesItsSafeTag` | `TestDerived_TagsPostNothingAndTheStatusSaysWhatWould`, `TestAnExecutionNodeGivesNoSafeHead` | They demanded that tags post. Now none may, the status must say why, and the block must be finalized once a rollup node is given. |
+| The rest of `verdict/synced_test.go`, `TestASafeHeadThatWasOnlyAssumedPostsNothingUntilItMoves`, `TestASafeHeadThatIsFinalizedAheadOfSettlementIsOnlyAssumed`, `TestDerived_ASyncThatNoValidatorSawPostsNothing`, `TestDerived_AResetAfterAnUnseenSyncPostsNothing`, `TestDerived_TheStatusSaysWhatEndsTheWaitAfterAnUnseenLeap` | `TestDerived_ASyncPostsNothing`, `TestDerived_NoBlockIsPostedAboveOneThatItsNodeOnlySyncedTo`, `TestDerived_BlocksThatBecameFinalUnwatchedAreFinalizedAtOnce`, `TestACreditStopsBelowTheFirstBlockThatItsNodeHasNoRecordOf` | The same syncs, watched or not, with finality past the block. A block derived on top now posts nothing either. |
+| The cases with only tags of four restore stories, of `TestDerived_ASafeBlockIsCrossSafeInTime`, and `TestDerived_ChainsWithOnlyTagsShowNoLowerFinalizedHeadAfterARestore` | Their twins with a rollup node, which were there | Tags post nothing, so the set-up cannot be reached. |
+| Other stories and e2e tests whose chain had only tags | The same, with a rollup node | The same faults and demands. `ABlockWhoseBatchIsGoneIsNeverFinalized` and `NodesThatHaveStoppedDeriving` now have a stalled node that names settlement's head. |
+| `TestABlockIsCreditedOnlyOnceItsNodeHasReadSettlementsHead`, `TestADeadSequencersBlocksAreFinalizedOnlyByANodeThatGoesOnDeriving` | `…HasReachedItsBatch`; the same, by `finalized_l2` | The same steps. The node's sign is now that it finalizes the block. |
+| `TestDerived_ASafeHeadFromBeforeASignOfLifeRaisesNothing/cross-safe` | The same, and its frozen node's `finalized_l2` stands still too | The mock now gives that field. |
+| Four restore stories, `TestDerived_AnAnnouncementWaitsForTheSafeHead` and `TestALowHeadInvalidatesNoBlock…`, on a settlement that stood still | Settlement builds on | They took `current_l1` for read. The unit tests now demand the wait, and then the outcome. |
+| The simulation: a third of derived chains had only tags | All have rollup nodes, and a new fault syncs them | The allowance for tags and the excuse `late-credit` are gone. `trailing-rollup-node` and `announced-safe-block` excuse one more block of settlement, also with no lag: **that is wider.** |
+| The simulation: a derived chain built a rival of a sound block that had become final while it idled | It goes back to that block (`idledUntilFinal`) | No rollup can leave a final block, and the judge blamed Belay for it. **This narrows the world.** |
+| `TestRestore_ALostChainComesBackOnlyAsItWas`, with a derived chain | The same with a chain that is not derived, and `TestRestore_ALostDerivedChainComesBackWithItsNodesActivation` | A derived chain's activation is now its nodes'. It must still come back derived, and another activation than theirs is refused. |
+
+### Storage
+
+All but the last two rows are of `internal/logindex`. Most demanded that the budget, or a full disk, delete or refuse a segment that no archive or voter had.
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestBudgetDropsTheOldestOfAnyChain` | `TestTheBudgetEvictsTheOldestArchivedSegmentOfAnyChain` | The same blocks and budget, and the same segments go, once they are archived. |
+| `TestABlockThatMayFallMakesRoomOnlyIfItsChainTakesMoreThanItsShare`, `TestAFallenBlockMakesRoomOnlyIfItsChainTakesMoreThanItsShare`, `TestADeadChainsSegmentsAreNoPartOfWhatTheOthersShare`, `TestDeadChainsLeaveHalfOfTheBudgetToTheOthers`, `TestOnlyAFullFileSystemRefusesOrRemovesABlockThatMayFall`, `TestAChainThatPassesForDeadTakesNoMoreThanOneBudget`, `TestFilesAboveTheBudgetShrinkOnlyAsBlocksAreWritten`, `TestTheBudgetRefusesNoBlockWhileTheFilesAreBeingListed`, `TestTheOnlyCopyOfADeadChainMakesRoomForNothing`, `TestAStoppedChainsLastBlocksOutlastABusyChainsWhereThereIsAnArchive`, `TestOtherFilesPushNoLastCopyOffTheDisk`, `TestADeadChainsLastSegmentIsTakenAfterTheOthers`, `TestSecondCopiesMakeRoomBeforeTheOldestWhileAVoterIsBeingReplaced` | `TestNeitherTheBudgetNorAFullDiskDeletesALastCopy`, `TestTheBudgetEvictsOldSpareCopiesAndNothingElse` | Each said which unarchived blocks outlast which others. Now all of them must stay: live, dead, fallen and unfinalized. The bound on one chain that passes for dead is given up. |
+| `TestWhatTheArchiveLacksMakesNoRoomForWhatItHas` | `TestALowDiskLeavesToTheArchiveWhatThatHas` | The archived block is still refused, and the other stays. |
+| `TestADeadChainsArchivedSegmentMakesRoomThoughTheBucketCannotBeListed`, `TestAFullFileSystemTakesANewBlockThoughTheBucketCannotBeListed`, `TestADeadChainsArchivedSegmentCountsInFullTowardsTheBudget`, `TestAFullFileSystemKeepsADeadChainsSegmentWhileItsObjectCannotBeRead` | `TestAFullFileSystemKeepsASegmentWhileItsObjectCannotBeRead` | With no listing the segment goes once its object is read, and not before. That now holds for live chains too. |
+| `TestADeadChainsSegmentMakesRoomOnlyIfItsObjectIsStillSound` | `TestASegmentMakesRoomOnlyIfItsObjectIsStillSound` | The same, and for a live chain too. |
+| `TestSpareCopiesMakeRoomBeforeOlderSegmentsUnlessTheirChainIsDead`, `TestACopyDoesNotMakeRoomAsSpareWhileNoHolderHasTheSegment` | `spare_test.go` | Real holders, which also list copies that are damaged, cut short or gone. |
+| `TestBackfillStopsAtTheBudget` | `TestTheBudgetEndsNoBackfillOfBlocksThatNoArchiveHas` | The same set-up, and every block must be on the disk. |
+| `TestADiskThatStaysTooSmallDoesNotCountAsHoldingItsShare` | `TestANewDiskThatIsTooSmallIsNeitherReadyNorDoneNorHoldsItsShare` | The same small file system. It must now also be neither ready nor `done`. A budget no longer makes a disk too small. |
+| `TestAnIndexLacksAFallenBlockThatHasMadeRoom`, marked for `C-unread-source` | `TestAFallenBlockOutlastsTheBudget` | The same test, with no mark. |
+| `TestARefusedBlockIsLeftToTheArchiveOnlyOnceItHasItsReceipt`, `TestAChainThatPassesForDeadKeepsNoValidatorUnready`, `TestABlockThatTheDiskRefusedDoesNotCountAsCopied` | the same names | A full file system refuses the block, where the budget did. In the last, room comes by a deletion, not by a node's return. The assertions are the same. |
+| `TestAChainFromTheFuturePushesNoOtherOffTheDisk`, `TestAnIndexThatFillsItsFileSystemLeavesTheArchiverRoom`, and others in `room_test.go`, `share_test.go` and `readback_test.go` | the same names | They run a round of eviction, as the writer no longer evicts. The first has its segments archived. |
+| `TestTheAgreedDigestProvesBlocksThatNoParentLinkReaches`, `TestAnObjectThatLacksTheBackfillsNextBlockCountsAsDamaged`, `TestTheLastSoundCopyDoesNotMakeRoomOnTheStrengthOfADamagedObject` | the same names | They stopped the backfill by the budget, which no longer ends it while the archive is incomplete. They now give it nothing to walk. |
+| `TestWhatExceedsTheBudgetLeavesRoomForTheArchiver` | the same name | **Weaker:** new blocks may now take half of the archiver's reserve. The archiver assembles in memory if that is too little. |
+| `TestEachSegmentHasTwoHoldersAndANewVoterTakesOnlyItsShare` | the same name | It no longer asks whether the fourth voter held a segment before it was a voter. A reader holds none. |
+| `TestRestore_AnObjectWhoseDigestIsForgottenIsKeptAndItsConsumerWaits` | the same name | It demanded that a digest stay lost which the log's copy has. That copy is now deleted too, and the assertions are the same. |
+| `TestRestore_ADeadChainsArchivedLogsOutlastARestoreFromBeforeTheyWereArchived`, `TestArchive_ANoteOfDigestsServesThoughItsChainFinalizedMoreThanTheBackupHas` | the same names | They delete the log's copy, or they would now pass without their notes. |
+
+### Restores
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestTakeover_StopsAnHeirThatWasGivenAFalseSameSecret` (marked) | `TestTakeover_NoneIsOfferedThatTheHeirOfABackupWithNoKeyWouldIgnore` | The flag is gone. Same backup and secrets; it demands the refusal, that the later backup then offers no takeover, and that the heir stops at one from its own. |
+| `TestTakeover_StopsAnHeirThatHadOnlyTheWithdrawnSecret`, `…ThatSkippedTheWithdrawalOfItsSecret` (marked) | `TestTakeover_NoRestoreBringsBackAWithdrawnSecret`, `TestTakeover_ARestoreFromBeforeASecretWasReplacedHeedsTheNewOne` | Same faults. They demand the refusal, follow its advice, and then make the same demand, that the heir stops. |
+| `TestTakeover…FromBeforeARestoreThatSkippedSettlementIsHarmless` (two, one marked) | `…ThatTriedToSkipSettlementIsHarmless` | The skip is refused, and the restore without it must serve as before. |
+| `TestTakeover_AnAdminSecretThatWasRotatedStopsNoCluster` (marked) | the same name | The former operator's restore is refused, so there is no takeover to post. It also demands the warning, and that a takeover works once the voter has a secret. |
+| `TestTakeover_NoHaltIsAcknowledgedOnOneThatAReplacedSecretSigned` | the same name | The restore with the withdrawn secret is refused. With a new one it must still offer no takeover and acknowledge no halt. |
+| `TestUpgradeRestoresAReleasesBackup…`, `TestUpgradeRecoversFrom…`, for de916af3 | the same names | They post a withdrawal in place of `--same-secret`. That finalizes settlement, so the top block must be finalized, where it was cross-safe. |
+| Stories' validators, Meridian's, and simulated seeds that take backups had no takeover secret but the admin secret | Each has one | Stories about another secret change `takeover.hex` in place of `jwt.hex`. Saved releases are installed with only what they saved. |
+| `TestAnAnchorThatIsTooLowInTheFileInvalidatesNoFinalizedBlock` (marked) | `TestAnAnchorThatIsTooLowInTheFileUndoesNoFinalizedBlock` | Same fault. It demands the refusal, and with the note back the same outcome. |
+| `TestANewAnchorIsRefusedThoughSettlementsNodeIsBehindToo` (marked), eight more `TestANewAnchor…`, `TestADerivedChainsNewAnchorWaits…` | `TestALostChainIsRefusedThoughEveryNodeIsBehind`, `TestARestoredClusterTakesANewChain…` | The flag and its reading are deleted. Every chain with no note is refused. |
+| The last step of `TestYesVoidsNoBlockThatMayHaveBeenFinalized` | `TestYesVoidsNoBlockOfALostChainThatMayHaveBeenFinalized` | The same demand, of a chain that has a note. |
+| Three `TestOPStack_SyncStatusDoesNotGoBack…`, `TestRestoreAddsAChainThatItIsToldToSkip`, `TestRestore_AValidatorWhoseFileNamesAChain…` | the same names | The chain is now really added before the restore, so that it has a note. In `…AddedAfterALostRetirement` it comes back before the confirmation, as it is refused after. The demands are the same. |
+| The simulation's operator relied on the configuration for a lost chain | It also copies another validator's note, if the restoring one has none | That is the documented step. No judge changed. |
+| `TestRestoreHasANoticeThatWasToldOverASecondAgoThoughTheStoreIsSlow` (marked) | `TestRestoreHasANoticeThatWasToldThoughTheStoreIsSlow`; `…WasToldWhileTheStoreWasDown` (marked, no-archive) | The old one's store answered no write, and it never read the notice. That fault stays, marked. The new one has writes of 3 s, reads the notice at a voter and at a reader, and kills at once. |
+| `TestANoticeWaitsOnlyAMomentForAStoreThatHangs` | `TestRestore_ANoticeWaitsForOnlyOneWrite`, `TestRestore_AValidatorTellsAndStopsThoughItsArchiveHangs` | The 100 ms is what the cure gives up. They bound the wait by one write, and demand the notice from a store that hangs. |
+| `TestRestore_OnlyAConfirmationWaitsForAnArchiveThatIsDown`, `…AValidatorStartsTellsAndStopsThoughItsArchiveHangs`, `TestDoctorAndStatusSayWhenTheArchiveFails` | `…OnlyAStartAndAConfirmationWait…`, `…AValidatorTellsAndStops…`, the same name | Same faults. The start must wait and say so, and go on once the store is back. The other demands are unchanged. |
+| `TestDisk_AClusterHaltsWhenTheStoreShowsALoss…`, `TestDisk_NoticesLeapOnceTheStoreShowsALoss` | the same names | No start passes a dead store now, so the operator takes `archive` out for one start. The demands are unchanged. |
+
+### Rebuilds
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestTheChainStartsAgainWhileBelayIsDown`, `TestAStartThatFailsIsTriedAgainWhileBelayIsDown` | `TestTheChainWaitsWhileBelayIsDown`, `TestAStartThatFailsIsTriedAgain` | A rebuild needs a quorum. The first has the same fault, and demands no call meanwhile and the right end afterwards. |
+| `TestALostCallStartsNoBatcherThatAnOperatorStopped` | `TestABatcherIsStartedIfItsFirstStopGotNoReply`, `TestALostCallStartsNoBatcherWhoseStatusSaidThatItWasStopped` | **It gives up a promise:** op-batcher is started after a lost reply, even if an operator had stopped it. In return `TestTheAgentSurvivesItsCrashAtEachStep` needs no operator at any step. A batcher with a status keeps the old promise. |
+| `TestTheConductorsMayReplaceASequencerThatDiesWhileItIsStopped`, `TestTheConductorsAreResumedThoughTheSequencerComesBackStopped`, `TestTheStatusSaysHowToStartASequencerThatHasStoppedAgain` | `TestAnotherSequencerFinishesForOneThatDiesWhileItIsStopped`, `TestARebuildOutlastsARestartOfTheRollupNode` | They waited out five minutes, or for an operator. These demand a running sequencer. If the dead one's conductor lives, the lead must be passed on. |
+| `TestTheAgentStartsNoSequencerOnceTheConductorsHaveBeenResumed` | `TestConductorsThatRestartInMidRebuildArePausedAgain` | The same fault. The chain must go on. |
+| `TestTheLeadStaysWithASequencerThatAnOperatorHasStarted`, `TestASequencerThatHasHeardItsSuccessorStaysStopped` | `TestARebuildOutlastsAnElectionOfTheConductors`, `TestANewLeaderWaitsForTheLastOnesBlocks`, `TestANewLeaderLooksAgainBeforeItSeals`, `TestAnOperatorMovesTheSequencerByTheRecord`, `TestAMoveWaitsForTheLastSequencerAndItsBlocks` | No agent takes the lead back, and an operator moves by the record. Each demands exactly one sequencer. |
+| `TestNoSequencerStartsBesideOneWhoseBlocksNobodyHasSeen` (marked) | the same name | It demanded that the first stay stopped beside a second that had no part in the rebuild. Now the second has an agent, may not seal, and is stopped. A second sequencer with no agent is outside the set-up. |
+| `TestASequencerThatWasOvertakenStaysStopped`, `…WhileBelayIsDown` | the first name, with both cases | The batcher now stays stopped too, until the node has those blocks. |
+| `TestConductorsThatWerePausedInMidHandoverAreResumed`, `TestANeedlessPauseEndsThoughTheRollupNodeIsDown`, `TestNoPauseEndsUnderAnotherAgentsRebuild` | `TestConductorsThatWerePausedInMidHandoverGetTheChainBack`, `TestAPauseThatComesLateIsUndone` | The same handover. The new leader must finish the rebuild, and the conductors must resume. |
+| `TestOneNodesOtherBlockDoesNotMakeAReplicaGiveUp`, `TestAStandbyStartsTheBatcherIfItMustImportTheReplacement` | none | No agent reads other nodes' blocks from the status. The batcher starts with the sequencer, whatever a standby can build. |
+| `TestABatcherThatNeverHadTheBlockGoesOn` | `TestTheBlockIsWithheldUntilItIsReplaced` | `unsent` is gone. The withholding is checked as before. So `TestABlockThatWasSentStays…` lost its case of an earlier rebuild with no `obey.batcher`. |
+| `TestANodeThatStaysPutIsFoundOutAndADryRunEndsTheStop` | `…AndACancelEndsTheStop` | The same, by the record. |
+| `TestADeadConductorSpoilsNoLaterPauseOrRebuild`, with two conductors | with three, and no restart of the agent | The record closes once most have resumed. It also demands that the dead one is resumed. |
+| `TestAReplicaKeepsABlockWhoseBatchIsOnItsWay`, the `TestAStandby…` tests, `TestASavedOrderIsFinishedOnlyIfItStillHolds` | the same names | A standby may now rebuild its own node once the wait is over. Belay's scripted block is the one that the node imports. |
+| e2e: agents with only `obey`; the taps that matched `engine_newPayload` anywhere | agents with `engine.listen`; taps that match the method | Such a file is refused now. The faults and demands are the same. `engine_exchangeCapabilities` names those methods in its parameters. |
+| `meridian/strict`'s stock node had made-up headers | real ones | The agent checks a header's hash. |
+
+### Agents' words, halts and settings
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestABlockThatTheBatcherGotElsewhereIsNotCalledUnsent` (marked); the stories, and the tests of `verdict`, `agentlink` and `holdback`, of an agent's word and its saved height; their planted defects; the simulation's agents and their two faults | `TestRollback_NoAgentsWordUndoesABlockThatTheBatcherGotElsewhere` | The word is gone. The new story has an agent that still gives it, and demands retry and then the right outcome. The simulation's agents did nothing else. |
+| `TestTheProxyOpensWhenNoBlockLasts` | `TestTheStatusSaysWhenNoBlockLasts` | It demanded a lapse of the hold. The same flapping now releases nothing, and the batcher goes on once a block lasts. |
+| `TestStockRollups`: one batcher is never stopped | Both are stopped once | No agent knows that its batcher never had a block. |
+| `TestAPoolThatCannotHearItsAgentObeysAHalt`, `TestTheFailsafeOutlastsRepliesThatAreLost` (marked) | `TestAPoolGetsMessagesOnlyWhileItsBlocksPassThroughTheAgent` | On go-ethereum, a pool that hears nothing seals no message after a halt, and one that has only the filter gets none. |
+| `TestNoImpostorOrdersARebuildOverPlainHTTP` (marked), `…OverHTTPS` | `TestTheAgentRefusesABadFile`, `TestAnAgentBelievesOnlyItsOwnAuthoritysValidators`, `TestInitWritesNoAgentThatWouldTakeOrdersOverPlainHTTP` | Plain HTTP off loopback is refused, and another authority is not believed. |
+| The saved clusters' stories | The same, without `data/log/origin` | 12f1ce31 would take the unpacked folders for copies. |
+| `TestWhichClocksMayClearANewFailsafe`; a fresh `false` over HTTP in `TestOPStackClientIsServed`, `TestHalt_AFailsafeThatWasSetAgain…`, the transcript and the audit | The same calls demand the refusal, and then lift the halt by its number. | No token's time counts any more. The marked test of `late-failsafe-call` passes unchanged. |
+| `TestAccess_EachActIsRecorded…`: one voter lists the credential | Two do | One that most voters lack is refused. |
+| `test/e2e`: settlement moved only when told, with old timestamps, and a childless rival gave a notice | Settlement builds each second, sequencers are marked, and each rival gets a child. The set-up waits until every node is read, and not for a clean status. | The notices and levels demanded are the same. `TestRealNodeRewindsByWayOfASibling` now judges every round, however long its sibling stood. |
+
+### Meridian
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| Meridian's judge held a notice against the falls of an abandon that came up to a second after it | A notice is judged without any later abandon's falls | `no-rebuild-for-an-abandon` still binds every later notice. It is also stricter: such a fall excused a false notice just before it. Both have a pair of stories in `judge/chaos_test.go`. |
+| The judge let no block come back on a chain that was abandoned at any later time | Only from the abandon's notice on | Before then the promise's own rule for blocks that come back applies. A pair of stories tests it. |
+| Meridian drew each plain log's address, users and data anew | They follow from the log's index, but for the last 8 bytes | Every payload and every transaction's hash is still distinct (`TestNoTwoLogsHaveTheSamePayload`, `TestEveryTransactionIsListedByAHashOfItsOwn`), and sizes are the same. Narrower in one way: the same users appear in every block. Belay does not look at users. |
+| The judge knew a log by a tag of its origin and payload hash | By 4 bytes of the log's data. A forged message's tag changes only if its bytes did. | `TestChecksHaveTheWorkloadsMix` now also demands that the judge would call a message true exactly if its claim is. Each run's go-ethereum rebuild compares every sampled log's tag and claim. |
+| Scene `conflict-followed` posted the rival 300 ms after settlement's last block | It posts it in settlement's own slot | The old one broke the premise of a least gap. Settlement's next block is still about 12 s away. It passes under the old and the new rules, in 1.1 s. |
+| Scene `members` took two of three disks about 25 ms after a halt | A second after | The halt was sometimes only on those two, and Belay was right to refuse. The same faults follow. |
+| Scene `exposure` rolled back, built one rival and stood still | The rival gets a child at once | It demands the same exact notice. With no child the blocks fall in two notices, and it read only the first. **It no longer shows `childless-rival`,** which `features-N` still does. *Checked:* as it says. |
+| Scene `upgrade` gave the earlier release's `init` the flag `--no-archive` | Only if that `init` has it | No release has the flag, so the scene could not start. Its faults and demands are the same. *Checked:* as it says. |
+
+### After the second reading
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| The simulation told a derived chain to drop any posted block that might wait for a dead chain | Not one that was reported cross-safe, and that its nodes call finalized | ****This narrows the world.**** No rollup leaves a finalized block. Seed 4821000000231 did, and the judge blamed Belay. |
+| `TestAfterACrashBesideADeadVoterStatusNamesTheWayOut`, and the marked story of `second-crash`: a process is killed | Its note in memory goes too, as in a reboot | A plain crash now needs no operator, which a new story demands. The reboot has the old demands. |
+| The 200 usual seeds had to show ten times a chain that shows a dropped branch, and builds nothing | 20 further seeds with only that fault must | The 200 gave 6 and 9 once notices waited for a child. They still draw the fault, and must do so ten times. No second model has read this change. |
+| Scene `control` posted in a block of settlement that came out of turn, and its low head came 1.3 s after a block | It posts in a slot, and the low head comes 0.5 s after a block. `low-head-out-of-turn` has the old case. | **The old case is now a marked late notice.** It took 10.74 s whenever that block shared a timestamp, which is `settlement-overdue`. The new scene always shares one. |
+| `TestAConductorThatMissedThePauseIsNoSignOfAResume` | `TestAConductorThatMissedThePauseHoldsUpNoStart` | Only the name changed. |
+| `TestAVoterThatCrashesBesideADeadOneIsServedAgain` (marked) | `TestAVoterThatRebootsBesideADeadOneIsServedAgain` (marked), `TestAProcessThatCrashesBesideDeadVotersIsServedAgain` | The first has the same body. The second demands service after a crash with no reboot. |
+| The cases with meaningless timestamps of `TestNode_AFrozenOneInvalidatesNoConsumerOfARebuiltLog` and `TestTakeover_AnOldVoterSaysNothingValidAsItsNodeCatchesUp` (marked) | The first unmarked; `TestTakeover_NothingIsValidWhileSettlementsTimestampsAreMeaningless` | They demand retry, and the right answer once timestamps are true. The second posts no takeover, as nothing is valid even without one. |
+| Stories' rollups had no block time | They have one of an hour. So has settlement in three stories (`settlesRarely`). | As before, their nodes never freeze. Nor are they ever stale, so only stories with their own block time test that rule. |
+| The gate's model: a reorganization was due in 10 s | It may wait for a sign of life, if a validator started within a second of it | **Wider on time.** |
+| The simulation: no excuse for a sole voter | `sole-voter` also excuses a cluster of any size while its voters change | **Wider on time,** by one block of settlement. |
+| The simulation's new faults of trailing | None begins while two machines' clocks, or with a sole voter any one, are over 1 s slow | **Narrower than the premise of 2 s.** Setting a clock also corrects earlier readings, and every simulated crash is a reboot. |
+| The simulation: a false declaration drew two chains, perhaps the same | It draws two distinct ones | Two draws in five made no fault. |
+| The simulation's rollup nodes named a block's first batch, if its second was in settlement's head | They name the second | The first no longer counted, so every node lied. |
+| `meridian/strict`'s stock node called its posted block finalized | It has no finalized block | **Narrower.** `TestANodeThatHasFinalizedABlockGetsNoZeroHash` has a node with one. |
+
+### Slow clocks, and the phase of timed tests
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| Scenes of `meridian/strict`, paced stories and the fake clock began at any fraction of a second | At a fixed one | **This narrows the world,** as timestamps are whole seconds. The phases that are late have marked tests of their own. |
+| Scene `left-posted-12s` left its block 1.8 s before settlement's next, and failed one run in five | It leaves 3 s before. `left-posted-late-in-slot` has the old case. | **The old case is now a marked late notice,** `settlement-overdue`. It must still give no wrong answer, and a notice within 15 s. |
+| Scene `conflict-followed` lost its block out of turn | `conflict-followed-out-of-turn` (marked) has it again | It is the old scene. |
+| Scene `control` had its low head 0.5 s after a block of settlement | 1.3 s after, as at 12f1ce31 | Its batch still comes in a slot. |
+| Scene `members` slept for a second after its halt | It waits until the third voter shows the halt | It no longer depends on the machine's speed. |
+| Meridian gave each call of `admin_abandonChain` 2 s | 4 s | No promise times that call. With 2 s for slow clocks it takes up to 2 s and the lag of a node, so in chaos seed 100003 every try was cut short. |
+| The floods of `make floods` had two blocks of settlement a second, which shared timestamps | One on each second. The limit of 2 s for a notice is the same. | **This narrows the world.** With 2 s for slow clocks, a notice took 2.0 to 2.2 s with no attack. That is `settlement-overdue`. |
+| `TestLowHeadOnAnotherBranch`, `TestLowHead_AHeadSinksInManySteps` and `TestForgeryAmongDistantNodes` had blocks of settlement that shared timestamps | Settlement keeps its slots. The faults and the 10 s are the same. | **This narrows the world.** With 2 s for slow clocks they took 9.1 to 10.1 s, and 7.2 to 12.3 s, by phase. That is `settlement-overdue`, and `low-head-out-of-turn` is its marked test. |
+| `TestSettlementIsQuickAndTooFarAway` had only a false `block_time` of 12 s | A marked case has the true 500 ms, with nodes 1.8 s away | It adds the late notice. At 1.2 s that was late in 10 runs of 20, which no mark can hold. |
+| The gate's scripted tests rounded timestamps up | They add a second too, except in the tests of stale heads | They withhold only the evidence that each names, as before. Two new tests have the 2 s. The model keeps its seeds, and has a quarter as many more with slow clocks. |
+| The audit's allowance for `settlement-overdue` wanted a block dated 1 s after the rollback | 2 s | **Wider on time,** by what the cure costs. No rule that forbids valid or invalid reads it. |
+| The audit stopped every cascade's clock from an unmarked low head to its rival | It only starts that rollback's clock at the rival | Stricter. |
+| The simulation began no trailing fault beside clocks over 1 s slow | Over 2 s | Stricter. |
+| Meridian dated settlement's anchor at its launch, often 7 s before a first slot of 12 s | A whole slot before, at least | The premise is that settlement keeps its gap. The short one made half of all unannounced rollbacks wait for the next block, and broke `no-retry-for-a-spare-node` 5,000 times in `node-faults.yaml`. Scenes keep the blocks out of turn. |
+| Meridian counted the 2 s of `no-retry-for-a-spare-node` from a rival's publication | From its child, unless a notice or an announcement came first | **Wider on time only.** Such a rival is only a doubt until then, whatever its nodes do. A pair of stories has both sides of the 2 s. |
+| The simulation demanded that every settled block of a retired, dead chain be cross-safe | Not one that Belay never reported at any level | **Wider.** In two seeds the nodes died before Belay had read those posted blocks, and the operator then retired the chain. No rule that forbids a level changed. |
+| The gate's model excused a late notice as `childless-rival` only if the chain's head was a sibling of the block itself | Also if the head is a sibling of an ancestor, while the sequencer's node is faulty | **Wider on time only.** Replicas on a sibling prove nothing of the blocks above it. `TestReplicasThatStayOnASiblingInvalidateNoBlockAboveIt` demands the notice once that node is as low. |
+
+### Lost chains, skips and the store
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestRestoreHasANoticeThatWasToldByAVoterWhoseOwnWritesFail`, marked | The same, unmarked, and its twin for a halt | The same faults. It now also fails if the former notices cannot be read. |
+| `TestALostChainThatIsAddedAsANewOneHasNoInvalidBlockFinalized`, marked, which added the chain and demanded invalid | The same name demands the refusal, then follows its advice, and demands invalid | The same faults. Nothing that is left can show the old anchor, so no cure could add the chain. The block is never finalized. |
+| `TestMember_AVoterThatWentOnFromASnapshotIsNotRevivedOnItsFirstMachine`, marked | The same with an archive, unmarked. `TestMember_WithNoArchive…` is the old one, still marked. | Nothing is dropped. The two voters are killed one after the other, and not together. |
+| `TestMember_MostVotersThatWereStartedAgainElsewhereConfirmNothingWhenTheyWake` demanded a start once one of two first processes was killed | It demands no halt until both are, then a halt, and no valid when both start again | The paused one could let the killed one revive, and they are a quorum. The faults are the same, with one more kill and two more starts. |
+| The core's model refused a conflict's fall while its chain had any rivals | It allows the fall if every batch is known, and the lowest rivals are higher | It follows a changed rule. The demand that what was finalized is finalized again is unchanged, and is what failed. |
+| The upgrade stories demanded that a voter logs the activation of the latest rules | They do unless the saved release had those rules | No saved release has them today, so every present case is unchanged. |
+| Scene `restarts` demanded that a voter which crashes beside a dead one waits for a skip | It demands service within 5 s after the crash, and the wait and the skip after a reboot | The promise changed. Every old step is kept, with a reboot as its fault, and the crash is added. |
+
+### The first batch of a rebuild
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| The rebuild's rigs, whose batchers never posted | They post the first new block at a flush. Tests that bring the old branch back first have settlement drop that batch. | The chain now waits for that batch. The faults and demands are the same. |
+| `TestWhatAnOperatorHadStoppedStaysStopped`, `TestALostCallStartsNoBatcherWhoseStatusSaidThatItWasStopped`, `TestAStandbyStartsNoBatcherThatAnOperatorHadStopped`, `TestARecordThatAnOperatorClosesLeavesEveryProgramAsItIs` | the same names | With a stopped batcher the chain must wait, and say why. The same outcome is demanded once an operator has waived that, or has started the batcher. |
+| `TestADeadBatcherKeepsNoConductorPaused` | the same name | The batcher dies after the first batch, and not before. Before it, the chain must wait. |
+| The rig's `settle`, which waited out a silent agent's 5 s; e2e's lost host, after which the record had to close | An operator forgets that agent; the record may be `resuming`, with only that host left | Both still demand that the chain goes on, with the batcher running and the conductors resumed. The e2e round also demands the close once the host is back. |
+| `TestARollupNodeThatIgnoresTheResetNeedsOnlyARestart` | `TestARollupNodeThatIgnoresTheResetIsRebuiltWithNoOperator`, `…MayAlsoBeRestarted` | The same fault, with no operator. The old branch must not come back. |
+| `TestAnAgentGoesBackToPostedBlocks` waited 15 s for the agent | It waits as every other test does | No promise gives that time. The demand is the same. |
+| `TestAnAgentThatIsStoppedBeforeAnyCallUndoesNoSoundBlock`, on one chain for each signal | Three chains share the places | The same 62 places, the same demands, and the same least count. |
+| `TestARecordThatARestoreHasLostIsPutBack` let a restored open record cause no call | It allows a start of the batcher and a resume of the conductors | It still allows no stop. Another agent may have stopped those since the restore. |
+| In `make rebuild-faults`, a fake op-node published a block once its node had it, even if it had been deposed meanwhile | It publishes first, and only while it leads, as with a conductor | A paused leader published a rival on waking, which no agent can prevent. Each block now counts as sound sooner. |
+| Those rounds restarted a node cleanly while a block could be on its way to it | They wait for that call | It is only the preparation for a kill. The node lost that block, and has no peers. |
+| 17 steps | 18, with the flush | 360 rounds in place of 340. |
+
+### The split, and the order of work
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| The log index's tests, in one package | The same, in `logindex`, `logindex/fill` and `logindex/archive` | Only their set-up changed. `TestABlockThatIsOnlyInMemoryIsWrittenOnceItFalls` now has a full disk refuse the block, where it planted one in memory. |
+| `TestCheck_AMismatchIsRetryWhileTheOnlyTwoLiveValidatorsDiffer` demanded that a block whose hashings differ is finalized. | It demands that the block stays cross-safe, and that the status says why. | It has the same faults, and demands the same answers meanwhile and once the third voter is back. `TestDigest_FinalityAwaitsNoSecondHashingFromAChainWhoseNodesAreGone` has the final block with one hashing, through a restart. |
+| `make scenes` kept its files on the disk. | They are in `/dev/shm`, if that has 8 GB free. | Each scene has the same faults, limits and judge. Only a stall of the machine's own disk, which the judge could not know of, is gone. |
+| `TestWorkOfAnyKindIsHeldToItsClientsSlots/a key's, by a check` sent single checks. | It sends batches of two, with the same assertions. `TestAKeysSingleChecksWorkInOneSlot` sends the single ones. | A key's single checks now share one queue, so they fill one slot and not all. Both tests still demand that every other client is served. |
+
+### A disk that stalls
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| The scenes and the timed stories kept their files on the disk | In memory, if `/dev/shm` has 8 GB free | **This narrows the world:** a sync costs nothing. No limit changed. [The machine's disk had stalled](bugs/a-stalled-disk-failed-six-scenes.md), which is a fault that their judges did not know of. The other stories and Meridian's runs still use the disk. |
+
+### Races in two tests
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestAnnouncementCountsThoughItIsTakenBack`, in which A's filler blocks passed the last announced block, so that A1's return raced C1's refutation | The same story with A paused until C1 has fallen, and `TestAnnouncementCountsThoughANewBranchHasPassedItsLastBlock` | Every assertion stays. C1 must now fall though its source never builds, and A1 must be rolled back. The new story keeps the taller branch, where B1 must fall and A1 return. There C1, which was never cross-unsafe, may stand or fall ("Late consumers, and logs that reappear"): it stood in 13 of 34 runs under load, each time with A1 back and B1 invalid. |
+| `TestStockRollups`, whose pools polled only once in each round of sealing | The same, with pools that also poll once a second, as op-reth's do | No assertion or limit has changed, and the pool still does not poll between the halt and the next block. Polls over 1.5 s apart keep the failsafe up for 30 more, as documented. With rounds of 2.2 s the old test fails, and the new one passes. |
+
+### Least ages
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestAWorkloadWithALeastAgeIsRefusedAtOnce` | `TestAChainWithALeastAgeOutlivesARollbackTwoStepsAway` | Such a workload now runs, and is judged. |
+| Meridian's rule that a check's answer is definite once its block has its level | On a route that may have an age, the block must be buried too | It is the same in a run with no age. With one, the new rule `route-age` forbids valid before that. |
+| Meridian's time for a validator's return, which waited for valid | `too-young` ends it too | It is a figure and no verdict, and is the same in a run with no age. |
+| Chaos seeds from 600000, and simulated seeds from 7400000 to 7499999 | They also draw ages | No test or list named one of them. All other seeds draw what they did. |
+
+### More races in tests
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| A story's restart waits for two polls only of nodes that have no fault. | Of every node that serves its head. | Otherwise the chain's next block raced the first poll, and the validator rightly awaited another. |
+| `TestOPStack_SyncStatusDoesNotGoBackWhileANodeIsSlow` expects two blocks' timestamps. | It expects the least of all three chains'. | They differ if a second ends while the blocks are built. |
+| `TestASegmentMakesRoomOnlyIfItsObjectIsStillSound` expects a sound segment to go in one round of eviction. | It waits for it to go. A damaged one must stay, as before. | No single round is promised to evict. It failed once at a load average of 330, for a cause that was not traced. |
+| `TestDoctorTestsEveryNodeAndTheInbox` counts settlement's blocks while it adds two a second. | Settlement adds none during that one command. | The count is the same. One more block could come before `doctor` looked. |
+| `TestRoute_ALevelThatWasSetAndReplacedIsNotCalledRefused` replaces a level once its validator has paused. | It first waits until another validator shows the level. | The story says that somebody has seen it. A change that nobody was told of may appear later, and then rightly makes the second one stale. |
+| `TestDiagnosis_APlainRollbackAccusesNoNode` (new) at first also demanded a trouble in the status after 4 s. | It demands only that no node is accused, in two cases. | **Not as strict as that draft.** With both chains paused the status has no trouble by then, and no promise says that it must. |
+
+### Successors, and late notices in the simulation
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| The simulation's judge failed any late sending back | It counts one under `unproven-posted-block` while a chain on which the posted block rests is not served, and for 10 s after | The issue is listed, with a marked test. Such a run is not clean. |
+| It failed any late notice for a block that was announced and posted | It counts one under `C-old-branch` if the batch is skipped, while the chain has announced every block on top, and for 10 s after | The same |
+| It gave a sole voter one block of settlement | A refutation, or a recovery, also gets until 3 s after the block that follows the last judgment, for four blocks at most | The same, under `sole-voter` |
+| `TestTwoLiarsThatTakeTurnsRefuteNothing` read settlement at each look | It has settlement read a second ahead | Its nodes return to the block, which now waits for settlement. That wait would hide the rule under test. The replies and outcomes are the same. |
+
+### Checks and hashing in a burst
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestExpiriesGiveTheSoonestWaitAndKeepLittleRoom` | `TestEachWaitEndsOnceAndOnTimeHoweverItsPageIsShared` | The structure is gone. Each wait must still end within its slack, and now also just once, with all memory given back. A page's spare room is no longer bounded by its checks, but is charged to the client. |
+| `TestKeptObservationsAreThoseOfThePlainRule`, as of 5 ms later | the same, as of the very time | It also has replies between looks, and holds every block that is said to stand to the plain rule. |
+| `TestTheTableChangesNoAnswer`, whose table said which blocks stand | the same, and the test above | Both paths now share that, so the test above compares it with the plain rule. The walks are the same, and held checks go through their records. |
+| `TestSupportIsNotReusedForAnotherStateOrForLong` | `TestSupportIsNotReusedForAnotherStateOrALaterQuestion` | It allows no time, where it allowed 5 ms. |
+| `TestAHaltsManyChecksAreDecidedAgainOnlySeldomOrAtItsEnd`, with a backstop of 5 s | the same, with 30 s | The backstop is a setting of the design, and no promise. The resume must still wake them at once. |
+| `TestChecksWaitOnlyAsFarAsTheirMemoryGoes`, with 5,000 checks | the same, with 50,000 | So many are now needed to fill the same memory. |
+| `TestTheNextNodeIsAskedHoweverUsualASlowReplyLooks`, in which the reader slept between reads | The same name, in which the node's reply takes that time | The liar, its pace and the limit of 2 s are the same. A reader that is slow by itself now has a test that demands the opposite. |
+
+### Stock calls and stock chains
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestOnlyWhatIsCertainIsDeclared`, with the node's `eth_getLogs` | `TestALinkIsTheHighestBlockThatAReceiptShows`, `TestNothingIsDeclaredIfItsSourceFallsMeanwhile`, `TestAReceiptOfAnotherBlockBearsOutNoLink` | Both old cases are kept, by receipts. The count of messages must now be zero, which says that it is unknown. *Checked:* as strict on links, with five more cases. |
+| `TestAKeysSingleChecksAreDecidedTogetherAndEachGetsItsOwnAnswer` and `TestAKeysSingleChecksWorkInOneSlot` waited for a round for each call | They wait until each call is in the key's queue | Calls now share rounds. What the tests demand is unchanged. *Checked:* the earlier form is not in the history, so only the present one was read. Each caller must get its own answer. |
+| `stock-peak.yaml` with agents: 1% of messages had their block's own timestamp, and nothing was declared | It seals through the agents, and has none of those | A stock pool cannot admit such a message. Without agents the workload is unchanged. The judge takes each such block as perhaps declared, with its true links. *Checked:* **another workload with `--agents`.** Without `engine_api` the file still runs, but its sequencers declare nothing and its agents seal nothing. Figures of the two do not compare. So the old file is back, and the new one is `stock-peak-sealed.yaml`. |
+| `TestIsolationFromVastChecksByManyKeys`, marked `old-checks-flood` | The same, with no mark | Its limits are unchanged. It now passes at times (45 and 47 ms of 50; 53 with a patch), so a mark would fail. What is left is under E5. *Checked:* only the mark is gone. |
+| `capacity.yaml` with one voter | Three voters | It is a benchmark. A sole voter polls for every check, so figures from before are not comparable. *Checked:* it judges nothing. |
+
+### Agreed settings
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestEditsAtOnceAreAllKept` | `TestSettings_OfTwoAppliesAtOnceOneIsMadeAndTheOtherIsNotCalledDone` | No command edits a file. Two changes at once still lose neither silently. *Checked:* as strict, with ten rounds of two in place of one of sixteen. |
+| `TestACommentStaysWithItsCredential`, `TestACommentStaysWithItsNode`, `TestANodeCanBeRemovedFromAListWithComments`, and the edit in `TestSecretsComeFromTheEnvironmentOrFilesAndAreNotWrittenBack` | none | They tested the editing of files, which is gone. *Checked:* no code edits a file. The last test still forbids a secret in what is marshalled. |
+| `TestNodesAreAddedReplacedAndRemovedInTheFile`, and the `nodes` steps of `TestInitAndDoctorRecognizeADerivedChain` and `TestErrorsOfSetUpKeepAURLsSecrets` | `TestNodesAreAddedReplacedAndRemoved`, and the same steps | The same commands and outcomes, against a running validator. *Checked:* as strict, and a rollup node of another settlement must now be refused. |
+| `TestAddingAChainThatTheFileNamesGivesTheFileTheClustersAnchor`, and the last step of `TestAnAnchorThatIsTooLowInTheFile…` and `…TooHighInTheFile…` | `TestAChainThatTheFileGivesAnotherAnchorIsNotAdded`, and a refusal first | No file is left with which its validator would not start. *Checked:* as strict. |
+| `nodes add` and `chains add` in `TestWhatACommandSaysIsWrittenOutlastsALossOfPower` | `admins add` and `rotate` | Those are now the commands that write a file. *Checked:* as strict. |
+| `TestASecretThatWasRotatedDoesNotComeBackWithANewVoter`, `TestAccess_ANewVoterWhoseFileHasARevokedCredentialIsRefused` | the first, and `…RefusesIt` | The voter may now join. The old secret is tried at it, and must fail. *Checked:* as strict on the secret. |
+| `TestAddingACredentialSaysWhetherItsSecretIsNew`, `TestAnAdminSecretThatIsAlsoTheTakeoverSecretIsNotRotated`, `TestASecretThatRootAddsBelongsToTheValidatorsUser` | the same | They run a validator now. *Checked:* as strict. |
+| The end of `TestAccess_AVoterThatWasDownForARevocationLearnsItAndKeepsIt` | the same | A credential that most files list again stays refused. *Checked:* the opposite demand, and the safer. |
+| Waits for the ledger's note in `TestAccess_ACredentialThatWasRevokedSkipsNoVoter` and `…FoundsNoCluster` | waits for the listener | The stale voter no longer gets time to hear first. *Checked:* as strict. The first allows retry before the refusal, and never a success. |
+| `TestRestore_ALostChainComesBackOnlyAsItWas`, `…ALostDerivedChainComesBack…`, `…AValidatorWhoseFileNamesAChain…`, `…AChainWithTwoAnchorsInTheNotes…` | the same | The restoring voter forgets the chain's nodes, so that the operator still adds it. `TestSettings_ARestoreAddsALaterChainAgain…` has the other case, as have `recoverWithTheNote` and the scene `restore-added-chain`. *Checked:* as strict. |
+| `TestTakeover_AnAdminSecretThatWasRotatedStopsNoCluster` | the same | Its rightful heir has the present admin secret. *Checked:* as strict, and it gains a takeover that must work. |
+| `nodes replace` at each validator, in the scene `replace-node` and in e2e | an edit of each file, and one command | The scene's validators each have a URL of their own. The same node takes over at the same moment. *Checked:* as strict on the validators, which must now take the frozen node. **The strict check no longer runs `belay nodes`.** Only the tests of the commands and e2e do. |
+
+### Joining, and a stale list of voters
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestRestoreTakesEffectThoughItsVotersWereRemovedWhileTheyWereDown` | The same, with the first voter's note of the voters deleted; and `TestRestoreWaitsForAVoterThatHasRemovedTheOthersAndTakesEffectOnceItsLogIsMoved` | With its note, that voter cannot tell this from a stale list, so the old test demands what the cure of A8-stale-list gives up. The new one has the same faults. It demands that the restored cluster does not serve beside that voter, that the status names the way out, and that the restore then takes effect. **It is less strict in one way:** that voter may say valid meanwhile, from the latest log. *Checked:* undone below. The test is as at 12f1ce31. |
+| `TestRestore_ADiskFromBeforeARestoreWaitsForTheVotersThatItTakesForRemoved` | The same, with the note deleted before the restored cluster first starts | Only the set-up changed. The old disk is put back beside the new note, and the assertion is the same. *Checked:* undone below. It is the test of 12f1ce31 with one more fault. |
+| `TestMember_AStaleListOfVotersIsNamedAndAnEditNeedsNoRestart` | `TestMember_AStaleListOfVotersStopsAStartOnlyIfTheMemoryFilesAreLost` | It demands the start with no edit, and then, with the note lost, the same advice and the same edit as before. *Checked:* as strict. |
+| `TestABootstrapGoesOnOnceADeadFormerVoterIsTakenOutOfTheConfigurations`, `TestGrowFromOneVoterAndShrinkUnderLoadAndEditTheConfiguration`, `TestAVoterOnADiskFromWhenItWasAloneWaitsForThoseOfItsConfiguration` | The same, with the note lost | The assertions are the same. Each has a twin that keeps the note and edits nothing. *Checked:* as strict. The second is as at 12f1ce31. |
+| `TestGrowFromOneVoterAndShrinkUnderLoad`, marked | The same, unmarked | It waits for the voter to serve, as it did before it was marked, in place of a sleep of 6 s. *Checked:* undone below. |
+| `TestMember_ADeadVoterIsShutOutThoughItsReplacementFailsHalfway`, and the story of a crash in mid-removal | The same, with no edit of the files | Stricter. *Checked:* stricter. |
+| `TestTheCommandsNameTheEditThatARemovalNeeds` | `TestTwoCommandsReplaceALostVoterAndANewAuthorityTakesOver` | A removal needs no edit. The new test kills and starts every voter with none. *Checked:* as strict. |
+| `TestCertificatesAreRenewedAndTakenUpWithNoRestart` | The same, with `ca-key.pem` deleted from the voters | They would otherwise renew their own. *Checked:* as strict. |
+| The full restart in `TestAnEmptyDiskFindsTheClusterThoughEveryVoterOfItsFileHasGone` | The same, with two voters' files listing themselves beside the removed voter, as an invited voter's does; and `TestAListThatNamesNoPresentVoterIsWaitedForUntilItIsEdited` | The assertions are the same. The old set-up demanded a start from lists that name no present voter. That cannot be told from a restore that left those voters out, where the start gives a wrong answer: `TestRestore_AVoterThatIsLeftOutDoesNotGoOnBesideThoseThatItHadRemoved`. *Checked:* 12f1ce31 had no such test. The narrower set-up is the known issue A8-stale-list. |
+| `TestGrowFromOneVoterAndShrinkUnderLoad`, unmarked | The same, marked `A8-stale-list` and as it was at a8bceb42 | Its file names only a removed voter, so it demands that same start. This undoes join's row for it. The issue is open again only for a list that names no present voter. *Checked:* it is as at 12f1ce31, mark and all. |
+| The two restore stories at the top of this table | As they were before them, and the second goes on with the old note put back | A sole voter now excuses nobody, so those two rows are undone. The story that was less strict is now `TestRestoreWaitsForVotersThatHaveRemovedItsOwnAndTakesEffectOnceTheirLogsAreMoved`, with two voters left. It replaces none. *Checked:* both are at least as strict as at 12f1ce31. |
+
+### Three tests that failed by chance
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| e2e's sequencer took its new block for the node's latest, and failed if the agent refused that head | It names the block by its hash, and allows the refusal once the node has left that block | An agent may replace an invalid block at once. *Checked:* a refusal of a block that stays the head still fails, and each test still demands what becomes of its blocks. |
+| `TestDigest_ACircleThatOnlyTheLastPieceOfADigestClosesIsFound`, among the stories | The same body, in `make backlog` | The race detector took 48 of its 60 s. *Checked:* the same demands. **CI now plays it with no race detector and no audits,** and only on 16 cores or more. `make stories` still has the audits. |
+| The TypeScript test "with no retry budget…" had mock timers | It starts real timers that never fire | The same demands, and still no hedge. [The mocks failed the whole file at times](trying-ages-and-streams.md#a-test-that-failed-by-chance). |
+
+### What a second model found unlisted
+
+Of the Go tests of 12f1ce31, 130 names are gone. The rows above account for all but two. No test of the TypeScript client is gone, and no failed seed.
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestAFolderThatIsInUseOrOfALaterReleaseIsRefused` | none | The batcher's proxy keeps no folder. The agent's other folder has the same two demands in `obey_test.go`. |
+| `TestDerived_AConsumerWithOnlyTagsRisesAndFallsWithItsSource` | `TestDerived_AConsumerRisesAndFallsWithItsSource` | It has a rollup node, as tags post nothing. |
+| The strict check's operator wrote `archive` into each file | It gives `belay init` the store's flags, or `--no-archive` | The same store and demands. |
+
+The rest of the change to `meridian/strict` is in the rows for its scenes, and is as they say. Its new row for P76 is what the contract now promises.
+
 ## Since de916af3
 
 The contract changed, and so did the tests that demanded the old behaviour. [The review](tests-reviewed.md#the-changes-since-de916af3) has the verdicts, and the changes that had no record.
@@ -19,7 +402,7 @@ The contract changed, and so did the tests that demanded the old behaviour. [The
 | The announced cases of `absent_test.go`; `TestABlockThatWasAnnouncedIsNotNewWhenAReplicaGetsIt` | `TestNoTimeRefutesAConsumerFromAfterTheNotice`, `TestAnAnnouncementRefutesAConsumerFromBeforeItsNotice…` | The same |
 | `TestAConflictIsReportedThoughNodesThatAreHeardWithholdItsHeader`, `TestAConflictHidesNoRollbackThatALowHeadShows`, `TestNoConflictIsTakenOnTrustWhileARestoreCatchesUp` | `TestConflictIsReportedOnceANodeServesItsHeader`, `TestLowHeadUnderAMisnumberedBatchIsReported…`, `TestNoNoticeRestsOnAPostedBlockUntilItsHeaderIsServed`. Five more keep their names. | A conflict's clock starts once its header is served. |
 | `TestAChainThatObeysMayShowTheSiblingForLonger` | `TestASiblingOfTheBlockToRebuildOnIsOnlyADoubtUntilItHasAChild`. In three stories and `wentBack`, the chain now builds or announces. `TestLowHeadOnAnOldBranch` is marked. | A return, or a sibling of `rebuildOn`, is only a doubt. |
-| 15 stories and 9 tests of `verdict` in which a late or withdrawn announcement did nothing, or the nodes had to bear it out; `TestOnlyAConsumerThatCameBeforeAnAnnouncementFallsWithIt` | `TestAnnouncementCountsThoughItIsTakenBack`, `TestAnnouncementFellsNothingOnceItsLastBlockHasAChild`, `verdict/announcement_test.go`, `TestAConsumerThatCameBeforeAnAnnouncementsNoticeFallsWithIt` | An announcement binds, even if it is taken back. |
+| 15 stories and 9 tests of `verdict` in which a late or withdrawn announcement did nothing, or the nodes had to bear it out; `TestOnlyAConsumerThatCameBeforeAnAnnouncementFallsWithIt` | `TestAnnouncementCountsThoughItIsTakenBack`, `TestAnnouncementInvalidatesNothingOnceItsLastBlockHasAChild`, `verdict/announcement_test.go`, `TestAConsumerThatCameBeforeAnAnnouncementsNoticeFallsWithIt` | An announcement binds, even if it is taken back. |
 | Six scripts of announcements; `restores/held-announcement`; the core's `doubt_test.go` | Rewritten; `TestAfterARestoreAnAnnouncementWaits…`; the same, under rules 1 | The same |
 | Every raw call of `belay_announceRewind` | It sends a number, and expects an outcome. | A call with no number is refused. |
 
@@ -46,7 +429,7 @@ The contract changed, and so did the tests that demanded the old behaviour. [The
 | 16 tests that read versions before de916af3; `TestAFolderOfAnEarlierVersionIsRefusedBeforeItIsTouched` | Deleted with that code; `TestUpgradeRefusesAFolderFromBeforeDe916af3Untouched` | Upgrades begin at de916af3. |
 | `TestCheckpointFormatIsPinned`, and three `TestACheckpointWithout…IsRead` | `TestSavedLogsGiveWhatTheirReleaseGave` | The same |
 | `TestAnotherKeyDiscardsTheFiles`, `TestAnEarlierVersionIsRefusedWhicheverEndCalls` | `TestAnotherKeyNeitherReadsNorDeletesTheFiles`, `TestPeersVersionsMustOverlapWhicheverEndCalls` | A later format changes nothing. |
-| `TestDigest_AMisreadTimestampFellsNoSoundBlock` wanted an alarm. | It wants the consumer to rise. | A flipped bit spoils nothing that is for ever. |
+| `TestDigest_AMisreadTimestampInvalidatesNoSoundBlock` wanted an alarm. | It wants the consumer to rise. | A flipped bit spoils nothing that is for ever. |
 
 ### The judges
 
@@ -409,3 +792,4 @@ The three allowances above are narrowed, and a page has its bound again. [The au
 | The test of power loss (new) failed when a voter stopped on a disk error. | That one error is allowed. No write may be lost, as before. | The disk dies a moment before the process. |
 | The rewind by way of a sibling, on real geth (new), judges only rewinds that it timed under 50 ms. | It needs five of them. *Tightened:* each must give exactly one notice. | A rival that stands for longer is a rollback. |
 | The whole-cluster simulation (new) excused a rollback of blocks that Belay knew only from a batch, once settlement had dropped it and while the chain's nodes trailed. | *Tightened:* that is a violation. Belay was mended, and 4,500 seeds at fcb686e do not fail this way. | The chain never rolled those blocks back, and their consumers fall for ever. |
+| `TestNoChangeToAPeersAnswerGivesAnotherPage` took its sound answer from a filler with no chain. | The filler has the chain. Every assertion is the same. | [No page is given](bugs/served-before-its-witness.md) of a chain that has yet to be added. |

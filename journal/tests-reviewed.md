@@ -27,7 +27,7 @@ given 8 s, aadf8e7 guesses its seven histories right. The guess goes wrong in `T
 
 ## A second one
 
-Another model, which had made none of the changes either, read every change to a test or a judge from 36bcdee to 5749a27, and [the promises](../docs/promises.md) sentence by sentence. They also read, whole, the simulation's judge, how Meridian's judge and
+Another model, which had made none of the changes either, read every change to a test or a judge from 36bcdee to 5749a27, and [the promises](../docs/guarantees/promises.md) sentence by sentence. They also read, whole, the simulation's judge, how Meridian's judge and
 the audit work out the truth, the core's model, and `spec/changing_voters.pml`. Not read: the judge's rules on halts, statuses and floods and its model of the network, `spec/returning_voter.pml`, and most tests that were only added.
 
 The edits to the digester's tests change no assertion, and those to the audit make it stricter or are [listed](tests-replaced.md#in-the-audit-since-aadf8e7). The restores' property leaves out only backups whose notices a chain has since gone back on,
@@ -167,7 +167,7 @@ Each testing model of a set of cures also judged the tests that it had changed. 
 | The property of restores, and three scripts, with the cure of missed rivals | *Weaker.* [They were mended](bugs/a-a-restore-asked-about-false-rivals.md), and the next testing model found them stricter. |
 | `TestCascade_AConsumerStandsIfItsLogComesAfterAnUnreadBlockWasDropped` | It did not stage the other world, and now does. |
 | A dead chain's archived segment may make room; 64 declared blocks may wait, and not 16; an added chain gets 5 s to be heard, and not 1; the audit wants its made-up declaration acknowledged only before its flood | Each is looser, as its cure meant it to be. |
-| Two cases of `TestAnUnsureLinkFellsABlockOnlyIf…`, which could not fail | Stricter now. |
+| Two cases of `TestAnUnsureLinkInvalidatesABlockOnlyIf…`, which could not fail | Stricter now. |
 
 `TestAnnouncement_ReplicasThatAreLeftAmongAnnouncedBlocksHoldUpNoLateConsumerForLong` was marked as expected to fail when [its cure was undone](bugs/b-built-on-an-announced-block.md).
 
@@ -184,7 +184,7 @@ Not read: the core's model and the unit tests before 23e13bd, the helpers of the
 They ran only the tests that they changed, and nobody else has checked those changes.
 
 **No judge or model is looser than is recorded above, or in [the list](tests-replaced.md#since-baa0000).** Each test that has gone since baa0000 is accounted for in the journal.
-The later changes to the property of restores and to `TestAnUnsureLinkFellsABlockOnlyIf…` are stricter.
+The later changes to the property of restores and to `TestAnUnsureLinkInvalidatesABlockOnlyIf…` are stricter.
 
 A mark passes if its words are anywhere in the test's output. So it could take a wrong answer for a late one, or hide a second failure. These were mended, and showed no new bug.
 
@@ -237,7 +237,7 @@ Of the 1,805 tests, 77 names are gone, and the lists of replaced tests covered e
 | `TestLowHeadUnderAMisnumberedBatch…` | It demanded that a real rollback go untold for 12 s. | It demands the notice in 10 s, and is marked C-dead-rival. |
 | Two forgeries that a cure leaves standing | They had no known issue. | C-lost-logs and C-old-header, with marked tests |
 | A deleted test of lost retirements | Its case of a chain that is added before the confirmation had no replacement. | `TestOPStack_SyncStatusDoesNotGoBackThoughAChainIsAddedBeforeTheConfirmation` |
-| `docs/promises.md` | A disk held a notice only once it held the seal, and a forced abandon could need settlement. The contract says neither. | Both sentences are gone. The second is the known issue C-abandon-after-restart. |
+| `docs/guarantees/promises.md` | A disk held a notice only once it held the seal, and a forced abandon could need settlement. The contract says neither. | Both sentences are gone. The second is the known issue C-abandon-after-restart. |
 
 The reviewing model made these changes. The model that wrote the judges read the core's cure, and nobody else has read the rest.
 After them, 300 simulated seeds had no violation, the core agreed with its model in 15,000 histories, and four scenes and the short audit passed.

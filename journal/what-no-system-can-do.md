@@ -1,7 +1,7 @@
 # What no system can do
 
 Five known issues had tests that no validator could pass. Each has two worlds that give Belay the same inputs, and demand opposite answers.
-[The promises](../docs/promises.md) now state these limits, and each test asserts what is promised. The first three vanish with [a copy of the log in an object store](log-copy.md), which is an input that differs.
+[The promises](../docs/guarantees/promises.md) now state these limits, and each test asserts what is promised. The first three vanish with [a copy of the log in an object store](log-copy.md), which is an input that differs.
 
 ## A cursor that is only a number (A20-bare-cursor)
 
@@ -78,7 +78,7 @@ In one world its nodes then live on, and in the other they die at that moment. N
 Holding the block at local-unsafe saves no log. Its checks still get retry for ever, and its consumers still wait for a void. So do those that would have been compared while the logs were in memory, and finalized.
 In the first world it stalls a sound chain as well.
 
-Test: `TestDisk_LogsThatNobodyHasCostNoLevelAndFellNoBlock`.
+Test: `TestDisk_LogsThatNobodyHasCostNoLevelAndInvalidateNoBlock`.
 
 ## Nodes that mislead
 

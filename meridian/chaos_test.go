@@ -14,9 +14,9 @@ import (
 // regressions_test.go has the rest.
 func TestChaos(t *testing.T) { wantChaosSurvived(t, map[int][]int{1: {1, 3, 4, 100003}}) }
 
-func wantChaosSurvived(t *testing.T, seedsByRounds map[int][]int) {
+func wantChaosSurvived(t *testing.T, seedsByRounds map[int][]int, flags ...string) {
 	forEachSeed(t, seedsByRounds, func(t *testing.T, dir string, args []string) {
-		out, err := meridian(t, args...).CombinedOutput()
+		out, err := meridian(t, append(args, flags...)...).CombinedOutput()
 		t.Log(string(out))
 		report := readReport(t, dir)
 		switch {

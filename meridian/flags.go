@@ -31,8 +31,8 @@ func (f *networkFlags) declare(cmd *cobra.Command) {
 	flags.StringVar(&f.Belay, "belay", "", "the validator's program (default: the belay beside meridian, or on PATH)")
 	flags.StringVar(&f.S3Server, "s3-server", "", "the program versitygw, for a workload with an archive (default: the one beside meridian, or on PATH)")
 	// --validator-cores makes a run's figures those of a validator of a known size. It is off by default, which leaves
-	// validators every core. Give it when you measure. See journal/switches.md, docs/meridian.md and
-	// docs/performance.md.
+	// validators every core. Give it when you measure. See journal/switches.md, meridian/README.md and
+	// docs/guarantees/performance.md.
 	flags.IntVar(&f.ValidatorCores, "validator-cores", 0, "hold each validator to this many cores, its own if the machine has enough")
 	flags.StringVar(&f.tuning, "tuning", "", "the validators' tuning, in YAML, such as '{election_timeout: 500ms}'")
 	flags.StringVar(&f.DataDir, "data-dir", "", "keep the validators' data folders here, rather than with their logs")
@@ -45,7 +45,7 @@ func (f *networkFlags) declare(cmd *cobra.Command) {
 	flags.BoolVar(&f.json, "json", false, "send checks as JSON-RPC calls, and not on the check stream")
 	// --isolate lets you cut and slow links in a network that is already up. It is off by default, as it needs
 	// unprivileged user namespaces, and a workload that cuts or slows links gets them anyway. Give it to `meridian up`
-	// if you will inject such faults. See journal/real-faults.md and docs/meridian.md.
+	// if you will inject such faults. See journal/real-faults.md and meridian/README.md.
 	flags.BoolVar(&f.isolate, "isolate", false, "give each node a network namespace, even if the workload needs none")
 }
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,7 +36,7 @@ func judgeCommand() *cobra.Command {
 }
 
 func judgeInto(summary io.Writer, out string, dirs ...string) error {
-	began := time.Now()
+	began, before := time.Now(), ownUsage()
 	verdict, err := judge.Judge(dirs...)
 	if err != nil {
 		return err
@@ -47,11 +48,19 @@ func judgeInto(summary io.Writer, out string, dirs ...string) error {
 		report.Write(&page, verdict), os.WriteFile(pagePath, page.Bytes(), 0o644)); err != nil {
 		return err
 	}
-	fmt.Fprintf(summary, "Judged in %v. The report is %s\n", time.Since(began).Round(time.Millisecond), pagePath)
+	after := ownUsage()
+	cpu := time.Duration(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
+	fmt.Fprintf(summary, "Judged in %v, with %.0f core-seconds and %d MB. The report is %s\n",
+		time.Since(began).Round(time.Millisecond), cpu.Seconds(), after.Maxrss>>10, pagePath)
 	if !verdict.Passed() {
 		return errors.New("the run was not valid, or broke a promise")
 	}
 	return nil
+}
+
+func ownUsage() (usage syscall.Rusage) {
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for a bad argument.
+	return usage
 }
 
 func noteCommand() *cobra.Command {

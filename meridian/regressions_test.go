@@ -22,7 +22,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	seedsByRounds := map[int][]int{}
+	plain, withAgents := map[int][]int{}, map[int][]int{}
 	for line := range strings.Lines(string(text)) {
 		if strings.HasPrefix(line, "#") {
 			continue
@@ -31,11 +31,17 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		if _, err := fmt.Sscan(line, &seed, &rounds); err != nil {
 			t.Fatalf("%q: %v", line, err)
 		}
+		seedsByRounds := plain
+		if slices.Contains(strings.Fields(line), "--agents") {
+			seedsByRounds = withAgents
+		}
 		if !slices.Contains(seedsByRounds[rounds], seed) {
 			seedsByRounds[rounds] = append(seedsByRounds[rounds], seed)
 		}
 	}
-	wantChaosSurvived(t, seedsByRounds)
+	t.Parallel()
+	t.Run("plain", func(t *testing.T) { wantChaosSurvived(t, plain) })
+	t.Run("agents", func(t *testing.T) { wantChaosSurvived(t, withAgents, "--agents") })
 }
 
 // These can harm each new leader so soon that an event which waits for one gives up. The run is

@@ -37,7 +37,10 @@ type roleFlags struct {
 	settlement string
 	agents     []string
 	pushTo     []string
+	engines    []string
 	oldBelay   bool
+	// stock is no flag. Those in one process may share it.
+	stock *traffic.Stock
 }
 
 // command returns a role's command, with the flags that all roles have.
@@ -85,6 +88,7 @@ func (f *roleFlags) declareSequencer(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.settlement, "settlement", "", "settlement's URL")
 	cmd.Flags().StringSliceVar(&f.agents, "agents", nil, "the URL at which each chain's agent serves its batcher, in order")
 	cmd.Flags().StringSliceVar(&f.pushTo, "push-to", nil, "the URL at which each chain's agent takes receipts, in order")
+	cmd.Flags().StringSliceVar(&f.engines, "engines", nil, "the URL at which each chain's agent serves the Engine API, in order")
 	// --old-belay lets a present Meridian drive an early validator, to compare the two. It is off by default, as the
 	// sequencer then has no key, and takes whole notices. The runner gives it when --belay names such a build. See
 	// journal/baseline.md.
@@ -95,7 +99,7 @@ func (f *roleFlags) declareSequencer(cmd *cobra.Command) {
 func (f *roleFlags) declareNetwork(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	// --endless keeps a network busy until it is stopped. It is off by default, as a run must end to be judged.
-	// `meridian up` gives it to its nodes. See journal/switches.md and docs/meridian.md for `up`.
+	// `meridian up` gives it to its nodes. See journal/switches.md and meridian/README.md for `up`.
 	flags.BoolVar(&f.endless, "endless", false, "keep up the load after the workload's duration")
 	flags.StringSliceVar(&f.chains, "chains", nil, "every chain's URL, in order")
 	flags.StringSliceVar(&f.validators, "validators", nil, "every validator's URL: the voters', then the readers'")
@@ -172,7 +176,8 @@ func (f *roleFlags) runChain(ctx context.Context, feeds *feed.Shared) error {
 	return sequencer.Run(ctx, sequencer.Options{
 		Workload: f.workload, Index: f.index, Start: f.start, Endless: f.endless, Dir: f.dir, Listen: f.listen,
 		Chains: f.chains, Settlement: f.settlement, Validators: f.validators, KeyFile: f.keyFile,
-		Agents: f.agents, PushTo: f.pushTo, OldBelay: f.oldBelay, Restart: f.restart, Feeds: feeds,
+		Agents: f.agents, PushTo: f.pushTo, Engines: f.engines, OldBelay: f.oldBelay, Restart: f.restart,
+		Feeds: feeds, Prepares: feeds != nil, Stock: f.stock,
 	})
 }
 

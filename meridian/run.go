@@ -59,11 +59,11 @@ the run. Without, give all their folders to 'meridian judge'.`,
 	flags.Var(moment{&f.Start}, "start", "the workload's time 0 on every machine, in Unix seconds or RFC 3339")
 	// --supervise lets a run outlive kills that Meridian did not stage. It is off by default, so that a node which ends
 	// by itself makes the run invalid. Give it if you kill nodes or machines from outside. See journal/switches.md and
-	// docs/meridian.md.
+	// meridian/README.md.
 	flags.BoolVar(&f.Supervise, "supervise", false, "expect nodes to be killed from outside: restart them, and keep the run valid")
 	// --gather saves copying the folders yourself, and measures the machines' links and clocks. It is off by default, as
 	// it serves only a run across machines. Give it with --hosts, if all can reach port 9999 of settlement's machine.
-	// See docs/meridian.md. journal/judge.md says why one machine judges all.
+	// See meridian/README.md. journal/judge.md says why one machine judges all.
 	flags.BoolVar(&f.gather, "gather", false, "with --hosts: at the end, bring every history to settlement's machine, and judge there")
 	requireFlags(cmd, "out")
 	cmd.MarkFlagsRequiredTogether("hosts", "host", "start")
@@ -83,7 +83,7 @@ func chaosCommand() *cobra.Command {
 Seeds from 100000 up also give the chains replicas, and make nodes freeze, lag and lie.
 Those from 400000 up also void blocks, and force abandons.
 Those from 500000 up also have false words, rollbacks of sent blocks, and faults of agents, and the
-odd ones among them have derived chains.`,
+odd ones among them have derived chains. Those from 600000 up also give routes a least age.`,
 		Example: `  meridian chaos --seed 7
   seq 200 | xargs -P 8 -I N meridian chaos --seed N`,
 		Args: cobra.NoArgs,

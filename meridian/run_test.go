@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -242,5 +243,39 @@ func TestARollbackOfAChainWhoseRoutesAskForCrossSafeUndoesNoOtherChain(t *testin
 		if report.Promises[promise].Rules[rule].Examined == 0 {
 			t.Errorf("%s was not examined", rule)
 		}
+	}
+}
+
+// Chain 2 takes only from 1, which takes from 0 with no age.
+const oneChainAged = `
+name: aged
+duration: 22s
+network: {chains: 3, block_time: 1s}
+settlement: {block_time: 2s, batch_interval: 20s, finality_delay: 8s}
+traffic: {same_timestamp_share: 0, sources: {0: [], 1: [0], 2: [1]}}
+checks: {mix: {real: 0.9, rolled_back: 0.1}}
+events:
+  - {at: 0s, do: set_route, to: 2, min_age: 6s}
+  - {at: 2s, do: halt, from: 2, to: 0, for: 4s}
+  - {at: 4s, do: kill, node: follower, for: 1s}
+  - {at: 15.5s, do: rollback, chain: 0, depth: 4}
+`
+
+func TestAChainWithALeastAgeOutlivesARollbackTwoStepsAway(t *testing.T) {
+	t.Parallel()
+	dir := meridiantest.Folder(t)
+	t.Log(succeed(t, "run", workloadFile(t, oneChainAged), "--out", dir))
+	wantAllKept(t, dir)
+	report := readReport(t, dir)
+	if report.Promises[judge.Verdict].Rules["route-age"].Examined == 0 || report.Answers["retry/too-young"] == 0 {
+		t.Errorf("the age was not examined; the answers are %v", report.Answers)
+	}
+	for _, cascade := range report.Cascades {
+		if slices.Contains(cascade.Chains, 2) {
+			t.Errorf("the rollback reached chain 2: %+v", cascade)
+		}
+	}
+	if len(report.Cascades) == 0 || !slices.Contains(report.Cascades[0].Chains, 1) {
+		t.Errorf("it did not reach chain 1, which has no age: %+v", report.Cascades)
 	}
 }

@@ -4,6 +4,7 @@
 #
 #   scripts/chaos.sh 1 200 runs                 # JOBS at a time; by default one for every four cores
 #   ROUNDS=3 scripts/chaos.sh 1 50 runs         # three times the faults
+#   AGENTS=true scripts/chaos.sh 1 50 runs      # an agent for each chain; without, the faults of agents are skipped
 #   SHARE=4/12 scripts/chaos.sh 1 300 runs      # the fifth of twelve machines, which count from 0, takes every twelfth seed
 #
 # A run whose every violation has the cause of a known issue is an OPEN-BUG, with that bug's name. It does not pass.
@@ -13,19 +14,22 @@ set -euo pipefail
 
 usage="usage: chaos.sh FIRST LAST DIR"
 first=${1:?$usage} last=${2:?$usage} share=${SHARE:-0/1} root=$(dirname "$0")/..
-export dir=${3:?$usage} meridian=${MERIDIAN:-$root/bin/meridian} rounds=${ROUNDS:-1} regressions=$root/meridian/testdata/failed-seeds.txt
+export dir=${3:?$usage} meridian=${MERIDIAN:-$root/bin/meridian} rounds=${ROUNDS:-1} agents=${AGENTS:-false}
+export regressions=$root/meridian/testdata/failed-seeds.txt
+[[ $agents == true || $agents == false ]] || { echo "AGENTS must be true or false" >&2 && exit 2; }
 jobs=${JOBS:-$((($(nproc) + 3) / 4))}
 command -v jq >/dev/null || { echo "chaos.sh needs jq" >&2 && exit 2; }
 
 run() {
-	local out=$dir/chaos-$1
+	local out=$dir/chaos-$1 line="$1 $rounds"
+	[[ $agents == false ]] || line+=" --agents"
 	mkdir -p "$out" && rm -f "$out/report.json"
-	if "$meridian" chaos --seed "$1" --rounds "$rounds" --out "$out" >"$out/output.txt" 2>&1; then
+	if "$meridian" chaos --seed "$1" --rounds "$rounds" --agents="$agents" --out "$out" >"$out/output.txt" 2>&1; then
 		rm -rf "$out/history" "$out"/nodes/*/{data,chain,*.checks,*.facts,*.polls}
 	else
-		echo "$1 $rounds" >>"$dir/failed-seeds.txt"
-		if [[ -f $regressions ]] && ! grep -qx "$1 $rounds" "$regressions"; then
-			echo "$1 $rounds" >>"$regressions"
+		echo "$line" >>"$dir/failed-seeds.txt"
+		if [[ -f $regressions ]] && ! grep -qx "$line" "$regressions"; then
+			echo "$line" >>"$regressions"
 		fi
 	fi
 	row "$1" | tee -a "$dir/results.tsv"

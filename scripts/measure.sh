@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Runs a workload with each validator on cores of its own, and prints the processor and one line of figures.
-# A validator gets 4 cores, or 6 for target.yaml. The simulator and the agents share the rest. It needs jq.
+# Runs a workload with each validator on cores of its own, and prints the processor and the figures, the main ones last.
+# A validator gets 4 cores, or 6 for the workloads whose names begin with "target".
+# The simulator and the agents share the rest. It needs jq.
 #
 #   scripts/measure.sh real-peak --agents
 #   scripts/measure.sh real-peak --json                                # checks as JSON-RPC calls
@@ -17,7 +18,7 @@ workload=${1:?usage: measure.sh WORKLOAD [FLAGS OF meridian run]}
 shift
 [[ -f $workload ]] || workload=$root/workloads/${workload%.yaml}.yaml
 cores=4
-[[ $(basename "$workload") != target.yaml ]] || cores=6
+[[ $(basename "$workload") != target*.yaml ]] || cores=6
 out=${OUT:-$(mktemp -d)}
 [[ -n ${OUT:-} ]] || trap 'rm -rf "$out"' EXIT
 mkdir -p "$out" && rm -f "$out/report.json"
@@ -39,5 +40,6 @@ if [[ ! -f $out/report.json ]]; then
 	exit 1
 fi
 grep -o 'too few cores.*' "$out/output.txt" || true
+grep -o '^Judged in[^T]*' "$out/output.txt" || true
 jq -r -f "$root/scripts/measure.jq" "$out/report.json"
 exit $status

@@ -73,7 +73,7 @@ echo '| Defect | What finds it |'
 echo '|---|---|'
 
 # Guards, disabled.
-defect 'A check is answered from an unconfirmed state' check/round.go 'settled: c.sources.Load() == nil}' 'settled: true}; if c.sources.Load() != nil { r.snapshot = c.Replica.Load() }'
+defect 'A check is answered from an unconfirmed state' check/round.go 'settled: c.Sources() == nil}' 'settled: true}; if c.Sources() != nil { r.snapshot = c.Replica.Load() }'
 defect 'A confirmation may be older than the question' cluster/tally.go 't.began.Before(q.Arrived)' 't.began.Before(q.Arrived.Add(-500 * time.Millisecond))'
 defect 'A validator need not catch up with the voters' cluster/tally.go '!t.reaches(q.first.mark)' 't.secured == nil'
 defect 'A halt is acknowledged unconfirmed' quorum/change.go $'if snapshot, err = a.Read(ctx); err != nil {\n\t\treturn nil, ErrOutcomeUnknown' \
@@ -85,9 +85,9 @@ defect 'Notices are served unconfirmed' validator/read.go $'v.quorum.Read(ctx)\n
 	$'v.replica.Load(), error(nil)\n\t_ = err\n\treturn v.noticesIn('
 
 # The gate, with one of its steps left out.
-defect 'Nothing waits for a sign of life' verdict/frozen.go 'w.MovedSince = since' '_ = since'
+defect 'Nothing waits for a sign of life' verdict/frozen.go 'w.MovedSince, w.builtLater = since, slowBeyondLag' '_ = since'
 defect 'A rollback does not ask settlement' verdict/drops.go 'l.mayFall(d) && ' '' 'under a batch'
-defect 'A chain is sent back without asking settlement' verdict/astray.go 'l.settlement.HeadStands(l.settlementLive(&s.Suspicion)) && ' ''
+defect 'A chain is sent back without asking settlement' verdict/off_branch.go 'l.settlement.HeadStands(l.settlementLive(&s.Suspicion, s.shownFor)) && ' ''
 defect 'Finality is not asked for again' verdict/rule_settlement.go 'through(l.final.Due(0))' 'through(l.now.Add(-MaxLag))' 'about finality'
 
 # Wrong answers and stalls that an earlier version had, put back.
@@ -96,7 +96,7 @@ defect 'A frozen node is heard' verdict/frozen.go 'return n.BlockTime > 0 && las
 defect 'An abandon is one event' safety/abandon.go 't.chains[i].Abandoned != nil && t.upholdAbandon(i)' 't.chains[i].Abandoned != nil && t.before.chains[i].Abandoned == nil && t.upholdAbandon(i)' 'goes dark'
 defect 'An announcement does not ask settlement' verdict/announced.go 'l.unposted(&a.wait) && ' '' 'under a batch'
 defect 'A match with a forgotten block counts as final' ingest/digest/matching.go 'final != s.link.Hash ||' 'final != s.link.Hash && false ||' 'alone reads'
-defect "A peer's page is spoiled" logindex/peerpages.go 'return p, rest[len(data):]' 'p.entries[0]++; return p, rest[len(data):]' 'empty disk|^crash$'
+defect "A peer's page is spoiled" logindex/wire.go 'return p, rest[len(data):]' 'p.Entries[0]++; return p, rest[len(data):]' 'empty disk|^crash$'
 
 # Each of these goes just beyond something that the judge excuses.
 defect 'Settlement that is unread for 3 s has no batch' verdict/unposted.go 'return s.Read(settlement, now) && peersAsked' \
@@ -104,16 +104,28 @@ defect 'Settlement that is unread for 3 s has no batch' verdict/unposted.go 'ret
 defect 'A notice waits for three blocks after a reorganization' verdict/unposted.go 'head.tip.Number <= turned' 'head.tip.Number <= turned+2' 'reorganizes|^rollback$'
 restores=true defect 'A restore forgets the halts' safety/restored.go 't.succession = t.successionAfterRestore()' \
 	't.succession, t.halts = t.successionAfterRestore(), nil' '^halt$'
+first=7400000
+defect 'An age ignores what a block depends on' safety/buried.go 'return s.buried[age-1].result[index]' 'return s.buried[age-1].ceiling[index]'
+defect 'An age is a second short' safety/buried.go '.Time < seconds }' '.Time+1 < seconds }'
+
+first=900000
+defect 'A stream applies blocks below its level' blockstream/events.go 'through := v.height(v.Vouched)' 'through := v.height(max(v.Vouched-1, 1))'
+defect 'A stream keeps blocks whose level has fallen' blockstream/undo.go 'live.Number > head; {' 'false; {'
+defect 'An undo goes a block too deep' blockstream/undo.go 'live = v.chain().At(max(head, fall.New.At(v.Level).Number)).Block' \
+	'live = v.chain().At(max(v.height(api.Finalized), max(head, 1)-1)).Block'
+defect 'A subscriber takes a view from before it came' blockstream/feed.go 'if hasAnswer && isFresh {' 'if _ = isFresh; hasAnswer {'
+defect 'A wait goes by the height alone' blockstream/await.go 'case c.IsLive(b) && b.Number <=' 'case b.Number <='
+
 first=1000000000000 derived='derived chain|rollup nodes|under a batch|and a return'
 defect 'Cross-safe rests on a reading that is 1 s old' check/derived.go 'true, e.window(0))' 'true, e.window(verdict.BlockAllowance))' 'leaves the source'
-defect 'A stalled rollup node earns a credit' verdict/credit.go 'r.hasRead(l.settlement.Agreed, through) ||' 'through != unreadHeight ||' 'nodes stall'
+defect 'A rollup node that has synced earns a credit' verdict/derivations.go '!shown.Covers(q.agreed.At(n))' 'false' 'nodes sync'
 defect 'A safe block falls with no rival' verdict/derived.go 'if s.About.Number <= p.agreed.Posted {' 'if true {' "$derived"
 defect 'A block that is due afresh is proof' verdict/hearing.go 'if !c.Has(lost) ||' 'if true ||' 'has reappeared'
-defect 'A rival un-posts nothing for 5 s' verdict/derived.go 'return unsent || noLongerSafe ||' 'return l.now.Sub(d.Since) > 5*time.Second && (unsent || noLongerSafe) || l.now.Sub(d.Since) > 5*time.Second &&' 'leaves the source'
+defect 'A rival un-posts nothing for 5 s' verdict/derived.go 'return noLongerSafe ||' 'return l.now.Sub(d.Since) > 5*time.Second && noLongerSafe || l.now.Sub(d.Since) > 5*time.Second &&' 'leaves the source'
 
 # What the simulation does not find. journal/simulation.md says why.
 tested 'A restarted voter counts before it has recovered' cluster/barrier.go 'serving.RosterAt, index)' '0*serving.RosterAt, index)' internal/cluster TestNothingOlderIsShownAfterwards
-tested 'Support is reused for another state' check/support.go 's.state == state && ' '' internal/check TestSupportIsNotReusedForAnotherStateOrForLong
+tested 'Support is reused for another state' check/support.go ' && s.state == state' '' internal/check TestSupportIsNotReusedForAnotherStateOrForLong
 tested 'A fall is applied on another basis' safety/fall.go ' || f.Settlement != t.settlement.revision' '' \
 	internal/verdict TestARecordThatIsHeldUpAcrossAReorganizationIsRefused
 tested 'A refutation is applied on another basis' safety/refutation.go 'r.Basis != nil && (r' 'false && (r' \

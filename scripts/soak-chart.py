@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws one validator's samples from soak.sh: soak-chart.py runs/soak/samples.tsv validator-0 > docs/soak.svg"""
+"""Draws one validator's samples from soak.sh: soak-chart.py runs/soak/samples.tsv validator-0 > journal/charts/soak.svg"""
 import csv
 import sys
 

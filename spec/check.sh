@@ -44,8 +44,10 @@ if [[ ${1-} == --quick ]]; then
 	check "two bootstraps" holds -DBOOTSTRAPS=2 -DWRONG_DISKS=1
 	check "two wrong disks" holds -DBOOTSTRAPS=1 -DWRONG_DISKS=2
 	check "a clean stop" holds -DSTOPS=1 -DBOOTSTRAPS=1 -DWRONG_DISKS=1
+	check "a revival" holds -DNOTES=1 -DBOOTSTRAPS=1 -DWRONG_DISKS=1
 else
 	check "the whole rule" holds "$@"
+	check "two revivals" holds -DNOTES=2 -DSTOPS=1 -DBOOTSTRAPS=1 -DWRONG_DISKS=1
 	check "two clean stops" holds -DSTOPS=2 -DBOOTSTRAPS=1 -DWRONG_DISKS=2
 fi
 check "no distrust" durable -DWITHOUT_DISTRUST -DBOOTSTRAPS=0
@@ -58,6 +60,8 @@ optimize_rest=$optimize optimize=-O0 # these end sooner than the compiler would
 check "no spending" durable -DWITHOUT_SPENDING -DSTOPS=1 -DBOOTSTRAPS=0
 check "not most tickets" durable -DWITHOUT_MOST_TICKETS -DSTOPS=1 -DBOOTSTRAPS=0
 check "a broken promise" alone -DWITHOUT_KEEPING_PROMISE -DSTOPS=1 -DBOOTSTRAPS=1 -DWRONG_DISKS=0
+check "not the noted log" durable -DWITHOUT_NOTED_LOG -DNOTES=1 -DBOOTSTRAPS=0
+check "a promised note" alone -DWITHOUT_ENDING_NOTE -DNOTES=1 -DBOOTSTRAPS=1 -DWRONG_DISKS=0
 optimize=$optimize_rest
 
 model=changing_voters.pml
@@ -83,10 +87,12 @@ check "no admission" fresh -DWITHOUT_ADMISSION -DFOUNDERS=7 -DCHANGES=0 -DWRONG_
 
 model=skipped_voter.pml optimize=$optimize_rest
 check "a skipped voter" holds
+check "and a snapshot" holds -DSNAPSHOTS=1 -DWRONG_DISKS=0 -DSTOPS=0
 optimize=-O0
 check "no shunning" durable -DWITHOUT_SHUNNING -DSTOPS=0 -DBOOTSTRAPS=3 -DWRONG_DISKS=0
 check "no taking part" durable -DWITHOUT_TAKING_PART -DSTOPS=0
 check "no witnesses" durable -DWITHOUT_WITNESSES
+check "no archive" durable -DWITHOUT_ARCHIVE -DSNAPSHOTS=1 -DWRONG_DISKS=0 -DSTOPS=0
 
 model=displaced_log.pml
 check "a displaced log" holds

@@ -1,10 +1,11 @@
 /*
- * The rule by which a voter comes back (internal/raftlog/protocol: rejoin.go, resume.go, bootstrap.go, writes.go).
+ * The rule by which a voter comes back (internal/raftlog/protocol: rejoin.go, resume.go, revive.go, bootstrap.go, writes.go).
  * Run spec/check.sh. Each -DWITHOUT_... takes one guard away, and must break a property.
  *
  * Three voters. Any voter may crash between any two steps, in the middle of a rejoin or
  * a bootstrap too, and may come back with an empty disk or an old one. For one
  * of them, the old one may be a copy taken at any moment. That one may also stop cleanly, and resume.
+ * Or only its process may crash, and leave a note in memory by which the next one revives its member.
  *
  * Properties:
  *   durable     a serving cluster has every acknowledged write that some disk held and kept
@@ -30,6 +31,10 @@
 #endif
 #ifndef STOPS
 #define STOPS 0
+#endif
+
+#ifndef NOTES
+#define NOTES 0
 #endif
 
 #define ALL 7
@@ -64,6 +69,9 @@ byte claim[3], still[3], confirmed[3];
 /* Voter 0's clean stops: the one whose ticket each voter would honor, and those that have done so in this wait. */
 byte stops, unspent[3], honored;
 
+/* Voter 0's note: where its log ended as its process crashed. The term is 0 if there is no note. */
+byte notes, notedTerm, notedWrites;
+
 /* The environment. */
 Disk copy; /* of voter 0 only, to save states; the voters are alike */
 bool copied;
@@ -91,6 +99,12 @@ byte acknowledged, held[3];
 #define vouched (honored != 0)
 #else
 #define vouched (2 * size(honored) > size(disk[0].tickets))
+#endif
+
+#ifdef WITHOUT_NOTED_LOG
+#define isNoted (notedTerm != 0 && hasLog(0))
+#else
+#define isNoted (notedTerm != 0 && notedTerm == disk[0].term && notedWrites == disk[0].writes)
 #endif
 
 #ifdef WITHOUT_MAJORITY_GATE
@@ -128,6 +142,8 @@ inline endWait(i) {
 	honored = (i == 0 -> 0 : honored)
 }
 
+inline dropNote(i) { notedTerm = (i == 0 -> 0 : notedTerm); notedWrites = (i == 0 -> 0 : notedWrites) }
+
 inline crash(i) { stage[i] = waiting; serving = serving & ~bit(i); unspent[i] = 0; endWait(i) }
 
 /* A write that no disk holds any more is beyond every rule, and is no longer asked for. */
@@ -143,6 +159,9 @@ inline givePromise(i, to) {
 	confirmed[to] = confirmed[to] | bit(i);
 #ifndef WITHOUT_KEEPING_PROMISE
 	honored = (i == 0 -> 0 : honored);
+#endif
+#ifndef WITHOUT_ENDING_NOTE
+	dropNote(i);
 #endif
 	/* It will not go on with a bootstrap of its own, of a lower term. */
 	if :: i != to -> claim[i] = 0; still[i] = 0; confirmed[i] = 0 :: else fi
@@ -169,7 +188,7 @@ inline withSet(set) {
 
 	/* Rejoining: my old member is removed and a learner added, which is promoted once it has stored the log. */
 	:: waits(me) && quorum(set) ->
-		endWait(me); replicate(set); members = members & ~bit(me); stage[me] = learning;
+		endWait(me); dropNote(me); replicate(set); members = members & ~bit(me); stage[me] = learning;
 		if :: me == 0 -> unspent[1] = 0; unspent[2] = 0 :: else fi; /* Those were for the member that is removed. */
 #ifdef WITHOUT_OLD_LOG
 		disk[me].term = 0; disk[me].writes = 0
@@ -225,7 +244,11 @@ proctype Voter(byte me) {
 		unspent[me] = 0
 #endif
 	}
-	:: d_step { me == 0 && vouched -> endWait(me); stage[me] = voting }
+	:: d_step { me == 0 && vouched -> endWait(me); dropNote(me); stage[me] = voting }
+
+	/* My process crashes, and the next revives my member. The note outlasts a change of the disk. */
+	:: d_step { me == 0 && stage[me] == voting && notes < NOTES -> notes++; crash(me); notedTerm = disk[me].term; notedWrites = disk[me].writes }
+	:: d_step { me == 0 && waits(me) && isNoted -> endWait(me); dropNote(me); stage[me] = voting }
 
 #ifdef WITHOUT_DISTRUST
 	/* As raft expects: go on with whatever the folder holds. */
@@ -233,7 +256,7 @@ proctype Voter(byte me) {
 #endif
 
 	/* Faults. A member that stops of itself is a crash too. */
-	:: d_step { crash(me) }
+	:: d_step { crash(me); dropNote(me) }
 	:: d_step { me == 0 && !copied && wrongDisks < WRONG_DISKS -> copied = true; assign(copy, disk[me]) }
 	:: d_step { me == 0 && copied && wrongDisks < WRONG_DISKS ->
 		assign(disk[me], copy); wrongDisk(me); copied = false; blank(copy, 0) }

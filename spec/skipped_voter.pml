@@ -5,6 +5,8 @@
  * Three voters. Each bootstrap begins a generation and, unlike in returning_voter.pml, several may run at once.
  * Any voter may crash, or get an empty disk. Voter 0 may also stop cleanly, and go back to a copy of its disk.
  * The operator's word is true when it is given: no voter that takes part has had a wrong disk since it last served.
+ * With SNAPSHOTS, voter 0's process may crash, and a snapshot of its machine take its place unknown to the operator.
+ * The first machine may come back later, and revive its member (revive.go, superseded.go). There is an archive.
  *
  * Property:
  *   durable  a generation that serves has every acknowledged write that some disk held and kept
@@ -20,6 +22,10 @@
 #endif
 #ifndef STOPS
 #define STOPS 1
+#endif
+
+#ifndef SNAPSHOTS
+#define SNAPSHOTS 0
 #endif
 
 #define ALL 7
@@ -50,6 +56,12 @@ byte unspent[3]; /* the stop of voter 0 whose ticket each voter would honor */
 Disk copy;
 byte terms = 1, stops, wrongDisks, wrong;
 
+/* Voter 0's first machine, while a snapshot has its place: its disk, and the generation in its note. */
+Disk first;
+byte snapshots, noted;
+
+byte skips; /* the generations that the archive knows a skip to have gone on from. It may take no other write. */
+
 /* History, for the property only: the disks that have kept the acknowledged write. */
 byte acknowledged;
 bool wrote;
@@ -77,6 +89,13 @@ bool wrote;
 #define skipsWitnesses(set) (has(set, 0) && 2 * size(disk[0].tickets & ~set) > size(disk[0].tickets))
 #endif
 
+#define knowsOfLater(i) (disk[i].term > noted)
+#ifdef WITHOUT_ARCHIVE
+#define mayRunAgain true
+#else
+#define mayRunAgain (!has(skips, noted) || (!knowsOfLater(1) && !knowsOfLater(2)))
+#endif
+
 inline assign(to, from) {
 	to.term = from.term; to.written = from.written; to.promise = from.promise; to.stop = from.stop; to.tickets = from.tickets
 }
@@ -100,6 +119,7 @@ inline withSet(set) {
 	/* The voters of the set grant my claim. The third, if there is one, is skipped. */
 	:: terms <= BOOTSTRAPS && (set & ~those(waits)) == 0 && best(me, set) && size(those(hasLog) & set) >= 2 &&
 	   (set == ALL || ((set & wrong) == 0 && !skipsWitnesses(set))) ->
+		skips = (SNAPSHOTS && set != ALL -> skips | bit(disk[me].term) : skips);
 		terms++; grant(0, set); grant(1, set); grant(2, set); written[terms] = disk[me].written; runIn(terms)
 
 	:: !wrote && !waits(me) && (set & ~running(generation[me])) == 0 ->
@@ -115,6 +135,7 @@ inline withSet(set) {
 inline join(guide) {
 	waits(me) && led(generation[guide]) && (finished(generation[guide]) || mayJoin(generation[guide])) ->
 	runIn(generation[guide]);
+	noted = (me == 0 && generation[me] == noted -> 0 : noted); /* Nobody counts the first machine's member now. */
 	/* The tickets were for the member that this one replaces. */
 	unspent[1] = (me == 0 && generation[1] == generation[me] -> 0 : unspent[1]);
 	unspent[2] = (me == 0 && generation[2] == generation[me] -> 0 : unspent[2])
@@ -130,6 +151,13 @@ proctype Voter(byte me) {
 	/* I resume after a clean stop. */
 	:: d_step { me == 0 && waits(me) && granted[me] == 0 && 2 * size(those(honors)) > size(disk[me].tickets) ->
 		generation[me] = disk[me].term; unspent[1] = 0; unspent[2] = 0 }
+
+	/* A snapshot takes my place. My first machine comes back, and a running voter still counts its member. */
+	:: d_step { me == 0 && snapshots < SNAPSHOTS && !waits(me) ->
+		snapshots++; noted = generation[me]; assign(first, disk[me]); crash(me) }
+	:: d_step { me == 0 && noted != 0 && running(noted) != 0 && mayRunAgain ->
+		crash(me); assign(disk[me], first); blank(first); generation[me] = noted; noted = 0;
+		acknowledged = (disk[me].written -> acknowledged : acknowledged & ~bit(me)) }
 
 	/* I serve. */
 	:: d_step { led(generation[me]) && finished(generation[me]) ->

@@ -1,6 +1,6 @@
 # An index that outgrows memory: 200,000 logs a second write 3.9 GB in 20 minutes. Half of what
 # blocks consume, and of what is checked, is 1 to 10 minutes old and drawn evenly. Hold each
-# validator to a quarter of that or less (docs/performance.md), and those reads go to the disk.
+# validator to a quarter of that or less (docs/guarantees/performance.md), and those reads go to the disk.
 name: history
 seed: 9
 duration: 1200s

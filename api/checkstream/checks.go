@@ -77,17 +77,32 @@ func (r *Reader) Check(check *api.Check) {
 	check.Executing.Timestamp = hexutil.Uint64(r.number())
 	check.Executing.Timeout = hexutil.Uint64(r.number())
 	check.WaitMS = hexutil.Uint64(r.number())
-	check.Messages = resized(check.Messages, r.count(len(r.rest)/leastMessageBytes))
+	check.Messages = resized(check.Messages, r.count(r.MostMessages()))
 	for i := range check.Messages {
 		r.message(&check.Messages[i])
 	}
-	check.AccessList = resized(check.AccessList, r.count(len(r.rest)/common.HashLength))
+	check.AccessList = resized(check.AccessList, r.count(r.left()/common.HashLength))
 	for i := range check.AccessList {
-		copy(check.AccessList[i][:], r.take(common.HashLength))
+		check.AccessList[i] = r.hash()
 	}
 }
 
-func resized[T any](list []T, length int) []T { return slices.Grow(list[:0], length)[:length] }
+func (r *Reader) hash() (hash common.Hash) {
+	if taken := r.take(len(hash)); taken != nil {
+		hash = common.Hash(taken)
+	}
+	return hash
+}
+
+// MostMessages bounds the messages in the rest of the frame, whether they are whole or in access lists.
+func (r *Reader) MostMessages() int { return r.left() / leastMessageBytes }
+
+func resized[T any](list []T, length int) []T {
+	if length > cap(list) {
+		list = slices.Grow(list[:0], length)
+	}
+	return list[:length]
+}
 
 func appendMessage(b []byte, m *message.Message) []byte {
 	id := &m.Identifier
@@ -107,5 +122,5 @@ func (r *Reader) message(m *message.Message) {
 	id.LogIndex = uint32(index) //nolint:gosec // The next line checks it.
 	r.require(uint64(id.LogIndex) == index)
 	copy(id.Origin[:], r.take(common.AddressLength))
-	copy(m.PayloadHash[:], r.take(common.HashLength))
+	m.PayloadHash = r.hash()
 }

@@ -1,5 +1,5 @@
 // Package checkstream is the format of the check stream, which carries belay_check's questions and answers in binary.
-// It does no I/O. Package client speaks it by default, and docs/check-stream.md describes it for other clients.
+// It does no I/O. Package client speaks it by default, and docs/using/check-stream.md describes it for other clients.
 //
 // The stream is a WebSocket with the subprotocol [Protocol]. Each binary message is one frame, and begins with its [Kind]:
 //
@@ -45,7 +45,9 @@ var ErrBadFrame = errors.New("the frame breaks the format of " + Protocol)
 
 // Reader reads one frame, field by field. After the first mistake it gives zeros, and [Reader.End] fails.
 type Reader struct {
-	rest   []byte
+	frame []byte
+	// at is how much has been read.
+	at     int
 	failed bool
 	// lastID is the ID of the result before.
 	lastID uint64
@@ -53,13 +55,15 @@ type Reader struct {
 
 // Open begins to read a frame.
 func Open(frame []byte) (Reader, Kind) {
-	r := Reader{rest: frame}
+	r := Reader{frame: frame}
 	kind := Kind(r.byte())
 	return r, kind
 }
 
 // More reports whether anything is left to read.
-func (r *Reader) More() bool { return len(r.rest) > 0 }
+func (r *Reader) More() bool { return r.left() > 0 }
+
+func (r *Reader) left() int { return len(r.frame) - r.at }
 
 // End returns [ErrBadFrame] unless the whole frame has been read, and was sound. Trust nothing that was read until then.
 func (r *Reader) End() error {
@@ -71,24 +75,24 @@ func (r *Reader) End() error {
 
 func (r *Reader) require(sound bool) {
 	if !sound {
-		r.rest, r.failed = nil, true
+		r.at, r.failed = len(r.frame), true
 	}
 }
 
 func (r *Reader) take(n int) []byte {
-	if r.require(n <= len(r.rest)); r.failed {
+	if r.require(n <= r.left()); r.failed {
 		return nil
 	}
-	taken := r.rest[:n]
-	r.rest = r.rest[n:]
-	return taken
+	r.at += n
+	return r.frame[r.at-n : r.at]
 }
 
 func (r *Reader) byte() byte {
-	if taken := r.take(1); taken != nil {
-		return taken[0]
+	if r.require(r.More()); r.failed {
+		return 0
 	}
-	return 0
+	r.at++
+	return r.frame[r.at-1]
 }
 
 func (r *Reader) flag() bool {
@@ -105,11 +109,11 @@ func appendFlag(b []byte, set bool) []byte {
 }
 
 func (r *Reader) number() uint64 {
-	n, length := binary.Uvarint(r.rest)
+	n, length := binary.Uvarint(r.frame[r.at:])
 	if r.require(length > 0); r.failed {
 		return 0
 	}
-	r.rest = r.rest[length:]
+	r.at += length
 	return n
 }
 
@@ -123,13 +127,13 @@ func (r *Reader) count(most int) int {
 }
 
 func (r *Reader) signed() int64 {
-	n, length := binary.Varint(r.rest)
+	n, length := binary.Varint(r.frame[r.at:])
 	r.require(length > 0)
 	r.take(max(length, 0))
 	return n
 }
 
-func (r *Reader) text() []byte { return r.take(r.count(len(r.rest))) }
+func (r *Reader) text() []byte { return r.take(r.count(r.left())) }
 
 func appendText(b []byte, text string) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(text))), text...)
@@ -138,7 +142,9 @@ func appendText(b []byte, text string) []byte {
 func (r *Reader) chainID(id *message.ChainID) {
 	digits := r.take(r.count(len(id)))
 	*id = message.ChainID{}
-	copy(id[len(id)-len(digits):], digits)
+	for k, digit := range digits { // They are too few for a call of copy to pay.
+		id[len(id)-len(digits)+k] = digit
+	}
 }
 
 // appendChainID writes the ID's length and bytes, without its leading zeros.

@@ -85,6 +85,7 @@ func (r *Reader) Result() Result {
 // usualReasons are read without an allocation.
 var usualReasons = []api.Reason{
 	api.ReasonBelowLevel, api.ReasonNotSeen, api.ReasonNoSuchLog, api.ReasonUnconfirmed, api.ReasonNoQuorum, api.ReasonHalted,
+	api.ReasonTooYoung,
 }
 
 func (r *Reader) reason() api.Reason {

@@ -109,7 +109,7 @@ func (cs *Clients) TryWire(ctx context.Context) {
 		c.exchange(ctx, "the admin listener serves the public methods", "null", c.admin, op, list, "finalized", executing)
 		c.exchange(ctx, "the failsafe is set", "done", c.admin, "admin_setFailsafeEnabled", true)
 		halted(true, "-320602")
-		c.exchange(ctx, "the failsafe is cleared", "done", c.admin, "admin_setFailsafeEnabled", false)
+		c.clearFailsafe(ctx)
 		halted(false, "null")
 	}
 
@@ -122,7 +122,7 @@ func (cs *Clients) TryWire(ctx context.Context) {
 	})
 	first.exchange(ctx, "all chains are halted", "done", first.admin, "admin_setFailsafeEnabled", true)
 	halted(true, "-320602")
-	first.exchange(ctx, "the failsafe is cleared", "done", first.admin, "admin_setFailsafeEnabled", false)
+	first.clearFailsafe(ctx)
 	lastHalted() // The chain's halt is left.
 	first.exchange(ctx, "the chain is resumed", "done", first.admin, "admin_resume", object{"halt": number})
 	halted(false, "null")
@@ -140,4 +140,16 @@ func (cs *Clients) TryWire(ctx context.Context) {
 	first.admin.CallContext(ctx, &number, "admin_halt", request) //nolint:errcheck // The wrong halt is resumed, which fails the last exchange.
 	first.exchange(ctx, "the chain is resumed", "done", first.admin, "admin_resume", object{"halt": number})
 	halted(false, "null")
+}
+
+// clearFailsafe wants the call that names no halt refused, and then lifts the latest halt by its number.
+func (c *client) clearFailsafe(ctx context.Context) {
+	c.exchange(ctx, "no request lifts a halt that it does not name", "-32011", c.admin, "admin_setFailsafeEnabled", false)
+	var halts []struct{ Number hexutil.Uint64 }
+	var latest hexutil.Uint64
+	c.admin.CallContext(ctx, &halts, "belay_halts") //nolint:errcheck // The number stays 0, which fails the next exchange.
+	for _, halt := range halts {
+		latest = max(latest, halt.Number)
+	}
+	c.exchange(ctx, "the failsafe is cleared", "done", c.admin, "admin_resume", object{"halt": latest})
 }

@@ -32,7 +32,7 @@ type Cluster struct {
 // The first voter is the only one, and the others are readers, until [Cluster.Grow].
 func Start(belay, dir string, voters int, recorder *record.Recorder) (*Cluster, error) {
 	args := append([]string{
-		"init", dir, "--inbox", world.Inbox.Hex(),
+		"init", dir, "--no-archive", "--inbox", world.Inbox.Hex(),
 		"--voter", "127.0.0.1" + strings.Repeat(",127.0.0.1", voters-1), "--reader", "127.0.0.1",
 	}, nodeFlags()...)
 	if out, err := exec.Command(belay, args...).CombinedOutput(); err != nil {

@@ -11,19 +11,21 @@ import (
 	"github.com/meridian-network/belay/audit/world"
 )
 
-// This file has every allowance that a rule makes, once, under the words of docs/promises.md that give it.
+// This file has every allowance that a rule makes, once, under the words of docs/guarantees/promises.md that give it.
 
 // The promised bounds.
 const (
 	cascadeBound           = 10 * time.Second
 	silenceBound           = time.Second
 	healthyLag             = time.Second
+	clockError             = 2 * time.Second
 	frozenAfter            = 4 // block times
 	frozenAfterAtLeast     = 8 * time.Second
 	settlementSilenceBound = 8 * time.Second
 	waitBound              = 8 * time.Second
 	rejoinBound            = 15 * time.Second
 	recoveryBound          = 20 * time.Second
+	lowHeadLasts           = 8 * time.Second
 	readingBound           = 2 * time.Second
 	floodBound             = 2 * time.Second
 )
@@ -178,6 +180,96 @@ func (e *evidence) gatherStops() {
 		}
 	}
 	slices.SortFunc(e.stops, func(a, b stop) int { return cmp.Compare(a.begin, b.begin) })
+}
+
+// rewind is a chain's leaving of some blocks, of its own accord.
+type rewind struct {
+	chain record.ChainID
+	// rivalAt is when it published the first block in their place.
+	at, rivalAt record.Time
+	announced   bool
+}
+
+// isLowHead tells whether, for a time, only a low head showed it.
+func (r rewind) isLowHead() bool { return r.rivalAt > r.at && !r.announced }
+
+func (e *evidence) gatherRewinds() {
+	for i, v := range e.Views[1:] {
+		for _, chain := range record.Chains {
+			left, later := e.Views[i].Published[chain], e.Views[i+1:]
+			if left.RolledBack != v.At || v.Published.Covers(left) {
+				continue
+			}
+			r := rewind{chain: chain, at: v.At, rivalAt: e.End}
+			if k := slices.IndexFunc(later, func(v *truth.View) bool { return !left.Covers(v.Published[chain]) }); k >= 0 {
+				r.rivalAt = later[k].At
+			}
+			r.announced = slices.ContainsFunc(e.Announcements, func(a record.Announcement) bool { return a.Last == left.Hash })
+			e.rewinds = append(e.rewinds, r)
+		}
+	}
+}
+
+// unmarkedLowHeadWaits gives when the clock starts for blocks that fell at some time, as one of some chains had left blocks.
+//
+// "If none is marked, a low head is only a doubt." The clock then starts "at the first rival block".
+// The notice waits for that block's child too, and no time is allowed for that.
+func (e *evidence) unmarkedLowHeadWaits(fell record.Time, concerned []record.ChainID) record.Time {
+	start := fell
+	for _, r := range e.rewinds {
+		if r.at <= fell && r.isLowHead() && !record.Setups[r.chain].Marked && slices.Contains(concerned, r.chain) {
+			start = max(start, r.rivalAt)
+		}
+	}
+	return start
+}
+
+// unpostedAt gives when settlement can first show that it had no batch at some time. That is the known issue settlement-overdue.
+//
+// Its blocks here may share a timestamp, so the next is always due, and "the notice waits until its next block is read".
+// That block must be dated after the 2 s by which clocks may be slow. A validator polls within a tick.
+func (e *evidence) unpostedAt(at record.Time) record.Time {
+	date := e.Began.Add(at + world.Tick + clockError)
+	for _, v := range e.During(at, record.Never) {
+		if !time.Unix(int64(v.Published[record.Settlement].Time), 0).Before(date) {
+			return v.At
+		}
+	}
+	return e.End
+}
+
+// afterLowHead puts off the deadline of a notice that only a low head proves. Its 8 s leave no time for that block.
+func (e *evidence) afterLowHead(start, end record.Time) record.Time {
+	for _, r := range e.rewinds {
+		if r.at == start && r.isLowHead() && r.rivalAt > r.at+lowHeadLasts && record.Setups[r.chain].Marked {
+			end = max(end, e.unpostedAt(r.at+lowHeadLasts)+time.Second)
+		}
+	}
+	return end
+}
+
+// awaitsNotice tells whether a block is, or rests on, one that replaced others whose notice could not yet be given at some time.
+//
+// "A chain drops blocks that may have been sent to settlement: retry for at least a second before the notice."
+func (e *evidence) awaitsNotice(b *truth.Block, at record.Time) bool {
+	return slices.ContainsFunc(e.rewinds, func(r rewind) bool {
+		recent := r.at <= b.Published && at < r.at+cascadeBound
+		return recent && at < e.unpostedAt(r.at) && restsOnRebuilt(b, r, map[*truth.Block]bool{})
+	})
+}
+
+func restsOnRebuilt(b *truth.Block, r rewind, seen map[*truth.Block]bool) bool {
+	if b == nil || b.Published < r.at || seen[b] {
+		return false
+	}
+	seen[b] = true
+	below := func(s *truth.Block) bool { return restsOnRebuilt(s, r, seen) }
+	return b.Chain == r.chain || below(b.Below()) || slices.ContainsFunc(b.Sources, below)
+}
+
+// floodedDeadline is for a rollback's notice, which "a flood delays by under 2 s". One of those seconds is settlement's.
+func (e *evidence) floodedDeadline(rolledBack record.Time) record.Time {
+	return max(rolledBack+floodBound, e.unpostedAt(rolledBack+floodBound-healthyLag)+world.Tick)
 }
 
 // deadline gives when the cascade's clock, started at a time, runs out.

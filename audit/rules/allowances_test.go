@@ -36,3 +36,43 @@ func TestARetryForSeveralBlocksThatAreNotIndexedIsNotExcusedForEver(t *testing.T
 		}
 	}
 }
+
+// rewinding gives a record in which a chain goes back to its anchor at 1 s, and builds a rival at 21 s. Settlement builds each second.
+func rewinding(chain record.ChainID) *evidence {
+	began := time.Unix(1_800_000_000, 0)
+	r := &record.Record{Began: began, End: 30 * time.Second}
+	heads, anchors := map[record.ChainID]record.Block{}, map[record.ChainID]record.Block{}
+	for second := range 30 {
+		m := record.Moment{At: time.Duration(second) * time.Second, Heads: map[record.ChainID]common.Hash{}}
+		build := func(id record.ChainID, number uint64, parent common.Hash) {
+			hash := common.Hash{byte(id), byte(number), byte(second)}
+			heads[id] = record.Block{Chain: id, Number: number, Hash: hash, Parent: parent, Time: uint64(began.Add(m.At).Unix())}
+			m.Built = append(m.Built, heads[id])
+		}
+		for id := record.Settlement; id <= record.LastChain; id++ {
+			if second == 0 {
+				build(id, 0, common.Hash{})
+				anchors[id] = heads[id]
+			}
+			if id == record.Settlement || id == chain && (second == 0 || second == 21) {
+				build(id, heads[id].Number+1, heads[id].Hash)
+			} else if id == chain && second == 1 {
+				heads[id] = anchors[id]
+			}
+			m.Heads[id] = heads[id].Hash
+		}
+		m.Final = anchors[record.Settlement].Hash
+		r.Moments = append(r.Moments, m)
+	}
+	return gather(r)
+}
+
+func TestALowHeadIsAllowedOnlyTheWaitThatItsChainNeeds(t *testing.T) {
+	const marked, unmarked = record.FirstChain, record.LastChain
+	for chain, want := range map[record.ChainID]record.Time{marked: 13 * time.Second, unmarked: 31 * time.Second} {
+		e := rewinding(chain)
+		if due := e.debt(e.Views[0].Published[chain], e.Views[1]).due; due != want {
+			t.Errorf("the notice of chain %d is due at %v, and not %v", chain, due, want)
+		}
+	}
+}

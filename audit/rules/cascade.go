@@ -42,9 +42,13 @@ func debts(e *evidence) (all []debt) {
 
 func (e *evidence) debt(b *truth.Block, since *truth.View) debt {
 	chains, left := e.concerned(since, b)
-	due := e.deadline(max(since.At, e.lateConsumerWaits(b)), chains)
+	start := max(since.At, e.lateConsumerWaits(b))
 	if left {
-		due = e.afterReading(due)
+		start = max(start, e.unmarkedLowHeadWaits(since.At, chains))
+	}
+	due := e.deadline(start, chains)
+	if left {
+		due = e.afterReading(e.afterLowHead(since.At, due))
 	}
 	return debt{b, since.At, e.toldOf(b, since.At), due}
 }

@@ -24,6 +24,7 @@ type evidence struct {
 	progress  map[record.Node][]progress // in each view
 	comebacks []comeback
 	stops     []stop
+	rewinds   []rewind
 	fetches   map[fetch]record.Time // when each was first asked for
 
 	restored, earlier *evidence // what follows a restore, and what came before this one
@@ -66,6 +67,7 @@ func gather(r *record.Record) *evidence {
 	e.gatherHalts()
 	e.gatherProgress()
 	e.gatherComebacks()
+	e.gatherRewinds()
 	e.gatherStops()
 	e.gatherFetches()
 	if r.Restored != nil {

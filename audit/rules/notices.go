@@ -82,7 +82,7 @@ func (e *evidence) trueIn(v *truth.View, n *notice) bool {
 		if v.Level[record.LocalUnsafe].Covers(first) || !e.mayRebuildOn(v, first, on, n.Number) {
 			return false
 		}
-		// A late consumer's notice blames a block that fell earlier. One that fells the block must have the cause in force.
+		// A late consumer's notice blames a block that fell earlier. One that invalidates the block must have the cause in force.
 		if first == fault && n.Cause == "settlement-conflict" && !e.displaced(v, fault, n.Number-1) {
 			return false
 		}

@@ -38,6 +38,10 @@ func (e *evidence) deserves(c *record.Check, from record.Time) bool {
 		return false
 	}
 	return e.everyMessage(c, func(b *truth.Block) bool {
+		// Such a log must be valid a second after the notice could be given.
+		if e.awaitsNotice(b, from+settleTime-time.Second) {
+			return false
+		}
 		least := c.MinLevel
 		for _, v := range views {
 			if !v.Level[least].Covers(b) {
@@ -118,8 +122,8 @@ var isolation = []rule{
 		if !e.amid(record.Call{Sent: d.since, Received: d.since}, record.Flood) {
 			return irrelevant
 		}
-		return demand(d.told-d.since < floodBound, "rolled back at %.3f s, and told at %.3f s", d.since.Seconds(), d.told.Seconds())
-	}, func(_ *evidence, d *debt) { d.told = d.since + floodBound })),
+		return demand(d.told < e.floodedDeadline(d.since), "rolled back at %.3f s, and told at %.3f s", d.since.Seconds(), d.told.Seconds())
+	}, func(e *evidence, d *debt) { d.told = e.floodedDeadline(d.since) })),
 
 	long(each("isolation: in a flood, each validator pushes a rollback's notice to a sequencer within 10 s", floodedPushes, func(_ *evidence, p *push) finding {
 		return demand(p.Received-p.Sent <= cascadeBound, "notice %d came late, or never", p.notice)

@@ -121,7 +121,7 @@ var wire = []rule{
 
 func reasonFits(c *record.Check) bool {
 	if c.Verdict == record.Retry {
-		return slices.Contains([]string{"not-seen", "below-level", "halted", "fetching", "no-quorum", "unconfirmed", "not-indexed", "overloaded"}, c.Reason)
+		return slices.Contains([]string{"not-seen", "below-level", "too-young", "halted", "fetching", "no-quorum", "unconfirmed", "not-indexed", "overloaded"}, c.Reason)
 	}
 	return slices.ContainsFunc(c.Messages, func(m record.Message) bool {
 		return map[string]bool{

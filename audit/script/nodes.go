@@ -87,8 +87,9 @@ var longNodeFaults = []scene{
 	{"a sequencer's only node restarts far behind, and takes 10 s to catch up", func(s *stage) { s.restartBehind(b, 16, 2) }},
 	{"all three of a source's nodes restart behind", func(s *stage) { s.restartBehind(world.Source, 4, 2) }},
 	{"a chain rewinds by way of a sibling, again and again", func(s *stage) { s.detour(10) }},
-	{"a source rewinds, and no rival comes: its replicas keep the old branch", func(s *stage) { s.stayLow(world.Source) }},
-	{"a chain's only node rewinds, and no rival comes", func(s *stage) { s.stayLow(c) }},
+	{"a source rewinds, and no rival comes: its replicas keep the old branch", func(s *stage) { s.stayLow(world.Source, b) }},
+	{"a chain's only node, its sequencer's, rewinds, and no rival comes", func(s *stage) { s.stayLow(b, c) }},
+	{"a chain's only node, which is not marked, rewinds, and no rival comes", func(s *stage) { s.stayLow(c, b) }},
 	{"both replicas freeze, the source rolls back, and the reader restarts", (*stage).freezeReplicas},
 	{"a source's replicas trail while it rolls back, and its new blocks are consumed at once", func(s *stage) {
 		s.trail(world.Source.Nodes()[1:], func() {
@@ -255,9 +256,9 @@ func (s *stage) detour(times int) {
 }
 
 // stayLow has a chain rewind, and build nothing for longer than a cascade may take.
-func (s *stage) stayLow(id record.ChainID) {
+func (s *stage) stayLow(id, consumer record.ChainID) {
 	s.wait(6)
-	s.world.ConsumeLate(b, s.world.Now().Published[id].Hash)
+	s.world.ConsumeLate(consumer, s.world.Now().Published[id].Hash)
 	s.world.Rest(id, true)
 	s.calm()
 	s.world.RollBack(id, 4, world.Lower)

@@ -1,6 +1,6 @@
 // Package truth works out, from what the chains did and nothing else, which
 // blocks were sound and how safe they were at every moment. It is the
-// rules of docs/promises.md done the slow way: all is recomputed at each moment.
+// rules of docs/guarantees/promises.md done the slow way: all is recomputed at each moment.
 package truth
 
 import (

@@ -139,7 +139,6 @@ func (w *World) ConsumeLate(id record.ChainID, source common.Hash) {
 }
 
 func (w *World) consumeNow(id record.ChainID, m record.Message, from common.Hash) {
-	w.time++
 	c := w.chains[id]
 	d := w.plain(&c.head.Block, w.time)
 	d.consume(m, from)
@@ -158,12 +157,12 @@ func (w *World) Flap(id record.ChainID, times int, every time.Duration) {
 }
 
 // Burst has a chain publish that many blocks at once, each consuming a log of its parent.
+// Their timestamps run ahead of the clock, so the chain must rest until they are rolled back.
 func (w *World) Burst(id record.ChainID, blocks int) {
 	w.change(func() {
 		c := w.chains[id]
 		for range blocks {
-			w.time++
-			d := w.plain(&c.head.Block, w.time)
+			d := w.plain(&c.head.Block, c.head.Time+1)
 			d.consume(c.head.Message(0), c.head.Hash)
 			c.head = w.seal(d)
 		}

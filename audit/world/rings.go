@@ -28,7 +28,6 @@ func (w *World) LateRing(early, late record.ChainID) (arrive func()) {
 }
 
 func (w *World) ring(circular bool, ids []record.ChainID) []*draft {
-	w.time++
 	emitted, consuming := order(circular)
 	ring := make([]*draft, len(ids))
 	for i, id := range ids {
@@ -54,7 +53,6 @@ func (w *World) ring(circular bool, ids []record.ChainID) []*draft {
 // consumes from the second. That is circular if the other consumes before it emits.
 func (w *World) LongRing(circular bool, twice, once record.ChainID) {
 	w.change(func() {
-		w.time++
 		emitted, consuming := order(circular)
 		first, other := child(&w.chains[twice].head.Block, w.time), child(&w.chains[once].head.Block, w.time)
 		second := w.plain(&first.Block, w.time)
@@ -99,7 +97,6 @@ func (w *World) LateTwin(consumer, source record.ChainID) (arrive func()) {
 // Each chain builds one block or two.
 func (w *World) Tangle(ids ...record.ChainID) {
 	w.change(func() {
-		w.time++
 		var plain, tangle []*draft
 		for _, id := range ids {
 			parent, blocks := &w.chains[id].head.Block, 1+w.random.IntN(2)

@@ -27,7 +27,7 @@ func (w *World) reorganize(depth uint64) {
 	old := w.truth.Blocks[s.head.Hash]
 	s.head = w.blocks[old.At(old.Number-min(depth, old.Number-w.final.Number)).Hash]
 	for s.head.Number <= old.Number {
-		s.head = w.seal(child(&s.head.Block, s.head.Time+1))
+		s.head = w.seal(child(&s.head.Block, w.time))
 	}
 }
 
@@ -109,7 +109,7 @@ func (w *World) postRivals(id record.ChainID, forged int) []common.Hash {
 	settled := &w.truth.Now().Settled[id].Block
 	tip, hashes := settled, []common.Hash(nil)
 	for i := range 2 {
-		d := w.plain(tip, tip.Time+1)
+		d := w.plain(tip, min(tip.Time+1, w.time))
 		if i == forged {
 			m := w.truth.Now().Level[record.Finalized][Source].At(0).Message(0)
 			Forgeries[0](&m)
@@ -119,14 +119,13 @@ func (w *World) postRivals(id record.ChainID, forged int) []common.Hash {
 		hashes = append(hashes, tip.Hash)
 		w.decoy(d)
 	}
-	w.time = max(w.time, tip.Time)
 	w.settleWith(func(d *draft) { d.post(settled, hashes) })
 	return hashes
 }
 
 func (w *World) settleWith(fill func(*draft)) {
 	s := w.chains[record.Settlement]
-	d := child(&s.head.Block, s.head.Time+1)
+	d := child(&s.head.Block, w.time)
 	fill(d)
 	s.head = w.seal(d)
 }

@@ -24,7 +24,6 @@ const (
 	finalityBlocks     = 4
 	heldBackBlocks     = 5  // never posted yet, so that there is something to roll back
 	maxDecoys          = 20 // of one rewind
-	genesisTime        = 1_700_000_000
 )
 
 // Source is the chain that consumes nothing, so no cascade comes back to it.
@@ -56,7 +55,7 @@ type World struct {
 	voided       common.Hash    // likewise
 	contest      record.Contest // likewise
 	final        *draft
-	time         uint64
+	time         uint64 // the time of day of the present change, in seconds
 	ticks        uint64
 	frozen       bool
 	frozenAt     uint64 // a tick
@@ -68,7 +67,7 @@ type World struct {
 func New(recorder *record.Recorder, seed uint64) *World {
 	w := &World{
 		recorder: recorder, random: rand.New(rand.NewPCG(seed, 1)), truth: truth.New(),
-		chains: map[record.ChainID]*chain{}, blocks: map[common.Hash]*draft{}, time: genesisTime,
+		chains: map[record.ChainID]*chain{}, blocks: map[common.Hash]*draft{}, time: uint64(time.Now().Unix()),
 		nodes: map[record.Node]*node{},
 	}
 	for _, id := range record.AllNodes() {
@@ -94,6 +93,7 @@ func (w *World) Run(ctx context.Context) {
 func (w *World) change(f func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.time = max(w.time, uint64(time.Now().Unix()))
 	f()
 	w.commit(false)
 }
@@ -122,14 +122,13 @@ func (w *World) writeMoment(obeying bool) {
 	w.recorder.Write(func(r *record.Record) { r.Moments = append(r.Moments, m) })
 }
 
-// tick builds a block on each chain. About one in four shares its parent's timestamp.
+// tick builds a block on each chain. Seven in ten share their parent's timestamp.
 func (w *World) tick() {
 	w.ticks++
 	if w.frozen {
 		w.heartbeat()
 		return
 	}
-	w.time += min(1, w.random.Uint64N(4))
 	for _, id := range record.Chains {
 		if c := w.chains[id]; w.ticks >= c.restUntil {
 			c.head = w.seal(w.ordinary(c))
@@ -140,20 +139,22 @@ func (w *World) tick() {
 	}
 }
 
-// heartbeat keeps nodes from counting as frozen if a slow machine draws out a scene in which the world is.
+// heartbeat gives a frozen world blocks that consume and post nothing. Notices wait for settlement's next block,
+// and the nodes of a rollup that stood still would count as frozen.
 func (w *World) heartbeat() {
-	if (w.ticks-w.frozenAt)%ticksPerHeartbeat == 0 {
+	if w.ticks%ticksPerSettlement == 0 {
 		w.extend(record.Settlement)
-		w.extend(Source)
+	}
+	if (w.ticks-w.frozenAt)%ticksPerHeartbeat == 0 {
+		for _, id := range record.Chains {
+			w.extend(id)
+		}
 	}
 }
 
 func (w *World) extend(id record.ChainID) {
 	c := w.chains[id]
-	c.head = w.seal(w.plain(&c.head.Block, c.head.Time+1))
-	if id != record.Settlement {
-		w.time = max(w.time, c.head.Time)
-	}
+	c.head = w.seal(w.plain(&c.head.Block, w.time))
 }
 
 // ordinary drafts a block that consumes a few sound logs, most of them fresh.
@@ -187,7 +188,7 @@ func (w *World) plain(parent *record.Block, time uint64) *draft {
 // settle builds a settlement block, and finalizes an older one.
 func (w *World) settle() {
 	s := w.chains[record.Settlement]
-	d := child(&s.head.Block, s.head.Time+1)
+	d := child(&s.head.Block, w.time)
 	w.postAll(d, heldBackBlocks)
 	if d.Number > w.final.Number+finalityBlocks && !w.unfinalizing {
 		w.final = w.blocks[w.truth.Blocks[s.head.Hash].At(d.Number-finalityBlocks).Hash]

@@ -100,8 +100,8 @@ func readmitCommand() *cobra.Command {
 			return fmt.Errorf("chain %s is not abandoned by force, so this would do nothing", label)
 		}
 		return d.ifAgreed("readmit it", func(o *output) {
-			o.line("Readmitting chain %s undoes nothing, and the other chains' blocks that fell stay invalid.", label)
-			o.line("Belay follows it again once it is heard, and tells it of any of its blocks that consumed what fell.")
+			o.line("Readmitting chain %s undoes nothing, and the other chains' blocks that were undone stay invalid.", label)
+			o.line("Belay follows it again once it is heard, and tells it of any of its blocks that consumed from undone ones.")
 		}, func(ctx context.Context) error {
 			if err := d.admin.ReadmitChain(ctx, api.ReadmitRequest{ChainID: chain.ChainID, Reason: d.reason, By: d.by}); err != nil {
 				return err

@@ -1,24 +1,29 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/internal/base/durable"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/provision"
+	"github.com/meridian-network/belay/internal/settings"
 )
 
 func adminsCommand() *cobra.Command {
 	cmd := commanding(&cobra.Command{
 		Use:   "admins",
-		Short: "Show a validator's admin credentials, or add, rotate or remove one",
+		Short: "Show the admin credentials, or add, rotate or remove one",
 		Long: `Show the admin credentials that one validator accepts now. It needs no quorum.
 
   read     lists keys, credentials and acts
@@ -26,7 +31,7 @@ func adminsCommand() *cobra.Command {
   operate  may also resume, and set a route's level
   admin    may do everything
 
-Each validator has its own list, in its configuration. No change to it needs a restart.`,
+add, rotate and remove change every validator, with no restart.`,
 		Example: "  belay admins --config belay.yaml",
 	}, func(ctx context.Context, admin *client.Admin, r *remote, _ []string) error {
 		admins, err := admin.Admins(ctx)
@@ -44,100 +49,169 @@ Each validator has its own list, in its configuration. No change to it needs a r
 	return cmd
 }
 
+// changingAdmin makes a command that changes one credential. change is given its name, and the file for its secret.
+func changingAdmin(cmd *cobra.Command, change func(ctx context.Context, admin *client.Admin, r *remote, name, file string) error) *cobra.Command {
+	cmd.Args = cobra.ExactArgs(1)
+	given := cmd.Flags().String("secret-file", "", "the `FILE` for its secret (default admin-NAME.hex, beside the configuration)")
+	return patient(commanding(attributed(cmd), func(ctx context.Context, admin *client.Admin, r *remote, args []string) error {
+		cfg, err := r.config()
+		if err != nil {
+			return err
+		}
+		name := args[0]
+		if strings.ContainsRune(name, filepath.Separator) {
+			return misuse("%q is no name for a credential", name)
+		}
+		file := filepath.Join(filepath.Dir(*r.configPath), "admin-"+name+".hex")
+		if name == api.MainAdmin && *r.configPath != "" && cfg.JWTSecret == "" {
+			file = cfg.JWTSecretFile
+		}
+		return change(ctx, admin, r, name, cmp.Or(*given, file))
+	}))
+}
+
 func addAdminCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add NAME --role ROLE",
-		Short: "Add a credential to a validator's configuration",
-		Long: `Add a credential to a validator's configuration.
+		Short: "Give the cluster one more credential",
+		Long: `Give the cluster one more credential.
 
-Its secret is in admin-NAME.hex, beside the configuration. If there is no such file, this makes one.`,
+Its secret is in admin-NAME.hex, beside the configuration. If there is no such file, this makes one.
+Only its holder needs a copy.`,
 		Example: "  belay admins add on-call --role halt --config belay.yaml",
-		Args:    cobra.ExactArgs(1),
 	}
 	role := cmd.Flags().String("role", "", "read, halt, operate or admin")
 	_ = cmd.MarkFlagRequired("role")
-	return withConfig(cmd, func(cmd *cobra.Command, cfg *config.Config, args []string) error {
-		admin := config.Admin{Name: args[0], Role: api.AdminRole(*role), SecretFile: secretFileOf(args[0])}
-		err := config.Edit(cfg.Path, func(c *config.Config) error {
-			c.Admins = append(c.Admins, admin)
+	return changingAdmin(cmd, func(ctx context.Context, admin *client.Admin, r *remote, name, file string) error {
+		which := "the secret that was already in"
+		if absent(file) {
+			which = "a NEW secret, in"
+		}
+		outcome, err := r.setSecret(ctx, admin, file, func(s *config.Settings, secret config.Secret) error {
+			k := indexOfAdmin(s, name)
+			if k >= 0 && s.Admins[k].Secret != settings.HideSecret(secret) {
+				return fmt.Errorf("the cluster has a credential %s already; `belay admins rotate` gives it a new secret", name)
+			} else if k >= 0 {
+				s.Admins[k].Role = api.AdminRole(*role)
+			} else {
+				s.Admins = append(s.Admins, config.Admin{Name: name, Role: api.AdminRole(*role), Secret: secret})
+			}
 			return nil
 		})
 		if err != nil {
 			return err
 		}
-		file := filepath.Join(filepath.Dir(cfg.Path), admin.SecretFile)
-		added := fmt.Sprintf("%s has the role %s here", admin.Name, admin.Role)
-		if !absent(file) {
-			return say(cmd, "%s, with the secret that was already in %s.", added, file)
-		}
-		if err := provision.WriteSecret(file); err != nil {
-			return err
-		}
-		if err := config.GiveToOwnerOf(cfg.Path, file); err != nil {
-			return err
-		}
-		return say(cmd, "%s, with a NEW secret. Its holder gives a copy of %s to --jwt-secret.\n"+
-			"Copy that file beside each other voter's configuration, and then run this there too.\n"+
-			"If another voter has this credential already, copy its file over this one instead.", added, file)
+		return r.adminChanged(outcome, "%s has the role %s, with %s %s. Its holder gives a copy of that to --jwt-secret.", name, *role, which, file)
 	})
 }
 
 func rotateAdminCommand() *cobra.Command {
-	return withConfig(&cobra.Command{
+	return changingAdmin(&cobra.Command{
 		Use:     "rotate NAME",
-		Short:   `Replace a credential's secret at one validator; the admin secret's name is "admin"`,
+		Short:   `Replace a credential's secret; the admin secret's name is "admin"`,
 		Example: "  belay admins rotate admin --config belay.yaml",
-		Args:    cobra.ExactArgs(1),
-	}, func(cmd *cobra.Command, cfg *config.Config, args []string) error {
-		all := append(slices.Clone(cfg.Admins), cfg.MainAdmin())
-		k, err := adminNamed(all, args[0])
-		switch {
-		case err != nil:
+	}, func(ctx context.Context, admin *client.Admin, r *remote, name, file string) error {
+		next := file + ".new"
+		outcome, err := r.setSecret(ctx, admin, next, func(s *config.Settings, secret config.Secret) error {
+			k := indexOfAdmin(s, name)
+			if k < 0 {
+				return errNoAdmin(name)
+			}
+			s.Admins[k].Secret = secret
+			return nil
+		})
+		if err != nil && !absent(next) {
+			return fmt.Errorf("%w\nThe new secret is in %s. Run this again to finish", err, next)
+		} else if err != nil {
 			return err
-		case all[k].Secret != "":
-			return fmt.Errorf("the secret of %s is in no file of its own; change it where it comes from", args[0])
-		case args[0] == api.MainAdmin && absent(cfg.TakeoverSecretFile):
-			return fmt.Errorf("the admin secret is also the takeover secret, which must not be lost; first copy it to %s",
-				cfg.TakeoverSecretFile)
 		}
-		if err := provision.ReplaceSecret(all[k].SecretFile); err != nil {
-			return err
+		if err := moveSecret(next, file); err != nil {
+			return fmt.Errorf("%s has the new secret in %s, which could not be moved: %w", name, next, err)
 		}
-		return say(cmd, "%s has a new secret, and this validator refuses the old one within a second.\n"+
-			"Copy the file to each other voter, and to its holder.", all[k].SecretFile)
+		return r.adminChanged(outcome, "%s has a new secret, in %s, and every validator refuses the old one. Give a copy to its holder.", name, file)
 	})
 }
 
+func moveSecret(from, to string) error {
+	text, err := os.ReadFile(from)
+	if err == nil && absent(to) {
+		err = durable.Create(to, text)
+	} else if err == nil { // The file keeps its owner.
+		err = config.ReplaceFile(to, text)
+	}
+	if err != nil {
+		return err
+	}
+	return os.Remove(from)
+}
+
+// setSecret makes an edit that gives the cluster the secret in a file. If there is no such file, it first makes one,
+// so that no secret can be in force and lost. It deletes that again if it is sure that nothing was changed.
+func (r *remote) setSecret(
+	ctx context.Context, admin *client.Admin, file string, edit func(*config.Settings, config.Secret) error,
+) (api.SettingsOutcome, error) {
+	isNew, sent := absent(file), false
+	if isNew {
+		if err := provision.WriteSecret(file); err != nil {
+			return api.SettingsOutcome{}, fmt.Errorf("%w; --secret-file names another place for the secret", err)
+		}
+	}
+	if isNew && *r.configPath != "" {
+		_ = config.GiveToOwnerOf(*r.configPath, file) // Only root can, and only root's file needs it.
+	}
+	secret, err := config.ReadSecret(file)
+	if err != nil {
+		return api.SettingsOutcome{}, err
+	}
+	outcome, err := r.editSettings(ctx, admin, func(s *config.Settings) error {
+		err := edit(s, config.SecretOf(secret))
+		sent = err == nil
+		return err
+	})
+	if err != nil && isNew && (!sent || client.IsRefusal(err)) {
+		return outcome, errors.Join(err, os.Remove(file))
+	}
+	return outcome, err
+}
+
 func removeAdminCommand() *cobra.Command {
-	return withConfig(&cobra.Command{
+	return changingAdmin(&cobra.Command{
 		Use:     "remove NAME",
-		Short:   "Take a credential out of a validator's configuration, and delete the secret that add made",
+		Short:   "Revoke a credential for good, and delete the secret that add made",
 		Example: "  belay admins remove on-call --config belay.yaml",
-		Args:    cobra.ExactArgs(1),
-	}, func(cmd *cobra.Command, cfg *config.Config, args []string) error {
-		err := config.Edit(cfg.Path, func(c *config.Config) error {
-			k, err := adminNamed(c.Admins, args[0])
-			if err == nil {
-				c.Admins = slices.Delete(c.Admins, k, k+1)
+	}, func(ctx context.Context, admin *client.Admin, r *remote, name, file string) error {
+		outcome, err := r.editSettings(ctx, admin, func(s *config.Settings) error {
+			if k := indexOfAdmin(s, name); k >= 0 {
+				s.Admins = slices.Delete(s.Admins, k, k+1)
+			} else if absent(file) { // With a copy of its secret here, it was removed at another machine, and is no typo.
+				return errNoAdmin(name)
 			}
-			return err
+			return nil
 		})
-		if err == nil { // Or the next credential of that name would get the revoked secret.
-			err = os.RemoveAll(filepath.Join(filepath.Dir(cfg.Path), secretFileOf(args[0])))
+		if err == nil && !absent(file) { // Or the next credential of that name would be given the revoked secret.
+			err = os.Remove(file)
 		}
 		if err != nil {
 			return err
 		}
-		return say(cmd, "This validator refuses %s within two seconds. Run this for each other voter too.", args[0])
+		return r.adminChanged(outcome, "Every validator refuses %s.", name)
 	})
 }
 
-func secretFileOf(admin string) string { return "admin-" + admin + ".hex" }
+// adminChanged lists every change, as the first also revokes what too few of the voters' files list.
+func (o *output) adminChanged(outcome api.SettingsOutcome, conclusion string, args ...any) error {
+	return o.show(outcome, func() {
+		for _, change := range outcome.Changes {
+			o.line("%s", escaped(change))
+		}
+		o.line(conclusion, args...)
+	})
+}
 
-func adminNamed(admins []config.Admin, name string) (int, error) {
-	k := slices.IndexFunc(admins, func(a config.Admin) bool { return a.Name == name })
-	if k < 0 {
-		return k, fmt.Errorf("the file has no credential %q under admins", name)
-	}
-	return k, nil
+func indexOfAdmin(s *config.Settings, name string) int {
+	return slices.IndexFunc(s.Admins, func(a config.Admin) bool { return a.Name == name })
+}
+
+func errNoAdmin(name string) error {
+	return fmt.Errorf("the cluster has no credential %q; `belay admins` lists them", name)
 }

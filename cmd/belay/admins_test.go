@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -48,8 +49,14 @@ func TestThePersonOnCallCanOnlyHaltAndSecretsRotateWithNoRestart(t *testing.T) {
 func TestAddingACredentialSaysWhetherItsSecretIsNew(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, load(t, newNetwork(t).shortFile(t)).Network, 3)
+	c.start(c.voters...)
 	add := []string{"admins", "add", "on-call", "--role", "halt"}
+	outcome{0, "All is well"}.eventuallyOf(t, c.at("v0", "status")...)
 	outcome{0, "with a NEW secret"}.of(t, c.at("v0", add...)...)
+	outcome{exitFailed, "has a credential on-call already"}.eventuallyOf(t, c.at("v1", add...)...)
+	if !absent(c.file("v1", "admin-on-call.hex")) {
+		t.Error("a secret that opens nothing is left")
+	}
 
 	secret, err := os.ReadFile(c.file("v0", "admin-on-call.hex"))
 	must(t, err)
@@ -59,16 +66,17 @@ func TestAddingACredentialSaysWhetherItsSecretIsNew(t *testing.T) {
 
 func TestASecretThatWasRotatedDoesNotComeBackWithANewVoter(t *testing.T) {
 	c := newCluster(t, load(t, newNetwork(t).shortFile(t)).Network, 1)
+	first := filepath.Join(t.TempDir(), "first.hex")
+	secret, err := os.ReadFile(c.file("v0", "jwt.hex"))
+	must(t, errors.Join(err, os.WriteFile(first, secret, 0o600)))
+	c.start("v0")
+	outcome{0, "All is well"}.eventuallyOf(t, c.at("v0", "status")...)
 	outcome{0, "has a new secret"}.of(t, c.at("v0", "admins", "rotate", "admin")...)
 	outcome{0, "belay members add fresh"}.of(t, "init", "member", c.dir, "fresh", c.host, "--voter")
-	c.start("v0", "fresh")
-	add := c.at("v0", "members", "add", "fresh")
-	outcome{exitFailed, `fresh accepts the credential "admin"`}.eventuallyOf(t, add...)
-
-	present, err := os.ReadFile(c.file("v0", "jwt.hex"))
-	must(t, err)
-	must(t, os.WriteFile(c.file("fresh", "jwt.hex"), present, 0o600))
-	outcome{0, "fresh is a voter"}.eventuallyOf(t, add...)
+	c.start("fresh")
+	outcome{0, "fresh is a voter"}.eventuallyOf(t, c.at("v0", "members", "add", "fresh")...)
+	outcome{exitFailed, "credentials refused"}.of(t, c.at("fresh", "admins", "--jwt-secret", first)...)
+	outcome{0, "admin admin"}.eventuallyOf(t, c.at("fresh", "admins")...)
 }
 
 func TestAWrongKeyShowsInTheReplyAndTheMetrics(t *testing.T) {
@@ -97,4 +105,22 @@ func TestAReaderWithNoAdminSecretIsNotMadeAVoter(t *testing.T) {
 	outcome{0, "belay serve"}.of(t, "init", "member", c.dir, "reader", c.host)
 	c.start("v0", "reader")
 	outcome{exitFailed, "reader has no admin secret"}.eventuallyOf(t, c.at("v0", "members", "add", "reader")...)
+}
+
+// Earlier releases made a cluster's takeover secret from its admin secret.
+func TestAnAdminSecretThatIsAlsoTheTakeoverSecretIsNotRotated(t *testing.T) {
+	t.Parallel()
+	path := newNetwork(t).shortFile(t)
+	cfg := load(t, path)
+	for _, file := range []string{cfg.JWTSecretFile, cfg.TakeoverSecretFile} {
+		must(t, os.WriteFile(file, []byte(strings.Repeat("5e", 32)), 0o600))
+	}
+	validator := launch(t, "serve", "--config", path)
+	outcome{exitFailed, "takeover secret"}.eventuallyOf(t, "admins", "rotate", "admin", "--config", path)
+	must(t, validator.Process.Signal(os.Interrupt))
+	validator.wait()
+	outcome{0, "replace the takeover secret"}.of(t, "doctor", "--config", path)
+	must(t, os.WriteFile(cfg.TakeoverSecretFile, []byte(strings.Repeat("7a", 32)), 0o600))
+	background(t, "serve", "--config", path)
+	outcome{0, "has a new secret"}.eventuallyOf(t, "admins", "rotate", "admin", "--config", path)
 }

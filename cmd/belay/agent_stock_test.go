@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -22,7 +23,7 @@ func TestInitDoctorStatusAndMetricsKnowAStockSequencersAgent(t *testing.T) {
 	engine := optest.NewExecution(t).URL
 	outcome{exitUsage, "an --agent too"}.of(t, n.initArgs(dir, "--engine", "901="+engine)...)
 	outcome{0, "obey.dry_run"}.of(t, n.initArgs(dir,
-		"--voter", host, "--agent", "901="+host, "--engine", "901="+engine, "--block-time", "901=1h")...)
+		"--voter", host, "--agent", "901="+host, "--engine", "901="+engine, "--block-time", "901=1h,902=1h")...)
 	file, agentFile := provision.ConfigPath(dir, "validator-0"), provision.AgentConfigPath(dir, n.a.ID)
 	refusing := optest.Serve(t, func(c optest.Call) (any, error) {
 		if c.Method == "interop_checkAccessList" {
@@ -31,7 +32,8 @@ func TestInitDoctorStatusAndMetricsKnowAStockSequencersAgent(t *testing.T) {
 		return false, nil
 	})
 	replaceIn(t, agentFile, "filter:", "filter:\n  beside: "+refusing.URL)
-	background(t, "serve", "-c", file)
+	n.serve(t, "serve", "-c", file)
+	n.move()
 	outcome{exitAttention, "engine.jwt_secret_file"}.of(t, "doctor", "agent", "-c", agentFile)
 	must(t, os.WriteFile(filepath.Join(filepath.Dir(agentFile), "engine.jwt"), []byte(common.Hash{1}.Hex()), 0o600))
 	outcome{0, "it accepts the secret"}.eventuallyOf(t, "doctor", "agent", "-c", agentFile)
@@ -47,11 +49,28 @@ func TestInitDoctorStatusAndMetricsKnowAStockSequencersAgent(t *testing.T) {
 	})
 	outcome{0, "obeys as a dry run (0 rebuilds), compares with another filter"}.eventuallyOf(t, "status", "-c", file)
 
+	written, err := config.LoadAgent(agentFile)
+	if must(t, err); !slices.Equal(written.Belay.URLs, []string{"https://" + host + ":9653"}) {
+		t.Errorf("the agent calls %v", written.Belay.URLs)
+	}
+	other := filepath.Join(t.TempDir(), "other")
+	outcome{0, "is ready"}.of(t, n.initArgs(other)...)
+	replaceIn(t, agentFile, "ca_file: ca.pem", "ca_file: "+filepath.Join(other, "ca.pem"))
+	outcome{exitAttention, "unknown authority"}.of(t, "doctor", "agent", "-c", agentFile)
+
 	args := []string{"init", "agent", dir, "replica", "--node", n.a.endpoint.URL, "--replica"}
 	outcome{exitUsage, "needs --engine"}.of(t, args...)
 	outcome{0, "agent-901-replica"}.of(t, append(args, "--engine", engine)...)
 	replica, err := config.LoadAgent(filepath.Join(dir, "agent-901-replica", "agent.yaml"))
-	if must(t, err); !replica.Obey.Inbox || replica.Filter != nil || replica.Batcher != nil || replica.Seals() {
+	if must(t, err); !replica.Obey.Inbox || replica.Filter != nil || replica.Batcher != nil || !replica.Seals() {
 		t.Errorf("a replica's agent has %+v", replica)
 	}
+}
+
+func TestInitWritesNoAgentThatWouldTakeOrdersOverPlainHTTP(t *testing.T) {
+	n, dir := newNetwork(t), filepath.Join(t.TempDir(), "cluster")
+	outcome{0, "is ready"}.of(t, n.initArgs(dir, "--voter", "validator.invalid")...)
+	replaceIn(t, provision.ConfigPath(dir, "validator-0"), "agents: ", "# agents: ")
+	outcome{exitFailed, "Give it listen.agents"}.of(t,
+		"init", "agent", dir, "replica", "--node", n.a.endpoint.URL, "--replica", "--engine", "http://127.0.0.1:8551")
 }

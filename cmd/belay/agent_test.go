@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -57,22 +56,10 @@ func TestTheAgentThatInitWritesServesItsBatcherWithNoValidatorUp(t *testing.T) {
 	n, dir := newNetwork(t), filepath.Join(t.TempDir(), "cluster")
 	file := provision.AgentConfigPath(dir, n.a.ID)
 	outcome{0, "belay agent --config " + file}.of(t, n.initArgs(dir, "--agent", "901="+loopback.Host(t))...)
-	replaceIn(t, file, "sole_source: false", "sole_source: true\n  hold: 1ms")
+	replaceIn(t, file, "batcher:", "batcher:\n  sole_source: true\n  hold: 1ms") // An earlier release's file still loads.
 	background(t, "agent", "--config", file)
-	link := awaitAgent(t, provision.ConfigPath(dir, "validator-0"))
-	later := uint64(time.Now().Add(time.Hour).Unix())
-	wantUnsent := func(want bool) {
-		t.Helper()
-		eventually.Holds(t, fmt.Sprint("unsent is ", want), func() bool {
-			link.Check(t.Context(), 0, 0, func(time.Time) (uint64, bool) { return 0, true })
-			word, err := link.Unsent(t.Context())
-			unsent := word(1, later)
-			return err == nil && unsent == want
-		})
-	}
-	wantUnsent(true)
-	block := n.a.Move(n.a.genesis.ChildAt(later))
-	wantUnsent(true)
+	awaitAgent(t, provision.ConfigPath(dir, "validator-0"))
+	block := n.a.Add()
 	agent, err := config.LoadAgent(file)
 	must(t, err)
 	eventually.Holds(t, "the batcher gets the block", func() bool {
@@ -80,7 +67,6 @@ func TestTheAgentThatInitWritesServesItsBatcherWithNoValidatorUp(t *testing.T) {
 		err := provision.Call(t.Context(), "http://"+agent.Batcher.Listen, &got, "eth_getBlockByNumber", "latest", false)
 		return err == nil && got.Hash == block.Hash
 	})
-	wantUnsent(false)
 }
 
 func TestInitAgentPrintsWhatAValidatorNeeds(t *testing.T) {
@@ -105,12 +91,16 @@ func TestTheAgentRefusesABadFile(t *testing.T) {
 		start: "give at least one",
 		start + "batcher: {listen: 127.0.0.1:0, hold: 1h}":  "batcher.hold",
 		start + "batcher: {listen: 127.0.0.1:0, sole: yes}": "unknown field",
-		start + "obey:":                             "dry_run: false",
-		start + "filter:":                           "give filter.listen",
-		start + "obey: {dry_run: true}":             "give engine.url",
-		start + "filter: {listen: 127.0.0.1:0}":     "belay.urls",
-		start + "engine: {listen: 127.0.0.1:0}":     "block_time",
-		start + "validators: {listen: 127.0.0.1:0}": "key_file",
+		start + "filter: {listen: 127.0.0.1:1}":             "Give engine.listen",
+		start + "belay: {urls: ['http://10.0.0.1:9650']}":   "an impostor could order a rebuild",
+		start + "obey:":                                 "dry_run: false",
+		start + "obey: {inbox: true}":                   "Beside a replica, rollup_node will do",
+		start + "obey: {batcher: 'http://127.0.0.1:1'}": "belay keys issue NAME --chain 901",
+		start + "filter:":                               "give filter.listen",
+		start + "obey: {dry_run: true}":                 "give engine.url",
+		start + "filter: {listen: 127.0.0.1:0}":         "belay.urls",
+		start + "engine: {listen: 127.0.0.1:0}":         "block_time",
+		start + "validators: {listen: 127.0.0.1:0}":     "key_file",
 	} {
 		file := filepath.Join(t.TempDir(), "agent.yaml")
 		must(t, os.WriteFile(file, []byte(text), 0o600))
@@ -121,32 +111,30 @@ func TestTheAgentRefusesABadFile(t *testing.T) {
 func TestStatusDoctorAndMetricsShowAnAgent(t *testing.T) {
 	t.Parallel()
 	n, dir, host := newNetwork(t), filepath.Join(t.TempDir(), "cluster"), loopback.Host(t)
-	outcome{0, "is ready"}.of(t, n.initArgs(dir, "--voter", host, "--agent", "901="+host, "--sequencer", n.a.endpoint.URL)...)
+	outcome{0, "is ready"}.of(t, n.initArgs(dir, "--voter", host, "--agent", "901="+host, "--block-time", "901=1h,902=1h", "--sequencer", n.a.endpoint.URL)...)
 	file, agentFile := provision.ConfigPath(dir, "validator-0"), provision.AgentConfigPath(dir, n.a.ID)
-	replaceIn(t, agentFile, "sole_source: false", "sole_source: true")
-	background(t, "serve", "-c", file)
+	n.serve(t, "serve", "-c", file)
+	n.move()
 	outcome{0, "warning agent of 901"}.of(t, "doctor", "-c", file)
 	outcome{exitAttention, "of chain 901 needs attention: it cannot be reached"}.eventuallyOf(t, "status", "-c", file)
 
 	background(t, "agent", "-c", agentFile)
-	outcome{0, "Agents: 1 of 1 well, and 1 can say that blocks were never sent"}.eventuallyOf(t, "status", "-c", file)
-	outcome{0, "and can say that blocks were never sent"}.eventuallyOf(t, "doctor", "-c", file)
+	outcome{0, "Agents: 1 of 1 well"}.eventuallyOf(t, "status", "-c", file)
+	outcome{0, "it has the right key"}.eventuallyOf(t, "doctor", "-c", file)
 	eventually.Holds(t, "the metrics have the agent", func() bool {
-		return strings.Contains(metricsText(t, file), `belay_agent_says_unsent{chain="901"} 1`)
+		return strings.Contains(metricsText(t, file), `belay_agent_up{chain="901"} 1`)
 	})
-
-	n.settlement.post(n.a.Move(n.a.genesis.ChildAt(uint64(time.Now().Add(time.Hour).Unix()))))
-	outcome{exitAttention, "a block was posted that it never released"}.eventuallyOf(t, "status", "-c", file)
 }
 
 func TestAValidatorHashesAPushedBlockAhead(t *testing.T) {
 	t.Parallel()
 	n, dir, host := newNetwork(t), filepath.Join(t.TempDir(), "cluster"), loopback.Host(t)
-	outcome{0, "is ready"}.of(t, n.initArgs(dir, "--voter", host, "--agent", "901="+host)...)
+	outcome{0, "is ready"}.of(t, n.initArgs(dir, "--voter", host, "--agent", "901="+host, "--block-time", "901=1h,902=1h")...)
 	file, agentFile := provision.ConfigPath(dir, "validator-0"), provision.AgentConfigPath(dir, n.a.ID)
 	replaceIn(t, agentFile, "receipts: true", "receipts: true\nsequencer:\n  listen: "+host+":9657")
 	background(t, "agent", "-c", agentFile)
-	background(t, "serve", "-c", file)
+	n.serve(t, "serve", "-c", file)
+	n.move()
 	sequencer := client.NewAgent("http://" + host + ":9657")
 	defer sequencer.Close()
 	eventually.Holds(t, "a block is hashed ahead", func() bool {

@@ -25,8 +25,9 @@ func TestASecretThatRootAddsBelongsToTheValidatorsUser(t *testing.T) {
 	t.Parallel()
 	const user = 4321
 	dir := filepath.Join(t.TempDir(), "cluster")
-	outcome{0, "is ready"}.of(t, newNetwork(t).initArgs(dir)...)
-	file := provision.ConfigPath(dir, "validator-0")
+	n, file := newNetwork(t), provision.ConfigPath(dir, "validator-0")
+	outcome{0, "is ready"}.of(t, n.initArgs(dir)...)
+	n.foundAndServe(t, file)
 	if err := os.Chown(file, user, user); err != nil {
 		t.Skip("it needs root:", err)
 	}

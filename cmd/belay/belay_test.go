@@ -23,11 +23,11 @@ import (
 type network struct{ settlement, a, b *chain }
 
 func newNetwork(t *testing.T) network {
-	return network{newChain(t, 900), newChain(t, 901), newChain(t, 902)}
+	return network{newChain(t, 900).asSettlement(t), newChain(t, 901), newChain(t, 902)}
 }
 
 func (n network) initArgs(dir string, more ...string) []string {
-	return append([]string{"init", dir, "--settlement", n.settlement.endpoint.URL, "--inbox", chaintest.BatchInbox.Hex(), "--chain", n.a.endpoint.URL + "," + n.b.endpoint.URL}, more...)
+	return append([]string{"init", dir, "--no-archive", "--settlement", n.settlement.endpoint.URL, "--inbox", chaintest.BatchInbox.Hex(), "--chain", n.a.endpoint.URL + "," + n.b.endpoint.URL}, more...)
 }
 
 // shortFile writes the configuration of a validator on its own, as a person would.
@@ -36,7 +36,7 @@ func (n network) shortFile(t *testing.T) string {
 		return fmt.Sprintf("id: %s, rpc: %q, anchor: {hash: %v, timestamp: %d}", c.ID, c.endpoint.URL, c.genesis.Hash, c.genesis.Time)
 	}
 	host := loopback.Host(t)
-	text := fmt.Sprintf("listen: {rpc: %q, admin: %q, peer: %q}\nnetwork:\n  settlement: {%s, inbox: %v}\n  chains: [{%s}, {%s}]\n",
+	text := fmt.Sprintf("listen: {rpc: %q, admin: %q, peer: %q}\nnetwork:\n  settlement: {%s, inbox: %v}\n  chains: [{%s, block_time: 1h}, {%s, block_time: 1h}]\n",
 		freeAddress(t, host), freeAddress(t, host), freeAddress(t, host), entry(n.settlement), chaintest.BatchInbox, entry(n.a), entry(n.b))
 	path := filepath.Join(t.TempDir(), "belay.yaml")
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
@@ -70,12 +70,12 @@ func TestAnOperatorFollowsACascadeOnOneValidator(t *testing.T) {
 	t.Parallel()
 	// This runs after every test that is not parallel. By then genesisTime may be so long ago that doctor warns of it.
 	begun := uint64(time.Now().Unix()) - 100
-	n := network{newChainAt(t, 900, begun), newChainAt(t, 901, begun), newChainAt(t, 902, begun)}
+	n := network{newChainAt(t, 900, begun).asSettlement(t), newChainAt(t, 901, begun), newChainAt(t, 902, begun)}
 	path := n.shortFile(t)
 	with := func(args ...string) []string { return append(args, "--config", path) }
 	// A poll that the machine delays earns a warning, so doctor may be run again.
 	outcome{0, "ok chain 902 at " + config.NodeName(n.b.endpoint.URL) + " the anchor matches"}.eventuallyOf(t, with("doctor")...)
-	background(t, with("serve")...)
+	n.serve(t, with("serve")...)
 	outcome{0, "validator-0 leader"}.eventuallyOf(t, with("members")...)
 	follower := background(t, with("notices", "--follow", "--json", "--after", "0")...)
 
@@ -129,7 +129,7 @@ func TestAWrongChainIsNamedAndStopsNoOther(t *testing.T) {
 	cfg.Network.Chains[0].Nodes = []string{n.b.endpoint.URL}
 	save(t, path, cfg)
 	outcome{exitAttention, "serves chain 902, not 901"}.of(t, "doctor", "--config", path)
-	validator := background(t, "serve", "--config", path)
+	validator := n.serve(t, "serve", "--config", path)
 	n.b.Add()
 	outcome{0, "is cross-unsafe"}.eventuallyOf(t, "why", "902", "1", "--config", path)
 	outcome{exitAttention, "SILENT: Belay cannot follow chain 901"}.eventuallyOf(t, "status", "--config", path)
@@ -150,7 +150,7 @@ func TestARefusedStartLeavesNoFiles(t *testing.T) {
 }
 
 func TestInitAnchorsEveryChainBeforeTheEarliestLastFinalBlock(t *testing.T) {
-	n := newNetwork(t)
+	n := network{newChain(t, 900), newChain(t, 901), newChain(t, 902)} // Settlement has no block but these.
 	n.settlement.Add()
 	first, second, third := n.a.Add(), n.a.Add(), n.a.Add()
 	n.settlement.post(first)
@@ -191,7 +191,7 @@ func TestInitGivesAClusterThatWorksOverTLS(t *testing.T) {
 		cfg := load(t, path)
 		cfg.Listen.Admin = freeAddress(t, host)
 		save(t, path, cfg)
-		background(t, "serve", "--config", path)
+		n.serve(t, "serve", "--config", path)
 		return path
 	}
 	voter, _, _, reader := serve("validator-0"), serve("validator-1"), serve("validator-2"), serve("late-reader")

@@ -1,18 +1,23 @@
 package main
 
 import (
+	"context"
+	"fmt"
+	"net"
+	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/provision"
 )
 
 func certsCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "certs", Short: "Renew the certificates with which validators know each other"}
-	cmd.AddCommand(renewCommand())
+	cmd := &cobra.Command{Use: "certs", Short: "Renew or replace the certificates with which validators know each other"}
+	cmd.AddCommand(renewCommand(), reissueCommand())
 	return cmd
 }
 
@@ -21,6 +26,7 @@ func renewCommand() *cobra.Command {
 		Use:   "renew DIR [CONFIG...]",
 		Short: "Give members certificates for two more years",
 		Long: `Give members certificates for two more years. DIR is the folder that "belay init" made.
+A running validator renews its own, if a voter has ca-key.pem. This is for any other.
 
 It renews each member that was set up in DIR, even if its folder has been moved, or else those whose configuration files you name.
 Then copy the files that it lists to each member's machine, in any order. None is secret,
@@ -49,5 +55,42 @@ and a running validator takes them up with no restart.`,
 			}
 		})
 	}
+	return cmd
+}
+
+func reissueCommand() *cobra.Command {
+	cmd := asking(&cobra.Command{
+		Use:   "reissue DIR",
+		Short: "Make a new authority, and a new key and certificate for each member",
+		Long: `Make a new authority in the new folder DIR, and a new key and certificate for each member.
+
+Use it if a voter's ca-key.pem may have been stolen, after removing that voter. Stop every validator,
+copy each one's files over its own, and start them. Give each agent the new ca.pem.
+Leave out any member that you do not know, and keep DIR's ca.pem and ca-key.pem in place of the old ones.`,
+		Example: "  belay certs reissue new-certs --config belay.yaml",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, c *client.Client, r *remote, args []string) error {
+		node, err := c.Node(ctx)
+		if err != nil {
+			return err
+		}
+		var members []provision.Member
+		for _, m := range node.Members {
+			host, _, _ := net.SplitHostPort(m.Peer)
+			if !filepath.IsLocal(m.Name) || provision.CheckHost(host) != nil {
+				return fmt.Errorf("the member %.64q has a bad name or address; revoke it first", m.Name)
+			}
+			members = append(members, provision.Member{Name: m.Name, Host: host, Voter: m.Voter})
+		}
+		if err := provision.Reissue(args[0], node.Cluster, members); err != nil {
+			return err
+		}
+		return r.show(members, func() {
+			r.row("NAME", "HOST", "COPY ALL THAT IS IN")
+			for _, m := range members {
+				r.row(m.Name, m.Host, filepath.Join(args[0], m.Name))
+			}
+		})
+	})
 	return cmd
 }

@@ -47,6 +47,9 @@ func expiryMetric(at time.Time) string {
 
 func TestCertificatesAreRenewedAndTakenUpWithNoRestart(t *testing.T) {
 	c := newCluster(t, load(t, newNetwork(t).shortFile(t)).Network, 2)
+	for _, name := range c.voters { // With that key they would renew their own.
+		must(t, os.Remove(c.file(name, "ca-key.pem")))
+	}
 	soon := time.Now().Add(time.Hour)
 	c.expire("v0", time.Now().Add(-time.Hour), c.file("v0", "cert.pem"))
 	c.expire("", soon, c.file("", "ca.pem"), c.file("v0", "ca.pem"), c.file("v1", "ca.pem"))

@@ -24,7 +24,6 @@ type chainSettings struct {
 	blockTimes, names   map[string]string
 	settlementID        message.ChainID
 	trusted             uint64
-	newAnchor           bool
 	voids               namedVoids
 	// leftBelow is what findAnchors found that the operator must yet be asked about.
 	leftBelow []provision.Left
@@ -36,9 +35,9 @@ func (s *chainSettings) addFlags(cmd *cobra.Command) {
 	flags.StringToStringVar(&s.blockTimes, "block-time", nil, "a chain's time between blocks, as `ID=2s`, or ID=0 for no steady pace (default: measured)")
 	flags.StringToStringVar(&s.names, "name", nil, "what to call a chain, as `ID=NAME`")
 	flags.StringSliceVar(&s.derived, "derived", nil,
-		"the `ID` of a chain whose posted blocks are those that its nodes call safe (default: each that has an op-node)")
+		"the `ID` of a chain whose posted blocks are those that its op-nodes have derived (default: each that has an op-node)")
 	flags.StringToStringVar(&s.activations, "activation", nil,
-		"the time from which a chain's logs are messages, as `ID=UNIX_SECONDS`")
+		"the time from which a chain's logs are messages, as `ID=UNIX_SECONDS` (default: a derived chain's is read)")
 	flags.Lookup("activation").DefValue = ""
 	// --trust-through saves reading settlement from when the chains began. That should take hours for each year, but was not timed. It
 	// is off by default, as a gap or a left block before NUMBER would be finalized. Give it if you know that all up to there was
@@ -59,7 +58,7 @@ func (s *chainSettings) apply(ctx context.Context, chains []*config.Chain, logge
 	if err != nil {
 		return err
 	}
-	for _, chain := range chains {
+	return provision.DoEach(chains, func(chain *config.Chain) (err error) {
 		chain.Name = names[chain]
 		if text, given := blockTimes[chain]; given {
 			if chain.BlockTime, err = config.ParseDuration(text); err != nil {
@@ -68,8 +67,8 @@ func (s *chainSettings) apply(ctx context.Context, chains []*config.Chain, logge
 		} else if chain.BlockTime, err = provision.MeasureBlockTime(ctx, *chain, logger); err != nil {
 			return fmt.Errorf("measuring the block time of chain %v, which --block-time can give instead: %w", chain.ID, err)
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // markDerived marks the chains that are derived, tests their safe heads, and sets the activation times that were given.
@@ -86,16 +85,27 @@ func (s *chainSettings) markDerived(ctx context.Context, network *config.Network
 	if err != nil {
 		return err
 	}
-	for _, chain := range chains {
+	err = provision.DoEach(chains, func(chain *config.Chain) (err error) {
 		_, flagged := derived[chain]
 		chain.Derived = chain.Derived || flagged || provision.OffersSyncStatus(ctx, *chain)
 		if text, given := activations[chain]; given {
-			if chain.Activation, err = parseNumber("Unix time in seconds, for --activation", text); err != nil {
-				return err
-			}
+			chain.Activation, err = parseNumber("Unix time in seconds, for --activation", text)
 		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
-	return testSafeHeads(ctx, network)
+	if err := testSafeHeads(ctx, network); err != nil {
+		return err
+	}
+	return provision.DoEach(chains, func(chain *config.Chain) error {
+		_, flagged := activations[chain]
+		if err := provision.TakeActivation(ctx, chain, flagged || chain.Activation > 0); err != nil {
+			return fmt.Errorf("chain %v: %w", chain.ID, err)
+		}
+		return nil
+	})
 }
 
 // testSafeHeads fails if a derived chain has a node that cannot say what is safe. The chain stays derived for good.
@@ -103,7 +113,7 @@ func testSafeHeads(ctx context.Context, network *config.Network) error {
 	var probes []probe
 	for _, chain := range network.Chains {
 		if chain.Derived {
-			probes = append(probes, derivationProbes("chain "+chain.ID.String(), network, chain)...)
+			probes = append(probes, safeHeadProbes("chain "+chain.ID.String(), network, chain)...)
 		}
 	}
 	var failures []error
@@ -153,8 +163,8 @@ func (s *chainSettings) givenNames() ([]api.ChainName, error) {
 	return names, nil
 }
 
-// chainSetups shows how chains are to be followed.
-func (o *output) chainSetups(chains []*config.Chain) {
+// chainSetups shows how chains are to be followed. settlement is one of them, or nil.
+func (o *output) chainSetups(chains []*config.Chain, settlement *config.Chain) {
 	o.row("CHAIN", "NODES", "MUST AGREE", "SEQUENCER", "BLOCK TIME", "ANCHOR")
 	for _, c := range chains {
 		sequencer, blockTime := "-", "none"
@@ -168,18 +178,44 @@ func (o *output) chainSetups(chains []*config.Chain) {
 	}
 	for _, c := range chains {
 		if c.Derived {
-			o.line("Chain %s is derived: a block is posted once %d of %d nodes call it safe.",
+			o.line("Chain %s is derived: a block is posted once %d of %d nodes show that they have derived it.",
 				api.Label(c.ID, c.Name), c.MustAgreeOnSafe(), len(c.SafeURLs()))
 		}
-		if c.Activation > 0 {
+		if c.Activation == config.Undated {
+			o.line("Chain %s has no date for its activation. Its messages get retry until its rollup nodes have one.",
+				api.Label(c.ID, c.Name))
+		} else if c.Activation > 0 {
 			o.line("Chain %s is activated at %s. Its earlier logs are not messages.",
 				api.Label(c.ID, c.Name), time.Unix(int64(c.Activation), 0).UTC().Format(time.RFC3339))
 		} else if c.Derived {
-			o.line("Chain %s has no activation time, so all its logs are messages.", api.Label(c.ID, c.Name))
+			o.line("Chain %s is activated from its first block, so all its logs are messages.", api.Label(c.ID, c.Name))
 		}
 	}
-	if slices.ContainsFunc(chains, func(c *config.Chain) bool { return c.BlockTime == 0 }) {
-		o.line("\nWith no block time, a frozen node is believed. A chain gets none if it is too young to measure, or keeps")
-		o.line("no steady pace. If it will keep one, set its block_time in each configuration.")
+	var unpaced, unmarked []string
+	for _, c := range chains {
+		if c.BlockTime == 0 {
+			unpaced = append(unpaced, api.Label(c.ID, c.Name))
+		}
+		if c.Sequencer == "" && c != settlement {
+			unmarked = append(unmarked, api.Label(c.ID, c.Name))
+		}
 	}
+	for _, subject := range subjectsOf(unpaced) {
+		o.line("%s has no block time, %s. It is too young to measure, or keeps no steady pace. "+
+			"Set its block_time with `belay config apply`.", subject, provision.NoBlockTime)
+	}
+	for _, subject := range subjectsOf(unmarked) {
+		o.line("%s has no node marked as its sequencer's, %s. --sequencer marks one.", subject, provision.NoSequencer)
+	}
+}
+
+// subjectsOf returns the subject of a sentence about each of a few chains, or of one about many.
+func subjectsOf(labels []string) (subjects []string) {
+	if len(labels) > chainsShown {
+		return []string{"Each of the chains " + someOf(labels)}
+	}
+	for _, label := range labels {
+		subjects = append(subjects, "Chain "+label)
+	}
+	return subjects
 }

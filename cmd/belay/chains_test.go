@@ -25,7 +25,7 @@ func newLone(t *testing.T) *lone {
 }
 
 func (v *lone) start() {
-	v.process = background(v.t, on(v.path)("serve")...)
+	v.process = v.serve(v.t, on(v.path)("serve")...)
 	v.comesToSay("validator-0 leader", "members")
 }
 
@@ -44,15 +44,10 @@ func (v *lone) refuses(text, format string, args ...any) {
 	outcome{exitFailed, text}.of(v.t, on(v.path)(format, args...)...)
 }
 
-func (v *lone) restore() { v.restoreWithout() }
-
-// restoreWithout loses some more files than the data folder.
-func (v *lone) restoreWithout(files ...string) {
+func (v *lone) restore() {
 	must(v.t, v.process.Process.Signal(os.Interrupt))
 	v.process.wait()
-	for _, path := range append(files, load(v.t, v.path).DataDir) {
-		must(v.t, os.RemoveAll(path))
-	}
+	must(v.t, os.RemoveAll(load(v.t, v.path).DataDir))
 	v.says("comes up HALTED", "restore %s --copy none", v.backup)
 	v.start()
 	v.comesToSay("restored from a backup", "halts")
@@ -104,7 +99,7 @@ func TestAChainThatIsAddedAgainAfterARestoreKeepsItsAnchor(t *testing.T) {
 	noted, _ := os.ReadFile(note)
 	must(t, os.RemoveAll(note))
 	v.restore()
-	v.refuses("does not know which anchor the chain had", "%s", add)
+	v.refuses("no running validator has a note", "%s", add)
 
 	must(t, os.WriteFile(note, noted, 0o600))
 	v.refuses("knows of chain 903, which the backup lacks", "chains confirm --voters-stopped --yes")
@@ -122,6 +117,8 @@ func TestARestoreDoesNotUpholdAnAbandonThatHasEnded(t *testing.T) {
 	v.says("is readmitted", "chains readmit 901 --yes")
 	_, m := v.a.emit()
 	consumer := v.b.consume(m)
+	v.a.KeepFilling(t)
+	v.b.KeepFilling(t)
 	v.comesToSay("is cross-unsafe", "why 902 %v", consumer.Hash)
 
 	v.restore()

@@ -32,7 +32,7 @@ func newCluster(t *testing.T, network config.Network, voters int) *cluster {
 		c.voters = append(c.voters, fmt.Sprint("v", i))
 		members = append(members, provision.Member{Name: c.voters[i], Host: c.host, Voter: true})
 	}
-	must(t, provision.Cluster(c.dir, "drill", network, members, validator.Found))
+	must(t, provision.Cluster(c.dir, config.Config{Cluster: "drill", Network: network}, members, validator.Found))
 	t.Cleanup(func() {
 		for name := range c.running {
 			c.kill(name)

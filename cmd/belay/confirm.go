@@ -17,8 +17,8 @@ func confirmCommand() *cobra.Command {
 		Long: `Tell a cluster that was restored or recovered that it has all its chains, and may decide again.
 
 First add again any chain that it has lost, with "belay chains add": a block that consumed
-from an unknown chain is invalid for ever. So is one that waits for an abandoned chain, and
-the backup's abandons may have ended since. End each with "belay chains readmit", or name
+from an unknown chain cannot be judged. One that waits for an abandoned chain is invalid for
+ever, and the backup's abandons may have ended since. End each with "belay chains readmit", or name
 its chain in --still-abandoned. This lists the chains, and asks.
 
 If the archive or a former voter holds acts or notices that the cluster lacks, this
@@ -51,7 +51,7 @@ A takeover counts only once it is final. The cluster stays halted until "belay r
 			request.StillAbandoned = append(request.StillAbandoned, chain.ChainID)
 		}
 		return d.ifAgreed("confirm that these are all", func(o *output) {
-			o.line("The cluster follows these %d chains. Every block that consumed from any other would be undone for good.", len(d.status.Chains))
+			o.line("The cluster follows these %d chains. A block that has consumed from any other would wait, and a later one would be invalid.", len(d.status.Chains))
 			for _, c := range d.status.Chains {
 				o.line("  %s", d.status.Label(c.ChainID))
 			}

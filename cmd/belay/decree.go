@@ -66,7 +66,7 @@ func (o *output) loss(deed string, exposure api.Exposure) {
 
 // unseen says what a preview cannot show.
 func (o *output) unseen(status api.Status) {
-	o.line("Belay cannot see the consumers in blocks that it has yet to read, so more may fall than is shown.")
+	o.line("Belay cannot see the consumers in blocks that it has yet to read, so more may be undone than is shown.")
 	if s := status.Settlement; s.Head == nil || len(s.Problems) > 0 {
 		o.line("BELAY CANNOT SEE SETTLEMENT NOW. Blocks that this undoes may be posted, or even final there. Unless it is urgent, mend that first.")
 	}
@@ -75,6 +75,6 @@ func (o *output) unseen(status api.Status) {
 // decreed shows what was done, and by which notice.
 func (o *output) decreed(done string, notice uint64) error {
 	return o.show(map[string]hexutil.Uint64{"notice": hexutil.Uint64(notice)}, func() {
-		o.line("%s, by notice %d. To see what fell: belay notices --after %d", done, notice, max(notice, 1)-1)
+		o.line("%s, by notice %d. To see what was undone: belay notices --after %d", done, notice, max(notice, 1)-1)
 	})
 }

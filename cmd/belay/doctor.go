@@ -11,8 +11,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -28,6 +28,8 @@ import (
 const (
 	probeTimeout = 20 * time.Second
 	renewBefore  = 30 * 24 * time.Hour
+	// Of more findings than findingsShown, only alikeShown of each kind of failure or warning are listed.
+	findingsShown, alikeShown = 80, 3
 )
 
 // finding is the outcome of one probe.
@@ -50,13 +52,15 @@ func doctorCommand() *cobra.Command {
 		Long: `Test a configuration against its files and nodes; it changes nothing.
 If there is an archive, it writes one small object there, and deletes it again.
 
+Of more than 80 tests, it lists only the failures and warnings.
 It exits 5 if a test failed. Warnings alone do not count.`,
 		Example: "  belay doctor --config cluster/validator-0/belay.yaml",
 	}
 	cmd.AddCommand(doctorAgentCommand())
 	out := newOutput(cmd)
+	cmd.Flags().BoolVar(&out.all, "all", false, "list every test, however many there are")
 	return withConfig(cmd, func(cmd *cobra.Command, cfg *config.Config, _ []string) error {
-		return out.findings(examine(cmd.Context(), probes(cfg)))
+		return out.findings(examine(cmd.Context(), probes(asAgreed(cfg))))
 	})
 }
 
@@ -66,10 +70,50 @@ func (o *output) findings(findings []finding) error {
 		outcome = exitAttention
 	}
 	return o.showThen(outcome, findings, func() {
+		if !o.all && len(findings) > findingsShown {
+			o.foldedFindings(findings)
+			return
+		}
 		for _, f := range findings {
 			o.row(f.Result, f.Subject, f.Detail)
 		}
 	})
+}
+
+// foldedFindings lists the failures and then the warnings, with one row for those that differ only in their numbers.
+func (o *output) foldedFindings(findings []finding) {
+	counts := map[string]int{}
+	for _, result := range []string{"failed", "warning", "ok"} {
+		of := slices.DeleteFunc(slices.Clone(findings), func(f finding) bool { return f.Result != result })
+		if counts[result] = len(of); result != "ok" {
+			for _, f := range foldAlike(of) {
+				o.row(f.Result, f.Subject, f.Detail)
+			}
+		}
+	}
+	o.line("%d failed, %d gave a warning, and %d passed. --all lists every test.", counts["failed"], counts["warning"], counts["ok"])
+}
+
+// particulars matches what differs between one chain's finding and another's: numbers, hashes, addresses and names.
+var particulars = regexp.MustCompile(`\S*\d\S*( \([^)]*\))?`)
+
+// foldAlike keeps the first few findings of each kind, and says in the last of those how many more there are.
+func foldAlike(findings []finding) (kept []finding) {
+	kindOf := func(f finding) string { return particulars.ReplaceAllString(f.Subject+" "+f.Detail, "") }
+	total, seen := map[string]int{}, map[string]int{}
+	for _, f := range findings {
+		total[kindOf(f)]++
+	}
+	for _, f := range findings {
+		kind := kindOf(f)
+		if seen[kind]++; seen[kind] == alikeShown && total[kind] > alikeShown {
+			f.Subject += fmt.Sprintf(", and %d more like it", total[kind]-alikeShown)
+		}
+		if seen[kind] <= alikeShown {
+			kept = append(kept, f)
+		}
+	}
+	return kept
 }
 
 func examine(ctx context.Context, probes []probe) []finding {
@@ -107,6 +151,7 @@ func probes(cfg *config.Config) (all []probe) {
 	all = warningProbes(cfg.Warnings())
 	add("admin secret", func(context.Context) (string, error) { return probeSecret(cfg) })
 	add("data folder", func(context.Context) (string, error) { return cfg.DataDir, probeWritable(cfg.DataDir) })
+	add("disk size", func(ctx context.Context) (string, error) { return probeDiskSize(ctx, cfg) })
 	all = append(all, setupProbes(cfg)...)
 	if cfg.TLS != nil {
 		add("certificate", func(context.Context) (string, error) { return probeCertificate(cfg) })
@@ -138,7 +183,7 @@ func historyProbes(chains []config.Chain, window time.Duration) (all []probe) {
 
 func networkProbes(network *config.Network) []probe {
 	all := []probe{{"inbox", func(ctx context.Context) (string, error) { return provision.ProbeInbox(ctx, network) }}}
-	var exposed []string
+	var exposed, unmarked []string
 	for i, chain := range network.All() {
 		if len(chain.URLs()) == chain.MustAgree() {
 			exposed = append(exposed, api.Label(chain.ID, chain.Name))
@@ -156,6 +201,9 @@ func networkProbes(network *config.Network) []probe {
 				return detail, err
 			}})
 		}
+		if i > 0 && chain.Sequencer == "" {
+			unmarked = append(unmarked, api.Label(chain.ID, chain.Name))
+		}
 		if i > 0 {
 			all = append(all, derivationProbes(subject, network, *chain)...)
 		}
@@ -163,7 +211,13 @@ func networkProbes(network *config.Network) []probe {
 	}
 	if len(exposed) > 0 {
 		all = append(all, probe{"nodes", func(context.Context) (string, error) {
-			return "", provision.Warnf("these chains have no node to spare, which takes three: %s", strings.Join(exposed, ", "))
+			return "", provision.Warnf("these chains have no node to spare, which takes three: %s", someOf(exposed))
+		}})
+	}
+	if len(unmarked) > 0 {
+		all = append(all, probe{"sequencers", func(context.Context) (string, error) {
+			return "", provision.Warnf("each of these chains has no node marked as its sequencer's, %s: %s",
+				provision.NoSequencer, someOf(unmarked))
 		}})
 	}
 	return all
@@ -180,6 +234,11 @@ func derivationProbes(subject string, network *config.Network, chain config.Chai
 			return "they are read from the inbox", nil
 		}}}
 	}
+	activation := func(ctx context.Context) (string, error) { return provision.ProbeActivation(ctx, chain) }
+	return append(safeHeadProbes(subject, network, chain), probe{"activation of " + subject, activation})
+}
+
+func safeHeadProbes(subject string, network *config.Network, chain config.Chain) (all []probe) {
 	for _, url := range chain.SafeURLs() {
 		run := func(ctx context.Context) (string, error) { return provision.ProbeSafeHead(ctx, network, chain, url) }
 		all = append(all, probe{"safe head of " + subject + " at " + config.NodeName(url), run})
@@ -253,13 +312,15 @@ func probeCertificate(cfg *config.Config) (string, error) {
 }
 
 func probeVoter(ctx context.Context, cfg *config.Config, voter config.Voter) (string, error) {
-	if validator.IsNoVoter(ctx, cfg, voter.Name) {
-		trouble := diagnosis.ListedInVain(voter.Name)
+	if isNone, isSpared := validator.IsNoVoter(ctx, cfg, voter.Name); isSpared {
+		return "it was removed, and nothing waits for it", nil
+	} else if isNone {
+		trouble := diagnosis.ListedInVain(voter.Name, cfg.Name)
 		return "", provision.Warnf("%s %s", trouble.Text, trouble.Advice)
 	}
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", voter.Peer)
 	if err != nil {
-		return "", provision.Warnf("not running, or out of reach: %w. If it was removed, take it out of `voters`", err)
+		return "", provision.Warnf("not running, or out of reach: %w", err)
 	}
 	return "listening at " + voter.Peer, conn.Close()
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/provision"
+	"github.com/meridian-network/belay/internal/recovery"
 )
 
 // setupProbes try the folder of the memory files, and the secrets other than the admin secret.
@@ -18,17 +19,30 @@ func setupProbes(cfg *config.Config) []probe {
 		}
 		return folder, nil
 	}}}
-	readable := func(subject string, credential config.Admin) {
-		all = append(all, probe{subject, func(context.Context) (string, error) {
-			_, err := credential.ReadSecret()
-			return cmp.Or(credential.SecretFile, "it is given in the configuration"), err
+	if !cfg.Reader() {
+		all = append(all, probe{"takeover secret", func(context.Context) (string, error) {
+			if makesItsSecrets(cfg) && absent(cfg.TakeoverSecretFile) {
+				return "it will be created at the first start", nil
+			}
+			return cfg.TakeoverSecretFile, hasOwnTakeoverSecret(cfg)
 		}})
 	}
-	if !absent(cfg.TakeoverSecretFile) {
-		readable("takeover secret", config.Admin{SecretFile: cfg.TakeoverSecretFile})
-	}
 	for _, admin := range cfg.Admins {
-		readable("credential "+admin.Name, admin)
+		all = append(all, probe{"credential " + admin.Name, func(context.Context) (string, error) {
+			_, err := admin.ReadSecret()
+			return cmp.Or(admin.SecretFile, "it is given in the configuration"), err
+		}})
 	}
 	return all
+}
+
+// hasOwnTakeoverSecret gives a warning if a voter has only its admin secret for that.
+func hasOwnTakeoverSecret(cfg *config.Config) error {
+	if secret, err := recovery.ReadTakeoverSecret(cfg); err != nil || !secret.IsAdminSecret {
+		return err
+	}
+	return provision.Warnf("this voter has no takeover secret other than its admin secret. If an earlier release has run "+
+		"the cluster, whoever has that and a backup can stop it, even after a rotation: replace the takeover secret, with "+
+		"`belay recover --forget-old-secrets`. Otherwise run `openssl rand -hex 32 > %s`, and copy that file to each voter",
+		cfg.TakeoverSecretFile)
 }

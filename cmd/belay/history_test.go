@@ -1,6 +1,11 @@
 package main
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
 	"testing"
 
 	"github.com/meridian-network/belay/test/s3test"
@@ -17,6 +22,27 @@ func TestDoctorAndStatusSayWhenTheArchiveFails(t *testing.T) {
 
 	store.Kill()
 	outcome{exitAttention, "failed archive cannot write"}.of(t, "doctor", "-c", path)
-	background(t, "serve", "--config", path)
+	served := launch(t, "serve", "--config", path)
+	outcome{exitRetry, "waiting for the archive"}.eventuallyOf(t, "status", "--config", path)
+	must(t, served.Process.Kill())
+	served.wait()
+
+	// The store now answers for the log's copy, which a start needs, and for nothing else.
+	store.Restart()
+	target, err := url.Parse(store.Archive.Endpoint)
+	must(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.String(), "agreed-log") {
+			proxy.ServeHTTP(w, r)
+		} else {
+			w.WriteHeader(http.StatusForbidden)
+		}
+	}))
+	defer front.Close()
+	cfg.Archive = new(store.Archive)
+	cfg.Archive.Endpoint = front.URL
+	save(t, path, cfg)
+	n.serve(t, "serve", "--config", path)
 	outcome{exitAttention, "THE ARCHIVE IS FAILING: listing the bucket"}.eventuallyOf(t, "status", "--config", path)
 }

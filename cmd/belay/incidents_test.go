@@ -2,10 +2,13 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/raftlog"
+	"github.com/meridian-network/belay/internal/recovery"
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/eventually"
 	"github.com/meridian-network/belay/test/proctest"
@@ -16,7 +19,7 @@ func TestWhyTakesABlockAsTheOtherCommandsPrintIt(t *testing.T) {
 	n := newNetwork(t)
 	path := n.shortFile(t)
 	with := func(args ...string) []string { return append(args, "--config", path) }
-	background(t, with("serve")...)
+	n.serve(t, with("serve")...)
 	source, m := n.a.emit()
 	n.b.consume(m)
 	middle := n.b.Add()
@@ -30,7 +33,7 @@ func TestWhyTakesABlockAsTheOtherCommandsPrintIt(t *testing.T) {
 		outcome{exitInvalid, "was rolled back. Notice 1 undid it"}.eventuallyOf(t, with("why", "901", spelling)...)
 	}
 	outcome{exitInvalid, "it depends on chain 901"}.eventuallyOf(t, with("why", "902", middle.Block.String())...)
-	outcome{0, fmt.Sprint("Another block of this number has fallen: belay why 901 ", source.Block)}.eventuallyOf(t, with("why", "901", "1")...)
+	outcome{0, fmt.Sprint("Another block of this number was undone: belay why 901 ", source.Block)}.eventuallyOf(t, with("why", "901", "1")...)
 	outcome{0, "is cross-unsafe"}.eventuallyOf(t, with("why", "901", rival.Block.String())...)
 	outcome{exitRetry, "is not known"}.eventuallyOf(t, with("why", "901", "1:deadbeef")...)
 	outcome{exitFailed, "the halt was refused, and has NOT begun"}.of(t, with("halt", "--chain", "7", "--reason", "a slip")...)
@@ -43,6 +46,8 @@ func TestWithNoQuorumTheCommandsSayRetry(t *testing.T) {
 	outcome{exitRetry, "IT IS NOT READY"}.eventuallyOf(t, c.at("v0", "status")...)
 	outcome{exitRetry, "cannot confirm its state with a quorum"}.eventuallyOf(t, c.at("v0", "why", "901", "1")...)
 	c.start("v1", "v2")
+	n.a.KeepFilling(t)
+	n.b.KeepFilling(t)
 	outcome{0, "All is well."}.eventuallyOf(t, c.at("v0", "status")...)
 	c.kill("v2")
 	outcome{exitAttention, "The validator v2 is not heard from."}.eventuallyOf(t, c.at("v0", "status")...)
@@ -58,6 +63,7 @@ func TestAfterACrashBesideADeadVoterStatusNamesTheWayOut(t *testing.T) {
 	c.kill("v2")
 	outcome{0, ""}.eventuallyOf(t, c.at("v0", "halt", "--reason", "precious")...)
 	c.kill("v1")
+	must(t, os.Remove(raftlog.MemberNotePath(recovery.LogConfig(load(t, c.path("v1")))))) // Its machine has rebooted.
 	c.start("v1")
 	outcome{exitRetry, "`belay members skip v2`"}.eventuallyOf(t, c.at("v0", "status")...)
 	outcome{exitFailed, "v0 is running"}.of(t, c.at("v0", "members", "skip", "v0")...)
@@ -90,7 +96,7 @@ func TestAnOperatorFindsADeadChainAndAbandonsIt(t *testing.T) {
 	cfg.Network.Chains[0].Name = "one"
 	save(t, path, cfg)
 	with := func(args string) []string { return append(strings.Fields(args), "--config", path) }
-	background(t, with("serve")...)
+	n.serve(t, with("serve")...)
 	_, m := n.a.emit()
 	n.b.consume(m)
 	n.b.Add()
@@ -129,7 +135,7 @@ func TestACycleIsShownAsARing(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	path := n.shortFile(t)
-	background(t, "serve", "--config", path)
+	n.serve(t, "serve", "--config", path)
 	hello := chaintest.Emit("hello")
 	fromA, fromB := n.a.genesis.Foresee(1, hello), n.b.genesis.Foresee(1, hello)
 	a, b := n.a.Add(chaintest.Consume(fromB), hello), n.b.Add(chaintest.Consume(fromA), hello)

@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -24,16 +25,18 @@ import (
 
 type initFlags struct {
 	chainSettings
+	archiveFlags
 	cluster, dependencySet              string
 	inbox                               common.Address
 	settlement, chains, voters, readers []string
+	indexBudgetMB                       int64
 	agents, engines                     map[string]string
 }
 
 func initCommand() *cobra.Command {
 	var f initFlags
 	cmd := &cobra.Command{
-		Use:   "init DIR --settlement URL... [--inbox ADDRESS] --chain URL... [--derived ID...]",
+		Use:   "init DIR --settlement URL... [--inbox ADDRESS] --chain URL... [--derived ID...] --archive URL|--no-archive",
 		Short: "Write a new cluster's configurations, certificates and secret",
 		Long: `Write a new cluster's configurations, certificates and secret, in the new folder DIR.
 
@@ -42,16 +45,19 @@ same chain ID serve one chain, and Belay believes what a majority of them show. 
 three to a chain, one may die or lie. Anchors and block times are found from the nodes.
 
 A stock rollup emits no BatchPosted, so it is derived: its posted blocks are those that its
-nodes call safe. Give its op-nodes with --chain too, or name it with --derived. If every
-chain is derived, no inbox is needed.
+op-nodes show that they have derived. Give them with --chain too. If every chain is
+derived, no inbox is needed.
+
+The archive is a bucket on an S3-compatible store. It keeps old logs, and a copy of the
+agreed log, without which a restore loses all that came after its backup.
 
 Each member gets a folder to move to its machine. The voters' are founded, so never start
-one from a second copy. Keep the rest, ca-key.pem above all, for later members.`,
-		Example: `  belay init cluster --voter 10.0.0.1,10.0.0.2,10.0.0.3 \
+one from a second copy. Keep the rest, for a restore on new machines.`,
+		Example: `  belay init cluster --voter 10.0.0.1,10.0.0.2,10.0.0.3 --archive s3://belay-history/mainnet \
     --settlement ws://l1-a:8546,ws://l1-b:8546,ws://l1-c:8546 --inbox 0x00000000000000000000000000000000000000b0 \
     --chain ws://one-a:8546,ws://one-b:8546 --sequencer ws://one:8546 --name 901=one \
     --chain ws://two:8546 --block-time 902=2s
-  belay init cluster --settlement ws://l1:8546 --dependency-set depset.json \
+  belay init cluster --settlement ws://l1:8546 --dependency-set depset.json --no-archive \
     --chain ws://one:8546,http://one:9545 --chain ws://two:8546,http://two:9545`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
@@ -64,12 +70,15 @@ one from a second copy. Keep the rest, ca-key.pem above all, for later members.`
 	flags.StringVar(&f.dependencySet, "dependency-set", "",
 		"the OP Stack's dependency-set `FILE`, all of whose chains are derived")
 	f.addFlags(cmd)
+	f.addArchiveFlags(cmd)
 	flags.StringSliceVar(&f.voters, "voter", []string{"127.0.0.1"}, "each voter's `HOST`: 1, 3 or 5 of them, which may repeat")
 	flags.StringSliceVar(&f.readers, "reader", nil, "each reader's `HOST`")
 	flags.StringToStringVar(&f.agents, "agent", nil, "where a chain's agent is to run, as `ID=HOST` or ID=HOST:PORT")
 	flags.StringToStringVar(&f.engines, "engine", nil,
 		"the Engine API beside a chain's agent, as `ID=URL`, so that it can act for a stock sequencer")
 	flags.Lookup("agent").DefValue, flags.Lookup("engine").DefValue = "", ""
+	flags.Int64Var(&f.indexBudgetMB, "index-budget-mb", 0,
+		fmt.Sprintf("each member's tuning.index_budget_mb, in `MB` (default %d)", config.DefaultIndexBudgetMB))
 	flags.StringVar(&f.cluster, "cluster", "", "the cluster's `NAME` (default: a random one)")
 	_ = cmd.MarkFlagRequired("settlement")
 	cmd.AddCommand(initMemberCommand(), initAgentCommand(), initKubernetesCommand())
@@ -82,6 +91,13 @@ func (f *initFlags) run(cmd *cobra.Command, dir string) error {
 	}
 	if len(f.chains)+len(f.sequencers) == 0 {
 		return misuse("give each chain's nodes, with --chain or --sequencer")
+	}
+	if f.indexBudgetMB < 0 {
+		return misuse("--index-budget-mb must be positive")
+	}
+	archive, err := f.chosenArchive()
+	if err != nil {
+		return err
 	}
 	if f.cluster == "" {
 		f.cluster = "belay-" + strings.ToLower(rand.Text()[:8])
@@ -102,6 +118,11 @@ func (f *initFlags) run(cmd *cobra.Command, dir string) error {
 	if err != nil {
 		return err
 	}
+	shared := config.Config{Cluster: f.cluster, Network: network, Archive: archive}
+	shared.Tuning.IndexBudgetMB = f.indexBudgetMB
+	if err := checkWindowFits(cmd.Context(), &shared, len(f.voters), out.logger()); err != nil {
+		return err
+	}
 	if err := f.voidWhatWasLeft(cmd, &network, false, out.logger()); err != nil {
 		return err
 	}
@@ -114,7 +135,8 @@ func (f *initFlags) run(cmd *cobra.Command, dir string) error {
 	if err != nil {
 		return err
 	}
-	if err := provision.Cluster(dir, f.cluster, network, members, validator.Found); err != nil {
+	shared.Network = network
+	if err := provision.Cluster(dir, shared, members, validator.Found); err != nil {
 		return err
 	}
 	for _, agent := range agents {
@@ -124,7 +146,7 @@ func (f *initFlags) run(cmd *cobra.Command, dir string) error {
 	}
 	return out.show(nil, func() {
 		network.Settlement.Name = "settlement"
-		out.chainSetups(network.All())
+		out.chainSetups(network.All(), &network.Settlement.Chain)
 		out.line("\nCluster %s is ready. Move each folder to its host, and run:", f.cluster)
 		for _, m := range members {
 			out.row("  on "+m.Host, "belay serve --config "+provision.ConfigPath(dir, m.Name))
@@ -158,7 +180,7 @@ func (f *initFlags) discover(ctx context.Context, logger *slog.Logger) (network 
 		return network, err
 	}
 	if network.NeedsInbox() && f.inbox == (common.Address{}) {
-		return network, misuse("give --inbox, or name with --derived each chain that emits no BatchPosted")
+		return network, misuse("give --inbox, or the op-nodes of each chain that emits no BatchPosted")
 	}
 	if err := f.apply(ctx, network.All(), logger); err != nil {
 		return network, err
@@ -167,11 +189,16 @@ func (f *initFlags) discover(ctx context.Context, logger *slog.Logger) (network 
 		return network, fmt.Errorf("--inbox: %w", err)
 	}
 	window := cmp.Or(network.ExpiryWindow, message.DefaultExpiryWindowSeconds*time.Second)
-	for _, found := range examine(ctx, historyProbes(network.Chains, window)) {
-		if found.Result != "ok" {
-			logger.Warn(found.Subject + ": " + found.Detail)
+	var probing sync.WaitGroup
+	defer probing.Wait()
+	probes := historyProbes(network.Chains, window)
+	probing.Go(func() {
+		for _, found := range foldAlike(examine(ctx, probes)) {
+			if found.Result != "ok" {
+				logger.Warn(found.Subject + ": " + found.Detail)
+			}
 		}
-	}
+	})
 	err = f.findAnchors(ctx, &network, provision.AnyTime, logger)
 	return network, err
 }
@@ -180,7 +207,8 @@ func initMemberCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "member DIR NAME HOST",
 		Short: "Write a later member's folder, beside those that init wrote",
-		Long: `Write a later member's folder, beside those that init wrote.
+		Long: `Write a later member's folder, beside those that init wrote. This needs no running voter,
+as before a restore. Otherwise "belay members invite" is simpler.
 
 Its configuration follows the newest in DIR. If the voters or the nodes have changed since,
 give a copy of a running voter's file with --like.`,
@@ -213,7 +241,7 @@ give a copy of a running voter's file with --like.`,
 			if m.Voter {
 				out.line("It works as a reader until the cluster makes it a voter:\n  belay members add %s", m.Name)
 			}
-			out.line("Its file lists the voters %s. Take out any that has been replaced.", strings.Join(voters, ", "))
+			out.line("Its file lists the voters %s. One of them must be running for it to join.", strings.Join(voters, ", "))
 		})
 	}
 	return cmd

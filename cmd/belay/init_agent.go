@@ -31,7 +31,7 @@ func (f *initFlags) planAgents(network *config.Network) (agents []*provision.Age
 
 const stockAgentAdvice = "First copy the node's secret for the Engine API to " + provision.EngineSecretFile +
 	" in its agent's folder, and test that with\n`belay doctor agent`. The agent only logs rebuilds until you turn off " +
-	"obey.dry_run. See docs/op-stack.md."
+	"obey.dry_run. See docs/using/op-stack.md."
 
 // enginesByChain reads --engine, once the chains have their agents.
 func (f *initFlags) enginesByChain(network *config.Network) (map[message.ChainID]string, error) {
@@ -109,7 +109,7 @@ reads then needs an agent too, which only obeys.`,
 			if *replica {
 				return
 			}
-			out.line("Add this to chain %v in each validator's file. They need no restart.\n", chain.ID)
+			out.line("Add this to chain %v, with `belay config get` and `belay config apply`. No validator needs a restart.\n", chain.ID)
 			out.line("agent: {address: %q, public_key: %v, token: %v}", chain.Agent.Address, chain.Agent.PublicKey, chain.Agent.Token)
 		})
 	}

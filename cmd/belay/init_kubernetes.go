@@ -14,7 +14,7 @@ func initKubernetesCommand() *cobra.Command {
 
 The pods share one configuration, and start on empty volumes. Run this again after
 "belay certs renew": it then copies only the certificates.`,
-		Example: `  belay init cluster --voter=validator-{0,1,2}.belay-peers --settlement URL --chain URL
+		Example: `  belay init cluster --voter=validator-{0,1,2}.belay-peers --settlement URL --chain URL --archive URL
   belay init kubernetes cluster`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

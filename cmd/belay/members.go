@@ -12,7 +12,7 @@ import (
 func membersCommand() *cobra.Command {
 	cmd := asking(&cobra.Command{
 		Use:   "members",
-		Short: "Show the validators, or add, remove or replace one",
+		Short: "Show the validators, or invite, add, remove or replace one",
 		Long: `Show the validators, as one of them sees the others. It needs no quorum.
 
 It exits 5 if that one is not ready, or if another is not heard from.`,
@@ -28,7 +28,7 @@ It exits 5 if that one is not ready, or if another is not heard from.`,
 		}
 		return r.showThen(outcome, node, func() { r.members(node) })
 	})
-	cmd.AddCommand(addVoterCommand(), removeMemberCommand(), replaceVoterCommand(), revokeMemberCommand(), skipVotersCommand())
+	cmd.AddCommand(inviteCommand(), addVoterCommand(), removeMemberCommand(), replaceVoterCommand(), revokeMemberCommand(), skipVotersCommand())
 	for _, change := range cmd.Commands() {
 		attributed(change)
 	}

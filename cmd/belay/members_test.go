@@ -128,8 +128,8 @@ func TestAnAddedChainKeepsTheBatchesThatItHadPosted(t *testing.T) {
 	n.settlement.finalize()
 	outcome{0, "is finalized"}.eventuallyOf(t, c.at("v0", "why", "901", "2")...)
 	outcome{0, "is finalized"}.eventuallyOf(t, c.at("v0", "why", "902", "2")...)
-	n.settlement.post(late.Add())
-	c.awaitStatus("v0", func(s api.Status) bool { return s.Settlement.Head != nil && s.Settlement.Head.Number == 2 })
+	dropped := n.settlement.Add(chaintest.Post(late.Add()))
+	c.awaitStatus("v0", func(s api.Status) bool { return s.Settlement.Head != nil && s.Settlement.Head.Number >= dropped.Number })
 
 	outcome{exitFailed, "is given twice"}.of(t, c.at("v0", "chains", "add", n.settlement.endpoint.URL)...)
 	outcome{0, "anchor: number: 1 "}.of(t, c.at("v0", "chains", "add", late.endpoint.URL)...)
@@ -142,8 +142,8 @@ func TestAnAddedChainKeepsTheBatchesThatItHadPosted(t *testing.T) {
 		outcome{0, "is cross-safe"}.eventuallyOf(t, c.at(name, "why", "901", "5")...)
 	}
 
-	n.settlement.rewind(1) // This drops the batch that came with the chain.
-	n.settlement.Add()
+	n.settlement.Move(dropped.Parent.Child()) // This drops the batch that came with the chain.
+	late.KeepFilling(t)
 	outcome{0, "is cross-unsafe"}.eventuallyOf(t, c.at("v2", "why", "903", "4")...)
 	outcome{0, "is finalized"}.eventuallyOf(t, c.at("v2", "why", "903", "3")...)
 }

@@ -16,15 +16,13 @@ func TestAChainThatConsumesDuringAHaltShowsInTheMetrics(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	path := n.shortFile(t)
-	background(t, "serve", "--config", path)
+	n.serve(t, "serve", "--config", path)
 	_, m := n.a.emit()
 	n.b.consume(m)
 	outcome{0, "is cross-unsafe"}.eventuallyOf(t, "why", "902", "1", "--config", path)
 	halt := begin(t, "halt", "--reason", "a drill", "--config", path)
 
-	// Blocks are dated a second apart, so this takes the chain well past the halt.
-	for soon := uint64(time.Now().Unix()) + 5; n.b.Add().Time < soon; {
-	}
+	n.b.goesPastAHalt()
 	n.b.consume(m)
 	n.b.consume(m)
 	wantMetrics(t, path, `belay_consumed_while_halted{chain="902"} 2`, `belay_consumed_while_halted{chain="901"} 0`)
@@ -42,7 +40,7 @@ func TestStatusShowsABackfillUntilItIsDone(t *testing.T) {
 	cfg.Network.Chains[0].Anchor = config.Anchor{Number: 3, Hash: anchor.Hash, Timestamp: anchor.Time}
 	save(t, path, cfg)
 	n.a.endpoint.Hold(chaintest.Calls(old.Hash.Hex()))
-	background(t, "serve", "--config", path)
+	n.serve(t, "serve", "--config", path)
 	outcome{0, "0.1% down to block 2 so far"}.eventuallyOf(t, "status", "--config", path)
 	n.a.endpoint.Heal()
 	eventually.Succeeds(t, func() error {

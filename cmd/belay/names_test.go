@@ -17,7 +17,7 @@ func TestCommandsTakeAChainsNameWhereverTheyTakeItsID(t *testing.T) {
 	cfg := load(t, path)
 	cfg.Network.Chains[0].Name, cfg.Network.Chains[1].Name = "alpha", "beta"
 	save(t, path, cfg)
-	background(t, "serve", "--config", path)
+	n.serve(t, "serve", "--config", path)
 	source, m := n.a.emit()
 	hash := source.Hash.Hex() // A test chain's transaction has its block's hash.
 	consumer := n.b.consume(m)

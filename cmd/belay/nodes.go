@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -67,7 +68,11 @@ func (o *output) nodes(sources []namedSource) {
 			if node.Sequencer {
 				node.Name += " (sequencer)"
 			}
-			o.row(api.Label(s.ChainID, s.Name), uint64(s.Agree), node.Name, blockText(node.Head), uint64(node.LagBlocks), node.State)
+			state := string(node.State)
+			if node.Cause != "" {
+				state += " (" + strings.ReplaceAll(string(node.Cause), "-", " ") + ")"
+			}
+			o.row(api.Label(s.ChainID, s.Name), uint64(s.Agree), node.Name, blockText(node.Head), uint64(node.LagBlocks), state)
 		}
 	}
 }

@@ -2,13 +2,14 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/provision"
 )
@@ -44,58 +45,44 @@ func editNodesCommands() []*cobra.Command {
 func editingNodes(cmd *cobra.Command, describe func(*nodeChange, []string)) *cobra.Command {
 	cmd.Long = cmd.Short + `.
 
-It changes one validator's configuration file, which that validator rereads with no
-restart. Run it for each validator. CHAIN is an ID, a name, or "settlement".`
+It changes every validator, with no restart. CHAIN is an ID, a name, or "settlement".`
 	var change nodeChange
-	cmd.Flags().IntVar(&change.agree, "agree", 0, "how many nodes must now agree, or 0 for a majority (default: as the file has it)")
+	cmd.Flags().IntVar(&change.agree, "agree", 0, "how many nodes must now agree, or 0 for a majority (default: as it is)")
 	if cmd.Name() == "add" {
 		cmd.Flags().BoolVar(&change.sequencer, "sequencer", false, "it is the sequencer's own node")
 	}
-	out := &output{cmd: cmd}
-	return withConfig(cmd, func(cmd *cobra.Command, _ *config.Config, args []string) error {
+	return patient(commanding(attributed(cmd), func(ctx context.Context, admin *client.Admin, r *remote, args []string) error {
 		describe(&change, args[1:])
-		var edited *config.Chain
-		path := cmd.Flag("config").Value.String()
-		references := config.References{}
-		if err := references.Expand([]any{&change.add, &change.remove}, filepath.Dir(path)); err != nil {
+		if err := (config.References{}).Expand([]any{&change.add, &change.remove}, filepath.Dir(*r.configPath)); err != nil {
 			return usageError{err}
 		}
-		err := references.EditNetwork(path, func(network *config.Network) (err error) {
-			if edited, err = configuredChain(cmd.Context(), network, args[0]); err != nil {
-				return err
+		id, err := parseChain(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		if change.add != "" {
+			_, change.rollup, _ = provision.Identify(ctx, change.add) // The voters' tests report any failure.
+		}
+		outcome, err := r.editSettings(ctx, admin, func(s *config.Settings) error {
+			chain := s.Find(id)
+			if chain == nil {
+				return misuse("the cluster has no chain %s", args[0])
 			}
 			if cmd.Flags().Changed("agree") {
-				edited.Agree = change.agree
+				chain.Agree = change.agree
 			}
-			if edited.Derived && change.add != "" {
-				_, change.rollup, _ = provision.Identify(cmd.Context(), change.add) // The probe reports any failure.
-			}
-			if err := change.apply(edited); err != nil {
-				return err
-			}
-			return change.probe(cmd.Context(), out, network, *edited)
+			return change.apply(chain)
 		})
 		if err != nil {
 			return err
 		}
-		return out.show(nil, func() {
-			out.chainSetups([]*config.Chain{edited})
-			out.line("\n%s is changed, and its validator needs no restart. Do the same for the other validators.", path)
-		})
-	})
+		return r.settingsChanged(outcome, changedEverywhere)
+	}))
 }
 
-func configuredChain(ctx context.Context, network *config.Network, text string) (*config.Chain, error) {
-	id, err := parseChain(ctx, text)
-	if chain := network.Find(id); err != nil || chain != nil {
-		return chain, err
-	}
-	return nil, misuse("this file has no chain %s. If `belay chains add` added it, copy its entry from the file that was given then", text)
-}
-
-func (c nodeChange) apply(chain *config.Chain) error {
+func (c nodeChange) apply(chain *config.ChainNodes) error {
 	if c.remove != "" {
-		old, err := findNode(*chain, c.remove)
+		old, err := findNode(config.Chain{}.With(*chain), c.remove)
 		if err != nil {
 			return err
 		}
@@ -120,39 +107,28 @@ func (c nodeChange) apply(chain *config.Chain) error {
 		*list = append(*list, c.add)
 	}
 	if c.sequencer {
-		chain.Nodes, chain.Sequencer = chain.URLs(), c.add // The node that was marked stays, unmarked.
+		chain.Nodes, chain.Sequencer = config.Chain{}.With(*chain).URLs(), c.add // The node that was marked stays, unmarked.
 	}
 	return nil
+}
+
+// isNamed reports whether a text names a node. The settings hide all of a URL that follows its host, so only that much is compared.
+func isNamed(url, text string) bool {
+	isHidden := strings.Contains(url, config.HiddenMark) && !strings.Contains(text, config.HiddenMark)
+	return config.SameNode(url, text) || config.NodeName(url) == text || (isHidden && config.NodeName(url) == config.NodeName(text))
 }
 
 func findNode(chain config.Chain, text string) (string, error) {
 	var names, found []string
 	chain.Nodes = slices.Concat(chain.Nodes, chain.RollupNodes)
 	for _, url := range chain.URLs() {
-		if names = append(names, config.NodeName(url)); config.SameNode(url, text) || config.NodeName(url) == text {
+		if names = append(names, config.NodeName(url)); isNamed(url, text) {
 			found = append(found, url)
 		}
 	}
 	if len(found) != 1 {
-		return "", misuse("give exactly one of the nodes of chain %v, by its URL or as in %v", chain.ID, names)
+		return "", misuse("give exactly one of the nodes of chain %v, as in %v. If two have one host, give its URL as `belay config get` prints it",
+			chain.ID, names)
 	}
 	return found[0], nil
-}
-
-// probe refuses a new node that a validator could not use.
-func (c nodeChange) probe(ctx context.Context, out *output, network *config.Network, chain config.Chain) error {
-	if c.add == "" {
-		return nil
-	}
-	test := provision.ProbeNode
-	if c.rollup {
-		test = provision.ProbeSafeHead
-	}
-	_, err := test(ctx, network, chain, c.add)
-	if _, mild := errors.AsType[provision.Warning](err); mild {
-		out.progress("Warning: %v", err)
-	} else if err != nil {
-		return fmt.Errorf("nothing was changed, because %s failed its test: %w", config.NodeName(c.add), err)
-	}
-	return nil
 }

@@ -172,7 +172,7 @@ func (o *output) falls(falls []api.Fall) {
 			blocks = fmt.Sprintf("%d..%d", fall.FirstReplaced.Number, fall.LastReplaced.Number)
 		}
 		if before, after := fall.Old.CrossSafe, fall.New.CrossSafe; before != nil && after != nil && after.Number < before.Number {
-			safe = fmt.Sprintf("falls from %d to %d", before.Number, after.Number)
+			safe = fmt.Sprintf("moves back from %d to %d", before.Number, after.Number)
 		}
 		if fall.Via != nil {
 			via = o.chainBlockText(*fall.Via)

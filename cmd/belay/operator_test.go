@@ -24,13 +24,12 @@ func TestStatusNamesAChainThatIgnoresAHalt(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	path := n.shortFile(t)
-	background(t, "serve", "--config", path)
+	n.serve(t, "serve", "--config", path)
 	_, m := n.a.emit()
 	n.b.consume(m)
 	outcome{0, "is cross-unsafe"}.eventuallyOf(t, "why", "902", "1", "--config", path)
 	begin(t, "halt", "--reason", "a drill", "--config", path)
-	for soon := uint64(time.Now().Unix()) + 5; n.b.Add().Time < soon; {
-	}
+	n.b.goesPastAHalt()
 	n.b.consume(m)
 	wantMetrics(t, path, `belay_consumed_while_halted{chain="902"} 1`)
 
@@ -68,11 +67,11 @@ func TestAPreviewSaysThatSettlementCannotBeSeen(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	path := n.shortFile(t)
-	background(t, "serve", "--config", path)
+	n.serve(t, "serve", "--config", path)
 	a1 := n.a.Add()
 	outcome{0, "is cross-unsafe"}.eventuallyOf(t, "why", "901", "1", "--config", path)
 	abandon := []string{"chains", "abandon", "901", "--force", "--reason", "a drill", "--config", path}
-	outcome{exitFailed, "more may fall than is shown. To abandon it, type yes"}.eventuallyOf(t, abandon...)
+	outcome{exitFailed, "more may be undone than is shown. To abandon it, type yes"}.eventuallyOf(t, abandon...)
 	n.settlement.endpoint.Hold(chaintest.Everything)
 	outcome{exitFailed, "yet to read settlement"}.eventuallyOf(t, abandon...)
 	outcome{exitFailed, "BELAY CANNOT SEE SETTLEMENT"}.eventuallyOf(t, "void", "901", a1.Hash.Hex(), "--reason", "a drill", "--config", path)
@@ -84,7 +83,7 @@ func TestACommandThatDoesNothingFails(t *testing.T) {
 	path := n.shortFile(t)
 	with := func(args string) []string { return append(strings.Fields(args), "--config", path) }
 	outcome{exitUsage, "give one of its commands"}.of(t, "keys")
-	background(t, with("serve")...)
+	n.serve(t, with("serve")...)
 	outcome{0, "All is well"}.eventuallyOf(t, with("status")...)
 	first := begin(t, with("halt --reason first")...)
 	outcome{0, "Halt " + first.String() + " is lifted"}.of(t, with("resume "+first.String())...)
@@ -94,38 +93,21 @@ func TestACommandThatDoesNothingFails(t *testing.T) {
 	outcome{exitFailed, "already a node"}.of(t, with("nodes add 901 --sequencer "+n.a.endpoint.URL)...)
 }
 
-func TestAddingAChainThatTheFileNamesGivesTheFileTheClustersAnchor(t *testing.T) {
+func TestAChainThatTheFileGivesAnotherAnchorIsNotAdded(t *testing.T) {
 	t.Parallel()
 	n, late := newNetwork(t), newChain(t, 903)
 	path := n.shortFile(t)
-	background(t, "serve", "--config", path)
+	n.serve(t, "serve", "--config", path)
 	outcome{0, "All is well"}.eventuallyOf(t, "status", "--config", path)
 	cfg, guessed := load(t, path), late.Add()
 	cfg.Network.Chains = append(cfg.Network.Chains, config.Chain{
 		ID: late.ID, Nodes: []string{late.endpoint.URL}, Anchor: config.Anchor{Number: 1, Hash: guessed.Hash, Timestamp: guessed.Time},
 	})
 	save(t, path, cfg)
+	outcome{exitFailed, "take the chain out of that file"}.of(t, "chains", "add", late.endpoint.URL, "--config", path)
+	cfg.Network.Chains = cfg.Network.Chains[:len(cfg.Network.Chains)-1]
+	save(t, path, cfg)
 	outcome{0, "anchor: number: 0 "}.of(t, "chains", "add", late.endpoint.URL, "--config", path)
-	if anchor := load(t, path).Network.Find(late.ID).Anchor; anchor.Hash != late.genesis.Hash {
-		t.Errorf("the file has the anchor %d, with which its validator would not start", anchor.Number)
-	}
-}
-
-func TestACommentStaysWithItsNode(t *testing.T) {
-	n, dir := newNetwork(t), filepath.Join(t.TempDir(), "cluster")
-	second, third := n.a.Serve(t).URL, n.a.Serve(t).URL
-	outcome{0, "is ready"}.of(t, n.initArgs(dir, "--chain", second, "--sequencer", third)...)
-	path := provision.ConfigPath(dir, "validator-0")
-	text, err := os.ReadFile(path)
-	must(t, err)
-	commented := strings.NewReplacer(second+"\n", second+" # Ada's\n", third+"\n", third+" # Bob's\n").Replace(string(text))
-	must(t, os.WriteFile(path, []byte(commented), 0o600))
-	for _, gone := range []string{n.a.endpoint.URL, third} {
-		outcome{0, "is changed"}.of(t, "nodes", "remove", "901", gone, "--config", path)
-	}
-	if text, err = os.ReadFile(path); err != nil || !strings.Contains(string(text), second+" # Ada's") || strings.Contains(string(text), "Bob") {
-		t.Errorf("%v\n%s", err, text)
-	}
 }
 
 func TestVotersAreReplacedAndRenewedAgainAndAgainWithTheirFoldersMoved(t *testing.T) {
@@ -159,7 +141,7 @@ func TestAVoidThatIsRepeatedUnaskedSparesTheRebuiltBlock(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	path := n.shortFile(t)
-	background(t, "serve", "--config", path)
+	n.serve(t, "serve", "--config", path)
 	a1 := n.a.Add()
 	outcome{0, "is cross-unsafe"}.eventuallyOf(t, "why", "901", "1", "--config", path)
 	void := func(block string) []string {
@@ -188,7 +170,7 @@ func TestAVoidByNumberAndShortHashNeedsNoNode(t *testing.T) {
 	path := n.shortFile(t)
 	replaceIn(t, path, "hash: "+n.a.genesis.Hash.Hex(), "number: 2, hash: "+n.a.genesis.Hash.Hex())
 	n.a.endpoint.Hold(chaintest.Everything)
-	background(t, "serve", "--config", path)
+	n.serve(t, "serve", "--config", path)
 	withheld := n.a.Add()
 	n.settlement.post(withheld)
 	outcome{0, "is void"}.eventuallyOf(t, "void", "901", withheld.Block.String(), "--yes", "--reason", "a drill", "--config", path)

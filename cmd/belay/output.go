@@ -21,6 +21,8 @@ type output struct {
 	asJSON bool
 	// aside sends it to standard error, for what is no part of the result.
 	aside bool
+	// all lists what would be folded away to fit one screen.
+	all   bool
 	table *tabwriter.Writer
 }
 

@@ -18,10 +18,11 @@ func TestNoErrorShowsAPassword(t *testing.T) {
 	}
 	chain := "network:\n  chains:\n    - rpc: " + url + "key-hunter2\n"
 	for _, args := range [][]string{
-		{"init", t.TempDir() + "/new", "--settlement", url, "--inbox", inbox, "--chain", url},
-		{"init", t.TempDir() + "/new", "--settlement", "htp://user:hunter2@host", "--inbox", inbox, "--chain", url},
-		{"init", t.TempDir() + "/new", "--settlement", "http://user:hunter2/%@host", "--inbox", inbox, "--chain", url},
-		{"init", t.TempDir() + "/new", "--settlement", url, "--inbox", url, "--chain", url},
+		{"init", t.TempDir() + "/new", "--no-archive", "--settlement", url, "--inbox", inbox, "--chain", url},
+		{"init", t.TempDir() + "/new", "--no-archive", "--settlement", "htp://user:hunter2@host", "--inbox", inbox, "--chain", url},
+		{"init", t.TempDir() + "/new", "--no-archive", "--settlement", "http://user:hunter2/%@host", "--inbox", inbox, "--chain", url},
+		{"init", t.TempDir() + "/new", "--no-archive", "--settlement", url, "--inbox", url, "--chain", url},
+		{"init", t.TempDir() + "/new", "--archive", url, "--settlement", url, "--inbox", inbox, "--chain", url},
 		{"chains", "add", url, "--timeout", "1s", "--jwt-secret", file(strings.Repeat("5e", 32))},
 		{"status", "--rpc", "htp://user:hunter2@host"},
 		{"serve", "--config", file(chain + "      unclosed: [\n")},

@@ -101,7 +101,6 @@ func TestWhatACommandSaysIsWrittenOutlastsALossOfPower(t *testing.T) {
 	durably(t, root, n.initArgs(dir+"/")...)
 	durably(t, root, "init", "member", dir, "reader", "127.0.0.1")
 	durably(t, root, "certs", "renew", dir)
-	durably(t, root, "nodes", "add", "901", n.a.Serve(t).URL, "--config", path)
 
 	moveData := func(path string, to ...string) {
 		cfg, err := config.Load(path)
@@ -115,7 +114,8 @@ func TestWhatACommandSaysIsWrittenOutlastsALossOfPower(t *testing.T) {
 
 	validator := launch(t, "serve", "--config", path)
 	outcome{0, "All is well"}.eventuallyOf(t, "status", "--config", path)
-	durably(t, root, "chains", "add", newChain(t, 903).endpoint.URL, "--config", path)
+	durably(t, root, "admins", "add", "on-call", "--role", "halt", "--config", path)
+	durably(t, root, "admins", "rotate", "on-call", "--config", path)
 	durably(t, root, "backup", backup, "--config", path)
 	must(t, validator.Process.Kill())
 	validator.wait()

@@ -31,7 +31,7 @@ func newRemote(cmd *cobra.Command, listener string) *remote {
 	addListenerFlag(cmd, listener)
 	// --ca and $BELAY_CA let a command trust a private authority. They are empty by default, as the configuration's own
 	// certificate is trusted already. Set one to reach a validator over https whose certificate is not otherwise
-	// trusted. See journal/switches.md and docs/operations.md.
+	// trusted. See journal/switches.md and docs/running/operations.md.
 	cmd.Flags().String("ca", os.Getenv("BELAY_CA"), "a `FILE` of certificates to trust for https ($BELAY_CA)")
 	cmd.Flags().DurationVar(&r.timeout, "timeout", 10*time.Second, "how long to wait for an answer")
 	if cmd.Args == nil {
@@ -147,8 +147,13 @@ func (r *remote) publicClient() (*client.Client, error) {
 
 // asking makes a command that uses the public listener.
 func asking(cmd *cobra.Command, run func(context.Context, *client.Client, *remote, []string) error) *cobra.Command {
-	r := newRemote(cmd, "rpc")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	cmd.RunE = newRemote(cmd, "rpc").asks(run)
+	return cmd
+}
+
+// asks returns the body of such a command.
+func (r *remote) asks(run func(context.Context, *client.Client, *remote, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
 		c, err := r.publicClient()
 		if err != nil {
 			return err
@@ -161,7 +166,6 @@ func asking(cmd *cobra.Command, run func(context.Context, *client.Client, *remot
 		defer cancel()
 		return run(ctx, c, r, args)
 	}
-	return cmd
 }
 
 // patient gives a command's --timeout a default that suits long work.
@@ -174,9 +178,18 @@ func patient(cmd *cobra.Command) *cobra.Command {
 
 // commanding makes a command that uses the admin listener.
 func commanding(cmd *cobra.Command, run func(context.Context, *client.Admin, *remote, []string) error) *cobra.Command {
-	r := newRemote(cmd, "admin")
+	cmd.RunE = newAdminRemote(cmd).commands(run)
+	return cmd
+}
+
+func newAdminRemote(cmd *cobra.Command) *remote {
 	cmd.Flags().String("jwt-secret", os.Getenv("BELAY_JWT_SECRET"), "the `FILE` with your admin secret ($BELAY_JWT_SECRET)")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	return newRemote(cmd, "admin")
+}
+
+// commands returns the body of such a command.
+func (r *remote) commands(run func(context.Context, *client.Admin, *remote, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
 		cfg, err := r.config()
 		if err != nil {
 			return err
@@ -211,5 +224,4 @@ func commanding(cmd *cobra.Command, run func(context.Context, *client.Admin, *re
 		defer cancel()
 		return run(ctx, admin, r, args)
 	}
-	return cmd
 }

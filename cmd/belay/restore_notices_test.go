@@ -11,7 +11,7 @@ func TestTheCommandsShowTheNoticesFromBeforeARestore(t *testing.T) {
 	n := newNetwork(t)
 	path, backup := n.shortFile(t), filepath.Join(t.TempDir(), "backup")
 	with := on(path)
-	validator := background(t, with("serve")...)
+	validator := n.serve(t, with("serve")...)
 	dropped := n.a.Add()
 	outcome{0, "is cross-unsafe"}.eventuallyOf(t, with("why 901 %v", dropped.Hash)...)
 	n.a.Move(dropped.Parent.Child())
@@ -22,7 +22,7 @@ func TestTheCommandsShowTheNoticesFromBeforeARestore(t *testing.T) {
 	must(t, os.RemoveAll(load(t, path).DataDir))
 
 	outcome{0, "cast send"}.of(t, with("restore %s --copy none", backup)...)
-	background(t, with("serve")...)
+	n.serve(t, with("serve")...)
 	outcome{exitAttention, "AWAITS TAKEOVER"}.eventuallyOf(t, with("status")...)
 	outcome{exitRetry, "is in force here"}.of(t, with("halt --reason theft --timeout 3s")...)
 	outcome{exitFailed, "a transaction with no recipient"}.of(t, with("chains confirm --yes")...)

@@ -3,7 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
+	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/spf13/cobra"
 
 	"github.com/meridian-network/belay/api"
@@ -17,11 +20,11 @@ const plainRoutesShown = 30
 func routesCommand() *cobra.Command {
 	cmd := asking(&cobra.Command{
 		Use:   "routes",
-		Short: "Show each route's least level and exposure, or set a level",
-		Long: `Show each route's least level and exposure, the most exposed first.
+		Short: "Show each route's least level, least age and exposure, or set a level or an age",
+		Long: `Show each route's least level, least age and exposure, the most exposed first.
 
 A route is the messages from one chain to another. They are exposed until the blocks that consume them are cross-safe.`,
-		Example: "  belay routes\n  belay routes set cross-safe --from 904 --reason \"a new chain\" --config belay.yaml",
+		Example: "  belay routes\n  belay routes what-if\n  belay routes set --to 908 --min-age 12s --config belay.yaml",
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, c *client.Client, r *remote, _ []string) error {
 		routes, err := c.Routes(ctx)
@@ -30,7 +33,7 @@ A route is the messages from one chain to another. They are exposed until the bl
 		}
 		return r.show(routes, func() { r.routes(routes) })
 	})
-	cmd.AddCommand(setRouteCommand())
+	cmd.AddCommand(setRouteCommand(), whatIfCommand())
 	return cmd
 }
 
@@ -43,20 +46,18 @@ func (o *output) endLabel(end message.ChainID) string {
 
 func (o *output) routes(routes []api.RouteStatus) {
 	if len(routes) == 0 {
-		o.line("No route has a level, and no message is exposed.")
+		o.line("No route has a level or an age, and no message is exposed.")
 		return
 	}
-	o.row("FROM", "TO", "LEAST LEVEL", "EXPOSED", "SET")
+	o.row("FROM", "TO", "LEAST LEVEL", "EXPOSED", "LEAST AGE", "SET")
 	plain := 0
 	for _, route := range routes {
-		set := ""
-		if route.Setting != nil {
-			set = fmt.Sprintf("to %v at %s", route.Setting.MinLevel, actText(route.Setting.Act))
-		} else {
+		if !route.IsSet() {
 			plain++
 		}
-		if set != "" || plain <= plainRoutesShown {
-			o.row(o.endLabel(route.From), o.endLabel(route.To), route.MinLevel, uint64(route.Exposed), set)
+		if route.IsSet() || plain <= plainRoutesShown {
+			o.row(o.endLabel(route.From), o.endLabel(route.To), route.MinLevel, uint64(route.Exposed), ageText(route.MinAge),
+				settingsText(route))
 		}
 	}
 	if plain > plainRoutesShown {
@@ -64,43 +65,33 @@ func (o *output) routes(routes []api.RouteStatus) {
 	}
 }
 
-func setRouteCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "set LEVEL",
-		Short: "Demand a level of the messages on a route; local-unsafe lifts that",
-		Long: `Have each check of a message on a route answered as if it had asked for at least LEVEL.
-
-An end that is left out means every chain. The highest of the levels that match a message applies.
-local-unsafe lifts the setting with the same --from and --to.
-When it returns, the level is durable and in force on every validator.`,
-		Example: "  belay routes set cross-safe --from 904 --reason \"a new chain\" --config belay.yaml\n" +
-			"  belay routes set local-unsafe --from 904 --config belay.yaml",
-		Args: cobra.ExactArgs(1),
+func ageText(seconds hexutil.Uint64) string {
+	if seconds == 0 {
+		return ""
 	}
-	from, to := routeFlags(cmd)
-	reason, by := cmd.Flags().String("reason", "", "why; anyone who can reach a validator can read it"), byFlag(cmd)
-	return commanding(cmd, func(ctx context.Context, admin *client.Admin, r *remote, args []string) error {
-		request := api.RouteRequest{From: from.id, To: to.id, Reason: *reason, By: *by}
-		if err := request.MinLevel.UnmarshalText([]byte(args[0])); err != nil {
-			return usageError{err}
+	return (time.Duration(seconds) * time.Second).String()
+}
+
+// demandText says what a message needs, or is empty if it needs nothing.
+func demandText(level api.Level, age hexutil.Uint64) string {
+	var parts []string
+	if level > api.LocalUnsafe {
+		parts = append(parts, level.String())
+	}
+	if age > 0 {
+		parts = append(parts, "an age of "+ageText(age))
+	}
+	return strings.Join(parts, " and ")
+}
+
+func settingsText(route api.RouteStatus) string {
+	var texts []string
+	for _, set := range []*api.RouteSetting{route.Setting, route.OwnSetting} {
+		if set != nil {
+			texts = append(texts, fmt.Sprintf("to %s at %s", demandText(set.MinLevel, set.MinAge), actText(set.Act)))
 		}
-		if err := admin.SetRoute(ctx, request); client.IsRefusal(err) {
-			return fmt.Errorf("the level was refused, and has NOT been set: %w", err)
-		} else if err != nil {
-			return fmt.Errorf("the level was not acknowledged, and may or may not be set: %w", err)
-		}
-		return r.show(api.RouteLevel{Route: request.Route(), MinLevel: request.MinLevel}, func() {
-			messages := "messages " + api.HaltScope{Route: request.Route()}.Describe(r.chainText)
-			if request.MinLevel == api.LocalUnsafe {
-				r.line("The route of %s now has no setting. `belay routes` shows any other that applies to them.", messages)
-			} else {
-				r.line("All %s now need at least %v.", messages, request.MinLevel)
-			}
-			if now, err := admin.Route(ctx, request.Route()); err == nil && now.MinLevel > request.MinLevel {
-				r.line("They still need %v, by the setting of a wider route.", now.MinLevel)
-			}
-		})
-	})
+	}
+	return strings.Join(texts, "; ")
 }
 
 func routeFlags(cmd *cobra.Command) (from, to *chainFlag) {
@@ -123,11 +114,33 @@ func showExposures(ctx context.Context, c *client.Client, r *remote) error {
 			r.line("No chain depends on another's unposted blocks.\n")
 		} else {
 			r.line("A rollback or silence of chain %s would cost the others most.", r.label(all[0].ChainID))
-			r.line("To contain that from now on: belay routes set cross-safe --from %v\n", all[0].ChainID)
+			r.line("To contain that from now on: belay routes set cross-safe --from %v", all[0].ChainID)
+			r.line("A least age contains shallow rollbacks with a shorter wait: belay routes what-if\n")
 		}
 		r.row("CHAIN", "UNPOSTED BLOCKS", "DEPENDENT CHAINS", "THEIR BLOCKS", "MESSAGES IN THOSE")
 		for _, e := range all {
 			r.row(r.label(e.ChainID), uint64(e.Unposted), uint64(e.Chains), uint64(e.Blocks), uint64(e.Messages))
+		}
+	})
+}
+
+// showThreats is `belay exposure --to CHAIN`.
+func showThreats(ctx context.Context, c *client.Client, r *remote, chain message.ChainID) error {
+	all, err := c.Threats(ctx, chain)
+	if err != nil {
+		return err
+	}
+	return r.show(all, func() {
+		if len(all) == 0 {
+			r.line("Chain %s depends on no other chain's unposted blocks.", r.label(chain))
+			return
+		}
+		r.line("Chain %s would lose blocks if chain %s rolled back %d of its own.",
+			r.label(chain), r.label(all[0].ChainID), uint64(all[0].Depth))
+		r.line("To see what a least age would contain: belay routes what-if --to %v\n", chain)
+		r.row("CHAIN", "SHALLOWEST ROLLBACK", "ITS SPAN", "MOST BLOCKS LOST", "MESSAGES IN THOSE")
+		for _, t := range all {
+			r.row(r.label(t.ChainID), uint64(t.Depth), time.Duration(t.Age)*time.Second, uint64(t.Blocks), uint64(t.Messages))
 		}
 	})
 }

@@ -1,8 +1,11 @@
 package main
 
 import (
+	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/meridian-network/belay/test/eventually"
 )
 
 func TestAnOperatorSeesWhatIsExposedAndContainsIt(t *testing.T) {
@@ -10,7 +13,7 @@ func TestAnOperatorSeesWhatIsExposedAndContainsIt(t *testing.T) {
 	n := newNetwork(t)
 	path := n.shortFile(t)
 	with := func(args ...string) []string { return append(args, "--config", path) }
-	background(t, with("serve")...)
+	n.serve(t, with("serve")...)
 	outcome{0, "No route has a level"}.eventuallyOf(t, with("routes")...)
 	_, m := n.a.emit()
 	n.b.consume(m)
@@ -58,4 +61,41 @@ func TestAHaltTakesSpacesBetweenURLsAndItsAuthorCannotForgeALine(t *testing.T) {
 	outcome{0, "is in force"}.eventuallyOf(t, halt...)
 	outcome{0, "ada?All is well.?[2J"}.eventuallyOf(t, "halts", "--config", path)
 	outcome{0, "is in force"}.eventuallyOf(t, append(halt, "--admin", url+", "+url)...)
+}
+
+func TestAChainsOwnerSeesItsThreatsAndSetsAnAgeThatNoBadOneChanges(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	path := n.shortFile(t)
+	with := func(args string) []string { return append(strings.Fields(args), "--config", path) }
+	n.serve(t, with("serve")...)
+	_, m := n.a.emit()
+	n.b.consume(m)
+	outcome{0, "Chain 902 would lose blocks if chain 901 rolled back"}.eventuallyOf(t, with("exposure --to 902")...)
+	outcome{0, "Chain 901 depends on no other"}.eventuallyOf(t, with("exposure --to 901")...)
+	outcome{0, "No cascade has reached chain 902"}.eventuallyOf(t, with("routes what-if --to 902")...)
+
+	outcome{0, "All messages to chain 902 now need an age of 12s."}.eventuallyOf(t, with("routes set --to 902 --min-age 12s")...)
+	for age, why := range map[string]string{
+		"12": "with its unit", "1.5s": "whole seconds", "-2s": "whole seconds", "25h": "at most 24h", "soon": "with its unit",
+	} {
+		outcome{exitUsage, why}.of(t, with("routes set --to 902 --min-age="+age)...)
+	}
+	outcome{exitUsage, "give a level, --min-age, or both"}.of(t, with("routes set --to 902")...)
+	outcome{exitUsage, "--min-age 6s"}.of(t, with("routes set 6s --to 902")...)
+	outcome{0, "any 902 cross-unsafe 1 12s to an age of 12s at"}.eventuallyOf(t, with("routes")...)
+
+	issuing := launch(t, with("keys issue b --chain 902")...)
+	issuing.wait()
+	env := []string{"BELAY_KEY=" + regexp.MustCompile(`belay_\S+`).FindString(issuing.said.String())}
+	asOwner := func(want outcome, args string) {
+		t.Helper()
+		all := append(strings.Fields(args), "--rpc", "http://"+load(t, path).Listen.RPC)
+		eventually.Succeeds(t, func() error { return want.mismatchOf(launchWith(t, env, all...)) })
+	}
+	asOwner(outcome{exitFailed, "needs the key of chain 901"}, "routes set --to 901 --min-age 4s")
+	asOwner(outcome{exitUsage, "give it as --to"}, "routes set --min-age 4s")
+	asOwner(outcome{0, "still need an age of 12s"}, "routes set --to 902 --min-age 4s")
+	outcome{0, "by key:b"}.eventuallyOf(t, with("routes")...)
+	outcome{0, "now have no least age"}.eventuallyOf(t, with("routes set --to 902 --min-age 0")...)
 }

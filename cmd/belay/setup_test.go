@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -46,7 +45,7 @@ func TestInitGroupsNodesByChain(t *testing.T) {
 
 func TestInitTakesChainsWhoseOnlyNodesAreTheirSequencers(t *testing.T) {
 	n, dir := newNetwork(t), filepath.Join(t.TempDir(), "cluster")
-	args := []string{"init", dir, "--settlement", n.settlement.endpoint.URL, "--inbox", chaintest.BatchInbox.Hex()}
+	args := []string{"init", dir, "--no-archive", "--settlement", n.settlement.endpoint.URL, "--inbox", chaintest.BatchInbox.Hex()}
 	outcome{exitUsage, "with --chain or --sequencer"}.of(t, args...)
 	outcome{0, "is ready"}.of(t, append(args, "--sequencer", n.a.endpoint.URL)...)
 	chains := load(t, provision.ConfigPath(dir, "validator-0")).Network.Chains
@@ -61,7 +60,11 @@ func TestInitMeasuresTheBlockTimesThatItIsNotGiven(t *testing.T) {
 		n.a.Move(n.a.Head().ChildAt(uint64(time.Now().Unix()) + 60 + 12*i))
 		n.b.Add()
 	}
-	outcome{0, "warning chain 901 block time none is set, so a frozen node would be believed. Set block_time: 12s"}.of(t, "doctor", "-c", n.shortFile(t))
+	path := n.shortFile(t)
+	cfg := load(t, path)
+	cfg.Network.Chains[0].BlockTime = 0
+	save(t, path, cfg)
+	outcome{0, "warning chain 901 block time none is set, " + provision.NoBlockTime + ". Set block_time: 12s"}.of(t, "doctor", "-c", path)
 	got := n.initNetwork(t, "--block-time", "900=250ms")
 	if s, a, b := got.Settlement.BlockTime, got.Chains[0].BlockTime, got.Chains[1].BlockTime; s != 250*time.Millisecond || a != 12*time.Second || b != 0 {
 		t.Errorf("got block times of %v for settlement, %v for the steady chain, and %v for the idle one", s, a, b)
@@ -95,7 +98,8 @@ func TestInitTakesNoAnchorOnOneNodesWord(t *testing.T) {
 func TestErrorsOfSetUpKeepAURLsSecrets(t *testing.T) {
 	n := newNetwork(t)
 	path := n.shortFile(t)
-	must(t, provision.WriteSecret(load(t, path).JWTSecretFile))
+	n.serve(t, "serve", "--config", path)
+	outcome{0, "All is well"}.eventuallyOf(t, "status", "--config", path)
 	for _, url := range []string{"http://me:hunter2@127.0.0.1:1/hunter2", "ws://me:hunter2@127.0.0.1:1/hunter2", "me:hunter2@host", "http://me:hunter2@[/"} {
 		for _, args := range [][]string{
 			n.initArgs(filepath.Join(t.TempDir(), "cluster"), "--chain", url), {"chains", "add", url, "-c", path}, {"nodes", "add", "901", url, "-c", path},
@@ -115,9 +119,11 @@ func TestDoctorTestsEveryNodeAndTheInbox(t *testing.T) {
 	save(t, path, cfg)
 	outcome{0, "Either the network is new, or the address is wrong"}.of(t, "doctor", "-c", path)
 
+	n.settlement.Pause()
 	n.settlement.post(n.a.Add())
 	n.settlement.Add()
 	outcome{0, "has posted a batch within the last 2 blocks"}.of(t, "doctor", "-c", path)
+	n.settlement.Resume()
 
 	replica.Tamper(chaintest.Receipts, func(string) string {
 		return `{"jsonrpc":"2.0","id":1,"error":{"code":-32601,"message":"no such method"}}`
@@ -130,22 +136,33 @@ func TestDoctorTestsEveryNodeAndTheInbox(t *testing.T) {
 	outcome{exitAttention, fmt.Sprintf("but %v has: that may be the inbox", chaintest.BatchInbox)}.of(t, "doctor", "-c", path)
 }
 
-func TestNodesAreAddedReplacedAndRemovedInTheFile(t *testing.T) {
+func TestDoctorDoubtsASettlementNodeThatCallsItsHeadFinalized(t *testing.T) {
+	n := newNetwork(t)
+	path, doubt := n.shortFile(t), "it calls its head"
+	n.settlement.Finalize(n.settlement.Add())
+	n.settlement.Add()
+	if said := saying(t, "doctor", "-c", path); strings.Contains(said, doubt) {
+		t.Errorf("a sound node is doubted: %s", said)
+	}
+	n.settlement.endpoint.CallFinal(n.settlement.Add().Child().Child())
+	outcome{0, "warning settlement at " + config.NodeName(n.settlement.endpoint.URL) + " " + doubt}.of(t, "doctor", "-c", path)
+}
+
+func TestNodesAreAddedReplacedAndRemoved(t *testing.T) {
 	n := newNetwork(t)
 	path := n.shortFile(t)
-	text, err := os.ReadFile(path)
-	must(t, err)
-	must(t, os.WriteFile(path, append([]byte("# Ask Ada before you change this.\n"), text...), 0o600))
-	want := load(t, path)
+	n.serve(t, "serve", "--config", path)
+	outcome{0, "All is well"}.eventuallyOf(t, "status", "--config", path)
+	want := agreed(t, path)
 	first, second, third, fourth := n.a.endpoint.URL, n.a.Serve(t).URL, n.a.Serve(t).URL, n.a.Serve(t).URL
 	edit := func(o outcome, args string, urls ...string) {
 		t.Helper()
 		o.of(t, append(strings.Fields(args), "--config", path)...)
-		if got := load(t, path).Network.Chains[0].URLs(); !slices.Equal(got, urls) {
+		if got := (config.Chain{}).With(agreed(t, path).Chains[0]).URLs(); !slices.Equal(got, urls) {
 			t.Fatalf("after %s, the nodes are %v, want %v", args, got, urls)
 		}
 	}
-	done := outcome{0, "needs no restart"}
+	done := outcome{0, "no validator needs a restart"}
 	edit(outcome{exitFailed, "serves chain 902, not 901"}, "nodes add 901 "+n.b.endpoint.URL, first)
 	edit(outcome{exitFailed, "already a node"}, "nodes add 901 "+first+"/", first)
 	edit(outcome{exitFailed, "give the URLs of 1 to"}, "nodes remove 901 "+first, first)
@@ -158,10 +175,7 @@ func TestNodesAreAddedReplacedAndRemovedInTheFile(t *testing.T) {
 	edit(done, "nodes remove 901 --agree 0 "+fourth, first, second)
 	edit(done, "nodes remove 901 "+second, first)
 
-	if got := load(t, path); !reflect.DeepEqual(got, want) {
+	if got := agreed(t, path); !reflect.DeepEqual(got, want) {
 		t.Errorf("the edits changed more than the nodes: got %+v, want %+v", got, want)
-	}
-	if text, err = os.ReadFile(path); err != nil || !strings.Contains(string(text), "# Ask Ada") {
-		t.Errorf("the comment is lost: %v\n%s", err, text)
 	}
 }

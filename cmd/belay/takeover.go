@@ -7,9 +7,8 @@ import (
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
-const noTakeover = `The voters that were given up may still be running, and no takeover can stop them: settlement was
-skipped, or the saved log is of a drill or an earlier release, or this voter's takeover secret
-is not theirs, or has been withdrawn.
+const noTakeover = `The voters that were given up may still be running, and no takeover can stop them: this voter's
+takeover secret is not theirs, or the saved log does not show which they heed.
 Make sure that they have stopped, and then give --voters-stopped to "belay chains confirm".`
 
 const postTakeover = `The voters that were given up may still be running. To stop them, post this takeover on settlement,

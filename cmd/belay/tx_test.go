@@ -15,7 +15,7 @@ func TestTxFollowsALongTransactionPastADeadChain(t *testing.T) {
 	n := newNetwork(t)
 	path := n.shortFile(t)
 	with := func(args ...string) []string { return append(args, "--config", path) }
-	background(t, with("serve")...)
+	n.serve(t, with("serve")...)
 	long := n.b.Add(slices.Repeat([]chaintest.Log{chaintest.Emit("hello")}, 250)...)
 	hash := long.Hash.Hex()
 	outcome{0, "Log 249 sent a message: cross-unsafe"}.eventuallyOf(t, with("tx", hash)...)
@@ -33,7 +33,7 @@ func TestTxAndUndoneFailOnceANodeHasDroppedAnUnrecordedBlock(t *testing.T) {
 	n := newNetwork(t)
 	path := n.shortFile(t)
 	with := func(args ...string) []string { return append(args, "--config", path) }
-	background(t, with("serve")...)
+	n.serve(t, with("serve")...)
 	n.b.endpoint.SpoilTransactions()
 	lost := n.b.Add(chaintest.Emit("hello"))
 	outcome{0, "cross-unsafe"}.eventuallyOf(t, with("why", "902", lost.Hash.Hex())...)
@@ -52,7 +52,7 @@ func TestTxWaitsForALevelAndFollowsATransferUntilItIsUndone(t *testing.T) {
 	n := newNetwork(t)
 	path := n.shortFile(t)
 	with := func(args ...string) []string { return append(args, "--config", path) }
-	background(t, with("serve")...)
+	n.serve(t, with("serve")...)
 	source := n.a.Add(chaintest.Emit("hello"))
 	delivery := n.b.Add(chaintest.Consume(source.Message(0)))
 	sent, delivered := source.Hash.Hex(), delivery.Hash.Hex()
@@ -71,7 +71,7 @@ func TestTxSaysWhatIsTrueWhenItsWaitIsOver(t *testing.T) {
 	n := newNetwork(t)
 	path := n.shortFile(t)
 	with := func(args ...string) []string { return append(args, "--config", path) }
-	validator := background(t, with("serve")...)
+	validator := n.serve(t, with("serve")...)
 	long := n.b.Add(slices.Repeat([]chaintest.Log{chaintest.Emit("hello")}, 187)...)
 	outcome{0, "Log 186"}.eventuallyOf(t, with("tx", long.Hash.Hex(), "--timeout", "1d")...)
 	outcome{exitRetry, "Log 186"}.eventuallyOf(t, with("tx", long.Hash.Hex(), "--wait-for", "finalized", "--timeout", "1s")...)
@@ -90,7 +90,7 @@ func TestTxAwaitsAPendingTransactionBesideADeadChain(t *testing.T) {
 	n := newNetwork(t)
 	path := n.shortFile(t)
 	with := func(args ...string) []string { return append(args, "--config", path) }
-	background(t, with("serve")...)
+	n.serve(t, with("serve")...)
 	pending := n.b.Add().Child(chaintest.Emit("hello"))
 	outcome{exitRetry, "was not found"}.eventuallyOf(t, with("tx", pending.Hash.Hex())...)
 	n.a.endpoint.Tamper(chaintest.Everything, func(string) string { return "" })

@@ -10,18 +10,15 @@ import (
 	"github.com/meridian-network/belay/client"
 )
 
-const unlist = "Now take %s out of `voters` in each configuration that lists it. Until then, if every voter stops, the cluster waits for it."
-
 func addVoterCommand() *cobra.Command {
 	return addingVoter(new(api.VoterRequest), &cobra.Command{
 		Use:   "add NAME",
 		Short: "Make a voter of a running reader",
 		Long: `Make a voter of a running reader, and wait until it votes.
 
-A reader needs no command: it joins when it starts. Make one change at a time.`,
-		Example: `  belay init member cluster validator-3 10.0.0.4 --voter   # then start it there
-  belay members add validator-3 --config belay.yaml`,
-		Args: cobra.ExactArgs(1),
+For a new machine, "belay members invite --voter" does this too. Make one change at a time.`,
+		Example: "  belay members add validator-3 --config belay.yaml",
+		Args:    cobra.ExactArgs(1),
 	})
 }
 
@@ -32,6 +29,7 @@ func replaceVoterCommand() *cobra.Command {
 		Short: "Make a voter of a running reader, in place of another",
 		Long: `Make a voter of a running reader, in place of another. The old voter may be dead.
 
+For a new machine, "belay members invite --replace" does this too.
 A voter that has only lost its disk needs no replacing: start it, and it rejoins.`,
 		Example: "  belay members replace validator-1 validator-3 --config belay.yaml",
 		Args:    cobra.ExactArgs(2),
@@ -57,9 +55,8 @@ func addingVoter(request *api.VoterRequest, cmd *cobra.Command) *cobra.Command {
 		return r.show(request, func() {
 			if request.Replaces != "" {
 				r.line("%s is no longer a voter. If it is running, it goes on as a reader; if not, it is refused from now on.", request.Replaces)
-				r.line(unlist, request.Replaces)
 			}
-			r.line("%s is a voter. Bring the voters in each configuration up to date; no restart is needed.", request.Name)
+			r.line("%s is a voter.", request.Name)
 		})
 	}))
 }
@@ -86,7 +83,6 @@ The cluster refuses the name and certificates of a stopped member that is remove
 		}
 		return r.show(map[string]string{"removed": args[0]}, func() {
 			r.line("%s is removed. If it is running, it goes on as a reader; if not, it is refused from now on.", args[0])
-			r.line(unlist, args[0])
 		})
 	}))
 	return withDiskLost(cmd, &diskLost)

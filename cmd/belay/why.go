@@ -46,6 +46,7 @@ var needs = map[api.Need]string{
 	api.NeedSource:   "whose messages, or the blocks that they name, have not been seen yet",
 	api.NeedPosting:  "which has not been posted on settlement",
 	api.NeedFinality: "whose batch is not final on settlement",
+	api.NeedHashing:  "whose logs have not been hashed a second time yet",
 }
 
 func waitText(wait api.Wait) string {
@@ -85,22 +86,29 @@ func (o *output) blockReport(report api.BlockReport, asked string) {
 		o.line("%s", report.Detail)
 	}
 	for _, other := range report.Replaced {
-		o.line("Another block of this number has fallen: belay why %v %v", report.ChainID, other)
+		o.line("Another block of this number was undone: belay why %v %v", report.ChainID, other)
 	}
 }
 
 func exposureCommand() *cobra.Command {
-	return asking(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:     "exposure [CHAIN NUMBER]",
-		Short:   "Show whose rollback or silence would cost most, or what one block's rollback would undo",
-		Example: "  belay exposure\n  belay exposure 901 1520",
+		Short:   "Show whose rollback or silence would cost most, what threatens one chain, or what one block's rollback would undo",
+		Example: "  belay exposure\n  belay exposure --to 908\n  belay exposure 901 1520",
 		Args:    cobra.MaximumNArgs(2),
-	}, func(ctx context.Context, c *client.Client, r *remote, args []string) error {
-		switch len(args) {
-		case 0:
+	}
+	to := new(chainFlag)
+	cmd.Flags().Var(to, "to", "show whose rollback would reach this chain")
+	return asking(cmd, func(ctx context.Context, c *client.Client, r *remote, args []string) error {
+		switch toOne := cmd.Flags().Changed("to"); {
+		case toOne && len(args) > 0:
+			return misuse("give --to, or a chain and a block's number, but not both")
+		case toOne:
+			return showThreats(ctx, c, r, to.id)
+		case len(args) == 0:
 			return showExposures(ctx, c, r)
-		case 1:
-			return misuse("give a chain and a block's number, or neither")
+		case len(args) == 1:
+			return misuse("give a chain and a block's number, or neither; for what threatens one chain, give --to")
 		}
 		chain, chainErr := parseChain(ctx, args[0])
 		number, numberErr := parseNumber("block number", args[1])
@@ -122,5 +130,5 @@ func (o *output) undoneBy(ctx context.Context, c *client.Client, number uint64) 
 	if len(former) > 0 && former[0].BeforeRestore {
 		when = ", before the restore"
 	}
-	o.line("Notice %d undid it%s. To see all that fell with it: belay notices --after %d", number, when, number-1)
+	o.line("Notice %d undid it%s. To see all that it undid: belay notices --after %d", number, when, number-1)
 }

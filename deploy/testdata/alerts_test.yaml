@@ -126,3 +126,15 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 2m
         exp_samples: [{ labels: '{alertname="BelayCertificateExpiring", instance="a"}', value: 1 }]
+
+  - name: a rollback's notice comes late, and a forgery's in time
+    interval: 1m
+    input_series:
+      - { series: 'belay_doubt_to_notice_seconds_count{instance="a", cause="rollback"}', values: 0 1 2 2 }
+      - { series: 'belay_doubt_to_notice_seconds_bucket{instance="a", cause="rollback", le="10.0"}', values: 0 1 1 1 }
+      - { series: 'belay_doubt_to_notice_seconds_count{instance="a", cause="invalid-message"}', values: 0 1 2 2 }
+      - { series: 'belay_doubt_to_notice_seconds_bucket{instance="a", cause="invalid-message", le="10.0"}', values: 0 1 2 2 }
+    promql_expr_test:
+      - expr: count by (cause) (ALERTS{alertstate="firing", alertname="BelayLateNotice"})
+        eval_time: 3m
+        exp_samples: [{ labels: '{cause="rollback"}', value: 1 }]

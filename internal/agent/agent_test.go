@@ -106,7 +106,7 @@ func (r *rig) agentServes(header ethrpc.Header, want *ethrpc.Logs) error {
 		return err
 	}
 	defer stream.Close()
-	got, err := r.validator.ReadCompact(header, stream)
+	got, err := r.validator.ReadCompact(r.Context(), header, stream)
 	if err == nil && !reflect.DeepEqual(got, want) {
 		r.Fatalf("the agent gives %+v, and the node %+v", got, want)
 	}

@@ -105,14 +105,3 @@ func BenchmarkBlock(b *testing.B) {
 		})
 	}
 }
-
-func BenchmarkUnsent(b *testing.B) {
-	server := httptest.NewServer(newReadyNode(0))
-	defer server.Close()
-	r := &rig{TB: b}
-	r.run(server.URL)
-	for b.Loop() {
-		_, err := r.validator.Agent().Unsent(b.Context())
-		r.must(err)
-	}
-}

@@ -8,8 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rpc"
 
-	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/agent/engine"
+	"github.com/meridian-network/belay/internal/agent/obey"
 	"github.com/meridian-network/belay/internal/agent/upstream"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/message"
@@ -80,7 +80,11 @@ func (p prober) engine(ctx context.Context) (string, error) {
 		return "", err
 	}
 	defer node.Close()
-	return "it accepts the secret", p.hasChain(ctx, node.Client)
+	if err := p.hasChain(ctx, node.Client); err != nil || p.config.Obey == nil {
+		return "it accepts the secret", err
+	}
+	method, err := node.CanRebuild(ctx)
+	return "it accepts the secret, and the agent knows its fork (" + method + ")", err
 }
 
 func (p prober) rollupNode(ctx context.Context, rollup *upstream.Client) (string, error) {
@@ -107,12 +111,17 @@ func (p prober) rollupNode(ctx context.Context, rollup *upstream.Client) (string
 }
 
 func (p prober) belay(ctx context.Context) (string, error) {
-	belay, err := client.New(p.config.Belay.URLs, client.Options{Key: p.config.Belay.Key})
+	belay, err := dialBelay(p.config.Belay)
 	if err != nil {
 		return "", err
 	}
 	defer belay.Close()
 	_, err = belay.Gate(ctx, p.config.Chain)
+	if err == nil && p.config.Obey != nil {
+		if _, err = belay.RebuildRecord(ctx, p.config.Chain); err != nil {
+			err = fmt.Errorf("%w; upgrade the validators before their agents", err)
+		}
+	}
 	return "Belay follows chain " + p.config.Chain.String(), err
 }
 
@@ -124,15 +133,21 @@ func flagProbe(method string) func(context.Context, *upstream.Client) (string, e
 	}
 }
 
-// probeBatcher can call none of the batcher's own methods, as each changes something.
+// probeBatcher can call only one of a batcher's own methods, as each of the others changes something.
 func probeBatcher(ctx context.Context, batcher *upstream.Client) (string, error) {
+	if stopped, err := obey.BatcherIsStopped(ctx, batcher); err != nil {
+		return "", err
+	} else if stopped != nil {
+		return fmt.Sprintf("it shows whether it runs, and stopped is %t", *stopped), nil
+	}
+	const detail = `it has no admin_getBatcherStatus, so once stopped it must refuse a stop or a flush as "not running"`
 	var namespaces map[string]string
 	err := batcher.Ask(ctx, &namespaces, "rpc_modules")
 	if _, answered := errors.AsType[rpc.Error](err); answered {
-		return "it answers", nil
+		return detail, nil
 	}
 	if err == nil && namespaces["admin"] == "" {
 		err = errors.New("it has no admin namespace; start it with --rpc.enable-admin")
 	}
-	return "it has the admin namespace", err
+	return detail, err
 }

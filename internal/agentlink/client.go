@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/meridian-network/belay/internal/base/jsondepth"
+	"github.com/meridian-network/belay/internal/base/machine"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/message"
@@ -43,10 +43,6 @@ type Client struct {
 	life      context.Context
 	close     context.CancelFunc
 	checked   atomic.Pointer[checkup]
-	// met, unless nil, is the last of the agent's processes that was checked while its chain was heard.
-	met atomic.Pointer[meeting]
-	// disproved, unless nil, is a word that a posted block has contradicted.
-	disproved atomic.Pointer[Released]
 }
 
 // NewClient returns a client. Close releases its connections.
@@ -62,7 +58,7 @@ func NewClient(chain message.ChainID, agent config.ChainAgent) *Client {
 		},
 	}
 	c := &Client{Config: agent, base: "https://" + agent.Address + prefix(chain), transport: &http.Transport{
-		DialContext: (&net.Dialer{Timeout: callTimeout}).DialContext, TLSClientConfig: pinned, TLSHandshakeTimeout: callTimeout,
+		DialContext: machine.Dialer(callTimeout), TLSClientConfig: pinned, TLSHandshakeTimeout: callTimeout,
 		MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: time.Minute,
 		MaxResponseHeaderBytes: maxStatusBytes, DisableCompression: true,
 	}}
@@ -89,19 +85,6 @@ func (c *Client) Status(ctx context.Context) (status Status, err error) {
 		return Status{}, err
 	}
 	return status, nil
-}
-
-// Unsent asks which blocks the batcher has never been given, nor any built on them. That is the agent's word for a
-// moment after the call began. It promises nothing for later: a chain that returns to a block will post it.
-// After an error, no block is unsent.
-func (c *Client) Unsent(ctx context.Context) (unsent func(number, timestamp uint64) bool, err error) {
-	status, err := c.Status(ctx)
-	answered := time.Now()
-	return func(number, timestamp uint64) bool {
-		height, met := c.heightWhenMet(status.Released)
-		isNew := met && number > height
-		return isNew && status.Released.Excludes(number, timestamp, answered) && !c.bypassed(status.Released)
-	}, err
 }
 
 // Receipts opens a block's compact receipts. The caller verifies them, bounds their size and time, and closes the stream.

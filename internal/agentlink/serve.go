@@ -18,14 +18,23 @@ import (
 // maxAccepted keeps strangers from using up the file descriptors that the batcher needs.
 const maxAccepted = 512
 
-// Listen opens an agent's listener for validators. Its certificate only carries the key, and has no name and no dates.
+// Listen opens an agent's listener for validators.
 func Listen(address string, key config.AgentKey) (net.Listener, error) {
-	signer, template := key.Signer(), new(x509.Certificate)
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, signer.Public(), signer)
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", address)
+	secured, err := Secure(listener, key)
+	if err != nil {
+		_ = listener.Close()
+	}
+	return secured, err
+}
+
+// Secure makes an open listener into an agent's. Its certificate only carries the key, and has no name and no dates.
+func Secure(listener net.Listener, key config.AgentKey) (net.Listener, error) {
+	signer, template := key.Signer(), new(x509.Certificate)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, signer.Public(), signer)
 	if err != nil {
 		return nil, err
 	}

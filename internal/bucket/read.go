@@ -36,11 +36,11 @@ type signedURL struct {
 	at  time.Time
 }
 
-func newReader(security *tls.Config) reader {
+func (b *Bucket) newReader(security *tls.Config) reader {
 	return reader{
 		http: &fasthttp.Client{
 			DialTimeout: func(addr string, timeout time.Duration) (net.Conn, error) {
-				return net.DialTimeout("tcp", addr, timeout)
+				return b.dial(context.Background(), addr, timeout)
 			},
 			TLSConfig: security.Clone(), MaxConnsPerHost: readConnections, MaxResponseBodySize: maxReadBytes, DisablePathNormalizing: true,
 		},

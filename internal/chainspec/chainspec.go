@@ -80,7 +80,9 @@ func SameNetwork(configured config.Network, agreed *safety.Network) error {
 		if _, found := Endpoints(configured, spec); !found {
 			differ("chain %s is missing here", spec.ID)
 		}
-		if c := configured.Find(spec.ID); c != nil && (c.Derived != spec.Derived || c.Activation != spec.Activation) {
+		// A derived chain's activation is its rollup nodes' to say.
+		c := configured.Find(spec.ID)
+		if c != nil && (c.Derived != spec.Derived || (!c.Derived && c.Activation != spec.Activation)) {
 			differ("in the cluster, chain %s has derived: %t and activation: %d", spec.ID, spec.Derived, spec.Activation)
 		}
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/rpc/admit"
-	"github.com/meridian-network/belay/internal/verdict"
+	"github.com/meridian-network/belay/internal/admit"
+	"github.com/meridian-network/belay/internal/match"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -50,7 +50,10 @@ type Batch struct {
 	Answers []api.Answer
 	Events  []*Event
 	// hits is empty, unless a [Checker] has looked for the logs. It then has one for each claim.
-	hits []verdict.Hit
+	hits []match.Hit
+	// These are empty unless the checks have waited. foundIn then has, for each claim, what [match.Table.Find] takes.
+	waits   []wait
+	foundIn []common.Hash
 
 	// memory covers a batch from [NewBatch]. pool is nil, or where it goes when it is freed.
 	memory admit.Reservation
@@ -66,7 +69,7 @@ var (
 	batches [sizeClasses][sizeClasses]sync.Pool
 
 	questionBytes = sizeOf[Question]() + sizeOf[api.Answer]() + sizeOf[*Event]()
-	claimBytes    = sizeOf[message.Claim]() + sizeOf[verdict.Hit]()
+	claimBytes    = sizeOf[message.Claim]() + sizeOf[match.Hit]()
 	batchBytes    = sizeOf[Batch]()
 )
 
@@ -99,7 +102,7 @@ func emptyBatch(questions, claims int) *Batch {
 	}
 	return &Batch{
 		Questions: make([]Question, 0, questions), Answers: make([]api.Answer, 0, questions), Events: make([]*Event, 0, questions),
-		Claims: make([]message.Claim, 0, claims), hits: make([]verdict.Hit, 0, claims), pool: pool,
+		Claims: make([]message.Claim, 0, claims), hits: make([]match.Hit, 0, claims), pool: pool,
 	}
 }
 
@@ -117,7 +120,7 @@ func (b *Batch) Free() {
 }
 
 // hitsByQuestion yields the place of each question, and its part of the hits.
-func (b *Batch) hitsByQuestion(yield func(int, []verdict.Hit) bool) {
+func (b *Batch) hitsByQuestion(yield func(int, []match.Hit) bool) {
 	rest := b.hits
 	for k := range b.Questions {
 		count := min(len(rest), len(b.Questions[k].Claims))
@@ -131,4 +134,6 @@ func (b *Batch) hitsByQuestion(yield func(int, []verdict.Hit) bool) {
 func (b *Batch) work() int { return max(len(b.Questions), len(b.Claims)) }
 
 // Bytes returns the memory that the batch takes, once it has its answers.
-func (b *Batch) Bytes() int { return bytesFor(cap(b.Questions), cap(b.Claims)) }
+func (b *Batch) Bytes() int {
+	return bytesFor(cap(b.Questions), cap(b.Claims)) + cap(b.waits)*sizeOf[wait]() + cap(b.foundIn)*common.HashLength
+}

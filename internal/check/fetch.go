@@ -2,16 +2,16 @@ package check
 
 import (
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/logindex/fill"
 )
 
 // fetches lets a check wait for the logs that its decision has asked for, and then go on in a copy of its round. So it
-// need not matter to a client which validator holds an old log. The wait ends [logindex.MaxWait] after the check came.
+// need not matter to a client which validator holds an old log. The wait ends [fill.MaxWait] after the check came.
 type fetches struct {
 	round    *Round
 	evidence *Evidence
 	// wait joins the fetches of the check that is being decided. It is nil if the round has had its wait.
-	wait *logindex.Wait
+	wait *fill.Wait
 }
 
 // awaitFetches comes before a round's checks are decided on some evidence.
@@ -24,7 +24,7 @@ func (r *Round) awaitFetches(e *Evidence) fetches {
 }
 
 func (f *fetches) renew() {
-	f.wait = new(logindex.Wait)
+	f.wait = new(fill.Wait)
 	f.evidence.Logs.Asker = f.evidence.Logs.Asker.Awaiting(f.wait)
 }
 
@@ -39,6 +39,6 @@ func (f *fetches) eventFor(answer *api.Answer) *Event {
 	}
 	event := &Event{round: new(*f.round)}
 	event.round.awaitedLogs = true
-	f.wait.Then(f.round.Arrived.Add(logindex.MaxWait), event.Happen)
+	f.wait.Then(f.round.Arrived.Add(fill.MaxWait), event.Happen)
 	return event
 }

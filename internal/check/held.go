@@ -2,15 +2,11 @@ package check
 
 import (
 	"context"
-	"sync"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/rpc/admit"
-	"github.com/meridian-network/belay/internal/verdict"
-	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/internal/admit"
+	"github.com/meridian-network/belay/internal/match"
 )
 
 const (
@@ -20,49 +16,18 @@ const (
 	loanStepBytes = 8 << 10
 	// groupBytes covers a group and its event, and pollBytes the goroutine of an event that waits for nodes.
 	groupBytes, pollBytes = 512, 4 << 10
-	// claimsPerStep bounds how long woken checks keep new ones waiting.
+	// claimsPerStep bounds how long woken checks keep new ones waiting. A step goes beyond it by one page at most.
 	claimsPerStep = 256
 )
 
-// waiter is a check that waits for an event.
-type waiter struct {
-	Question
-	// foundIn is as in [verdict.Table.Find].
-	foundIn []common.Hash
-	// These are room for the claims of most checks.
-	only        [1]message.Claim
-	onlyFoundIn [1]common.Hash
-	// last is the retry that the check is held with. It is zero until then, while the check waits for nodes.
-	last  api.Answer
-	until time.Time
-	// group is nil while the check is being decided. expiry is nil unless it is held. place and rank are its places in those.
-	group       *group
-	expiry      *expiry
-	place, rank int
-}
-
-var (
-	waiters = sync.Pool{New: func() any { return new(waiter) }}
-	// A waiter is pointed to from its group, whose slice may be half empty, and from its expiry.
-	waiterBytes = sizeOf[waiter]() + (2+placesPerCheck)*sizeOf[*waiter]()
-)
-
-// remember notes where the check's logs were found. It is given no hits if they were not looked for.
-func (w *waiter) remember(hits []verdict.Hit) {
-	for k := range hits {
-		if hits[k].Found {
-			w.foundIn[k] = hits[k].Block.Hash
-		}
-	}
-}
-
-func bytesToKeep(q *Question) int { return waiterBytes + max(0, len(q.Claims)-1)*claimBytes }
-
 // group is the checks of one queue that wait for one event.
 type group struct {
-	queue  *Queue
-	event  *Event
-	checks []*waiter
+	queue *Queue
+	event *Event
+	// first and last are its oldest page and its newest. They are nil once it has no checks.
+	first, last *page
+	// wasHeld is set if its first check has had a result.
+	wasHeld bool
 	// place is the group's place in its event, whose lock guards it. own is that in its queue.
 	place, own int
 	// round is set once the event has happened.
@@ -70,7 +35,7 @@ type group struct {
 }
 
 func (e *Event) groupBytes() int {
-	if e.round != nil {
+	if e.polls {
 		return groupBytes + pollBytes
 	}
 	return groupBytes
@@ -82,14 +47,26 @@ type held struct {
 	groups   []*group
 	groupOf  map[*Event]*group
 	expiring expiries
-	// waiting counts the waiters, and bytes is their memory and their groups'. memory covers that.
-	waiting, bytes int
+	reasons  reasons
+	// origin is the time from which the ends of waits count. scratch is room for one record.
+	origin  time.Time
+	scratch record
+	// holding counts the checks that are held, and bytes is the memory of all the groups. memory covers that.
+	holding, bytes int
 	memory         admit.Reservation
 	// heldMemory covers it again while any check is held, with the transport's keptBytes.
 	heldMemory admit.Reservation
 	keptBytes  int
 	// ended is set once no check is to be held.
 	ended bool
+}
+
+// since returns a time as it is in a record.
+func (h *held) since(t time.Time) time.Duration {
+	if h.origin.IsZero() {
+		h.origin = t.Add(-maxWait)
+	}
+	return t.Sub(h.origin)
 }
 
 // Keeps says how much memory the transport keeps for as long as any check is held. That counts towards [admit.Held].
@@ -100,98 +77,127 @@ func (q *Queue) Keeps(bytes int) {
 
 func inSteps(bytes int) int { return (bytes + loanStepBytes - 1) / loanStepBytes * loanStepBytes }
 
-func (h *held) allBytes() int { return h.bytes + h.expiring.bytes() }
-
-func (h *held) coverHolding() bool {
-	return h.heldMemory.Resize(max(LeastHeldBytes, inSteps(h.allBytes()+h.keptBytes)))
+func (h *held) coverHolding(more int) bool {
+	return h.heldMemory.Resize(max(LeastHeldBytes, inSteps(h.bytes+more+h.keptBytes)))
 }
 
 // repay gives back the memory that is no longer needed.
 func (h *held) repay() {
-	h.memory.Resize(inSteps(h.allBytes()))
-	if h.expiring.next() == nil {
+	h.memory.Resize(inSteps(h.bytes))
+	if h.holding == 0 {
 		h.heldMemory.Resize(0)
 	} else {
-		h.coverHolding()
+		h.coverHolding(0)
 	}
 }
 
-// admit makes a waiter of a check that has just had its first retry.
-func (q *Queue) admit(question *Question, hits []verdict.Hit, arrived time.Time, answer *api.Answer, event *Event) {
-	if !q.memory.Resize(inSteps(q.allBytes() + bytesToKeep(question) + event.groupBytes())) {
-		if event.round != nil {
-			answer = &overloaded
-		}
-		q.results = append(q.results, Result{ID: question.ID, Answer: *answer})
-		return
-	}
-	w := waiters.Get().(*waiter)
-	w.Question, w.until = *question, arrived.Add(question.Wait)
-	w.Claims = append(w.only[:0], question.Claims...)
-	w.waiter, w.foundIn = w, append(w.onlyFoundIn[:0], make([]common.Hash, len(w.Claims))...)
-	w.remember(hits)
-	q.waiting, q.bytes = q.waiting+1, q.bytes+bytesToKeep(question)
-	q.settle(w, arrived, answer, event)
-}
-
-// settle answers a waiter that has been decided as of some time, or has it wait for an event.
-func (q *Queue) settle(w *waiter, asOf time.Time, answer *api.Answer, event *Event) {
+// settle answers a check that has been decided as of some time, or has it wait for an event.
+func (q *Queue) settle(question *Question, hits []match.Hit, w *wait, asOf time.Duration, answer *api.Answer, event *Event) {
+	wasHeld := w.isHeld()
 	switch {
 	case event == nil:
-		q.answer(w, answer)
 	case event.round != nil:
-		q.enlist(w, event)
-	case q.ended, !w.until.After(asOf), w.GiveBack.applies(&w.last, answer), w.expiry == nil && !q.coverHolding():
-		q.answer(w, answer)
+		if q.park(question, hits, w, event, false) {
+			return
+		}
+		answer = &overloaded
 	default:
-		if w.last.Verdict == "" {
-			q.results = append(q.results, Result{ID: w.ID, Answer: *answer, Held: true})
+		sure := event.isSure(answer.Reason)
+		if q.ended || w.until <= asOf || question.GiveBack.applies(w.sure, sure) {
+			break
 		}
-		if w.last = *answer; w.expiry == nil {
-			q.expiring.add(w)
+		w.last, w.sure = *answer, sure
+		if !q.park(question, hits, w, event, !wasHeld) {
+			break
 		}
-		q.enlist(w, event)
+		if !wasHeld {
+			q.results = append(q.results, Result{ID: question.ID, Answer: *answer, Held: true})
+		}
+		return
 	}
+	q.results = append(q.results, Result{ID: question.ID, Answer: *answer})
 }
 
-func (q *Queue) answer(w *waiter, answer *api.Answer) {
-	q.results = append(q.results, Result{ID: w.ID, Answer: *answer})
-	q.drop(w)
-}
-
-func (h *held) drop(w *waiter) {
-	if w.expiry != nil {
-		h.expiring.remove(w)
+// park adds a check to an event's group, unless the client lacks the memory.
+func (q *Queue) park(question *Question, hits []match.Hit, w *wait, event *Event, beginsHold bool) bool {
+	r := q.reasons.encode(q.scratch, question, hits, w)
+	if cap(r) <= largePage {
+		q.scratch = r
 	}
-	h.waiting, h.bytes = h.waiting-1, h.bytes-bytesToKeep(&w.Question)
-	*w = waiter{}
-	waiters.Put(w)
-}
-
-func (q *Queue) enlist(w *waiter, event *Event) {
 	g := q.groupOf[event]
 	// A group that has its round takes no more checks, as that round may be older than they are.
-	if g == nil || g.round != nil {
-		if q.groupOf == nil {
-			q.groupOf = map[*Event]*group{}
-		}
-		g = &group{queue: q, event: event, own: len(q.groups)}
-		q.groupOf[event], q.groups, q.bytes = g, append(q.groups, g), q.bytes+event.groupBytes()
-		event.join(g)
+	if g != nil && g.round != nil {
+		g = nil
 	}
-	w.group, w.place, g.checks = g, len(g.checks), append(g.checks, w)
+	room, more := roomFor(len(r), g, event)
+	if (more > 0 && !q.memory.Resize(inSteps(q.bytes+more))) || (beginsHold && !q.coverHolding(more)) {
+		return false
+	}
+	if q.bytes += more; g == nil {
+		g = q.newGroup(event, w.isHeld())
+	}
+	if room > 0 {
+		g.add(newPage(room))
+	}
+	g.last.records = append(g.last.records, r...)
+	if w.isHeld() {
+		q.holding++
+	}
+	// A check that waits for nodes hears from them before its wait can end.
+	if event.round == nil && w.until < g.last.soonest {
+		q.expiring.set(g.last, w.until)
+	}
+	return true
 }
 
-// unlist takes a waiter out of its group.
-func (h *held) unlist(w *waiter) {
-	g := w.group
-	g.checks[len(g.checks)-1].place = w.place
-	w.group, g.checks = nil, swapOut(g.checks, w.place)
-	h.dropIfEmpty(g)
+// roomFor returns the size of the page that a record needs, or zero, and all the memory that it adds. Its group may be nil.
+func roomFor(length int, g *group, event *Event) (room, bytes int) {
+	switch {
+	case g == nil:
+		room = max(length, smallPage)
+		return room, room + pageBytes + event.groupBytes()
+	case len(g.last.records)+length > cap(g.last.records):
+		room = max(length, largePage)
+		return room, room + pageBytes
+	}
+	return 0, 0
 }
 
-func (h *held) dropIfEmpty(g *group) {
-	if len(g.checks) > 0 {
+func (q *Queue) newGroup(event *Event, wasHeld bool) *group {
+	if q.groupOf == nil {
+		q.groupOf = map[*Event]*group{}
+	}
+	g := &group{queue: q, event: event, wasHeld: wasHeld, own: len(q.groups)}
+	q.groupOf[event], q.groups = g, append(q.groups, g)
+	event.join(g)
+	return g
+}
+
+func (g *group) add(p *page) {
+	if p.group, p.earlier = g, g.last; g.last == nil {
+		g.first = p
+	} else {
+		g.last.later = p
+	}
+	g.last = p
+}
+
+// drop frees a page, and its group if that has no other.
+func (h *held) drop(p *page) {
+	g := p.group
+	if p.earlier == nil {
+		g.first = p.later
+	} else {
+		p.earlier.later = p.later
+	}
+	if p.later == nil {
+		g.last = p.earlier
+	} else {
+		p.later.earlier = p.earlier
+	}
+	h.expiring.set(p, never)
+	h.bytes -= cap(p.records) + pageBytes
+	if p.free(); g.first != nil {
 		return
 	}
 	g.event.leave(g)
@@ -202,53 +208,78 @@ func (h *held) dropIfEmpty(g *group) {
 	h.groups, h.bytes = swapOut(h.groups, g.own), h.bytes-g.event.groupBytes()
 }
 
-// decideAgain decides some of a woken group's checks.
-func (q *Queue) decideAgain(ctx context.Context, g *group) {
-	var taken [claimsPerStep]*waiter
+// decideAgain decides some checks of the first woken groups of a list, which share a round.
+func (q *Queue) decideAgain(ctx context.Context, woken []*group) {
 	b := &q.again
-	for claims := 0; claims < claimsPerStep && len(g.checks) > 0; {
-		w := g.checks[len(g.checks)-1]
-		w.group, g.checks, taken[len(b.Questions)] = nil, swapOut(g.checks, len(g.checks)-1), w
-		b.Questions, claims = append(b.Questions, w.Question), claims+max(1, len(w.Claims))
+	b.Round = *woken[0].round
+	for _, g := range woken {
+		if b.work() >= claimsPerStep || (g.first != nil && *g.round != b.Round) {
+			break
+		}
+		for g.first != nil && b.work() < claimsPerStep {
+			q.take(g.first, b)
+		}
 	}
-	q.dropIfEmpty(g)
-	b.Round = *g.round
 	q.decide(ctx, b)
+	asOf := q.since(b.Round.Arrived)
 	for k, hits := range b.hitsByQuestion {
-		taken[k].remember(hits)
-		q.settle(taken[k], b.Round.Arrived, &b.Answers[k], b.Events[k])
+		q.settle(&b.Questions[k], hits, &b.waits[k], asOf, &b.Answers[k], b.Events[k])
 	}
 	clear(b.Questions)
 	clear(b.Events)
-	b.Questions, b.Round = b.Questions[:0], Round{}
-	if cap(b.hits) > 4*claimsPerStep {
-		b.hits = nil // Only a vast check paid for that room.
+	b.Questions, b.Claims, b.waits, b.foundIn, b.Round = b.Questions[:0], b.Claims[:0], b.waits[:0], b.foundIn[:0], Round{}
+	if cap(b.Claims) > 4*claimsPerStep {
+		*b = Batch{} // Only a vast check paid for that room.
 	}
 }
 
-// expire answers the checks whose waits are up. One that waits for nodes first hears from them.
+// take moves a page's checks to a batch.
+func (h *held) take(p *page, b *Batch) {
+	for r := range p.records.each {
+		if h.reasons.decode(r, b); r.isHeld() {
+			h.holding--
+		}
+	}
+	h.drop(p)
+}
+
+// expire answers the checks whose waits are up.
 func (q *Queue) expire() {
-	if q.expiring.next() == nil {
+	if len(q.expiring) == 0 {
 		return
 	}
-	for now := time.Now(); len(q.results) < 2*enoughResults; {
-		due := q.expiring.next()
-		if due == nil || (!q.ended && due.at.After(now)) {
-			return
+	now := q.since(time.Now())
+	if q.ended {
+		now = never
+	}
+	for len(q.expiring) > 0 && q.expiring.next() <= now && len(q.results) < 2*enoughResults {
+		q.expireIn(q.expiring[0], now)
+	}
+}
+
+func (q *Queue) expireIn(p *page, now time.Duration) {
+	kept, soonest := p.records[:0], never
+	for r := range p.records.each {
+		if r.until() > now {
+			soonest, kept = min(soonest, r.until()), append(kept, r...)
+			continue
 		}
-		w := due.checks[len(due.checks)-1]
-		q.expiring.remove(w)
-		if w.group.event.round == nil {
-			q.unlist(w)
-			q.answer(w, &w.last)
-		}
+		var question Question
+		var w wait
+		q.reasons.decodeWait(r, &question, &w)
+		q.results, q.holding = append(q.results, Result{ID: question.ID, Answer: w.last}), q.holding-1
+	}
+	if p.records = kept; len(kept) == 0 {
+		q.drop(p)
+	} else {
+		q.expiring.set(p, soonest)
 	}
 }
 
 func (h *held) dropAll() {
 	for _, g := range h.groups {
 		g.event.leave(g)
-		g.checks = nil
+		g.first, g.last = nil, nil
 	}
 	h.memory.Resize(0)
 	h.heldMemory.Resize(0)

@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/match"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
@@ -147,8 +148,9 @@ func TestTheTableChangesNoAnswer(t *testing.T) {
 	seen := map[string]int{}
 	for seed := range uint64(6) {
 		w := newWalk(t, seed)
-		var tables verdict.Tables
-		var held []Question
+		var tables match.Tables
+		var held []record
+		var reasons reasons
 		for step := range 1000 {
 			before := w.state
 			w.step()
@@ -160,13 +162,17 @@ func TestTheTableChangesNoAnswer(t *testing.T) {
 			for k := range questions {
 				questions[k] = w.question()
 			}
-			questions = append(questions, held[max(0, len(held)-20):]...)
+			b := Batch{Questions: questions}
+			for _, q := range questions {
+				b.foundIn = append(b.foundIn, make([]common.Hash, len(q.Claims))...)
+			}
+			for _, r := range held[max(0, len(held)-20):] {
+				reasons.decode(r, &b)
+			}
+			questions = b.Questions
 			quick := blank
-			hits := quick.lookUp(&tables, questions, nil)
-			first := &waiter{Question: questions[0], foundIn: make([]common.Hash, len(questions[0].Claims))}
-			first.waiter = first
-			first.remember(hits[:len(first.Claims)])
-			held = append(held, first.Question)
+			hits := quick.lookUp(&tables, questions, b.foundIn, nil)
+			held = append(held, reasons.encode(nil, &questions[0], hits, new(wait)))
 			for _, q := range questions {
 				plain := blank
 				quick.Wanted = nil
@@ -175,7 +181,7 @@ func TestTheTableChangesNoAnswer(t *testing.T) {
 					t.Fatalf("seed %d, step %d: %+v gets %+v, wanting %v, and not %+v, wanting %v", seed, step, q, got, quick.Wanted, want, plain.Wanted)
 				}
 				requireSameSource(t, &plain, &q.Claims[0], &hits[0])
-				seen[fmt.Sprint(hits[0].Found, hits[0].Stands, " ", cmp.Or(string(want.Reason), want.Level.String()))]++
+				seen[fmt.Sprint(hits[0].Found, hits[0].Found && plain.support().surelyStands(&hits[0]), " ", cmp.Or(string(want.Reason), want.Level.String()))]++
 				hits = hits[len(q.Claims):]
 			}
 		}
@@ -192,7 +198,7 @@ func TestTheTableChangesNoAnswer(t *testing.T) {
 }
 
 func TestTheTableAddsNothingToABlocksAllowance(t *testing.T) {
-	s, tables := newScene(t, 1), new(verdict.Tables)
+	s, tables, supports := newScene(t, 1), new(match.Tables), new(Supports)
 	b := s.publish(0)
 	s.apply(digestOf(0, b))
 	s.index(0, b, 1)
@@ -200,8 +206,8 @@ func TestTheTableAddsNothingToABlocksAllowance(t *testing.T) {
 	q := Question{Claims: []message.Claim{claimOf(0, b, 0)}, Executing: api.Executing{Timestamp: hexutil.Uint64(b.Time)}}
 	for age := time.Duration(0); age < 2*verdict.BlockAllowance; age += 7 * time.Millisecond {
 		s.now = epoch.Add(age)
-		e := s.evidence(new(Supports))
-		answer := e.check(&q, e.lookUp(tables, []Question{q}, nil))
+		e := s.evidence(supports)
+		answer := e.check(&q, e.lookUp(tables, []Question{q}, nil, nil))
 		if (answer.Verdict == api.Valid) != (age <= verdict.BlockAllowance) {
 			t.Fatalf("%v after the node was asked, it says %+v", age, answer)
 		}
@@ -209,7 +215,7 @@ func TestTheTableAddsNothingToABlocksAllowance(t *testing.T) {
 }
 
 func TestKeptObservationsAreThoseOfThePlainRule(t *testing.T) {
-	kept, ending := 0, 0
+	kept, repeated, ending, standing := 0, 0, 0, 0
 	for seed := range uint64(8) {
 		w := newWalk(t, seed)
 		var h heard
@@ -217,31 +223,40 @@ func TestKeptObservationsAreThoseOfThePlainRule(t *testing.T) {
 			w.step()
 			for range w.IntN(8) {
 				w.now = w.now.Add(time.Duration(w.IntN(60_000)) * time.Microsecond)
-				got, lasts := h.observed(w.state, w.nodes, w.now)
-				want, _ := verdict.Observed(w.state, w.nodes, w.now)
-				atEnd, _ := verdict.Observed(w.state, w.nodes, w.now.Add(supportLife))
-				same := slices.EqualFunc(want, atEnd, func(a, b safety.Observation) bool { return a.Through == b.Through })
-				if lasts {
-					want = atEnd
-				} else {
+				nodes := w.nodes[0]
+				if w.IntN(2) == 0 {
+					w.reads(0, w.IntN(3), w.heads[0])
+				}
+				got := h.observe(w.state, w.nodes, w.now)
+				if want, _ := verdict.Observed(w.state, w.nodes, w.now); !slices.Equal(got.observed, want) {
+					t.Fatalf("seed %d, step %d: it has %v, and not %v", seed, step, got.observed, want)
+				}
+				for i, below := range got.standsBelow {
+					c := w.state.Chain(i)
+					for n := c.Height(api.Finalized); n < below; n++ {
+						if standing++; !w.evidence(nil).confirmed(i, verdict.Finding{Block: c.At(n)}, verdict.BlockAllowance) {
+							t.Fatalf("seed %d, step %d: block %d of chain %d does not stand", seed, step, n, i)
+						}
+					}
+				}
+				switch o := &h.chains[0]; {
+				case o.until.Equal(o.from):
 					ending++
-				}
-				if !slices.Equal(got, want) || (lasts && !same) {
-					t.Fatalf("seed %d, step %d: it has %v, lasting %v, and not %v, lasting %v", seed, step, got, lasts, want, same)
-				}
-				if lasts && len(h.chains) > 0 && h.chains[0].from.Before(w.now) {
+				case o.from.Before(w.now) && nodes != w.nodes[0]:
+					repeated++
+				case o.from.Before(w.now):
 					kept++
 				}
 			}
 		}
 	}
-	if kept < 1000 || ending == 0 {
-		t.Errorf("only %d were kept, and %d were about to end", kept, ending)
+	if min(kept, repeated, standing) < 1000 || ending == 0 {
+		t.Errorf("only %d were kept, and %d through a reply; %d were about to end, and %d stood", kept, repeated, ending, standing)
 	}
 }
 
 // requireSameSource holds a hit to what the digester needs of it.
-func requireSameSource(t *testing.T, e *Evidence, claim *message.Claim, hit *verdict.Hit) {
+func requireSameSource(t *testing.T, e *Evidence, claim *message.Claim, hit *match.Hit) {
 	if !hit.Found {
 		return
 	}
@@ -282,14 +297,14 @@ func BenchmarkDecide(b *testing.B) {
 				s.apply(&safety.SetRoute{MinLevel: api.CrossUnsafe})
 			}
 			b.Run(fmt.Sprintf("chains=%d/%s", chains, variant), func(b *testing.B) {
-				tables, supports, hits := new(verdict.Tables), new(Supports), make([]verdict.Hit, batch)
+				tables, supports, hits := new(match.Tables), new(Supports), make([]match.Hit, batch)
 				for first := 0; b.Loop(); first = (first + batch) % (len(claims) - batch) {
 					for k := range some {
 						some[k].Claims = claims[first+k:][:1]
 					}
 					e := s.evidence(supports)
 					if withTable {
-						hits = e.lookUp(tables, some, hits[:0])
+						hits = e.lookUp(tables, some, nil, hits[:0])
 					}
 					for k := range some {
 						if answer := e.check(&some[k], hits[k:]); answer.Verdict != api.Valid {

@@ -12,7 +12,8 @@ const postedAllowance = time.Second
 // KnowsAllPosted reports whether chain i's agreed posted head is the highest that settlement's nodes have lately
 // shown, and a derived chain's own nodes too. Otherwise it is only a lower bound.
 func (e *Evidence) KnowsAllPosted(i int) bool {
-	if e.State.SettlementStale() || !e.settlement().IsRecorded(e.window(postedAllowance)) {
+	recorded := func() bool { return e.settlement().IsRecorded(e.window(postedAllowance)) }
+	if e.State.SettlementStale() || !e.readLately.get(recorded) {
 		return false
 	}
 	c, nodes := e.State.Chain(i), e.Readings.Nodes(i)

@@ -8,8 +8,6 @@ package check
 import (
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
 )
@@ -32,23 +30,10 @@ type Question struct {
 	// Unbound asks how the messages stand, whatever halts and routes demand. It is for reports, and never for a client's check.
 	Unbound  bool
 	GiveBack GiveBack
-
-	// waiter is set once the check waits.
-	waiter *waiter
 }
 
-// lastFoundIn returns the hash of the block in which an earlier decision found a claim's log, or zero.
-func (q *Question) lastFoundIn(claim int) common.Hash {
-	if q.waiter == nil {
-		return common.Hash{}
-	}
-	return q.waiter.foundIn[claim]
-}
-
-// mayBeHeld reports whether a retry is worth an event.
-func (q *Question) mayBeHeld(reason api.Reason) bool {
-	return q.Wait > 0 && (q.GiveBack != IfUnsure || !reason.Unsure())
-}
+// mayBeHeld reports whether a retry is worth an event. sure says that no other validator could do better.
+func (q *Question) mayBeHeld(sure bool) bool { return q.Wait > 0 && (q.GiveBack != IfUnsure || sure) }
 
 // WaitOf returns the wait that a client gets if it asks for so many milliseconds.
 func WaitOf(milliseconds uint64) time.Duration {
@@ -67,10 +52,9 @@ const (
 	IfUnsure
 )
 
-// applies reports whether an answer ends a wait. last is the answer before it, or zero.
-func (g GiveBack) applies(last, answer *api.Answer) bool {
-	wasSure := last.Verdict == api.Retry && !last.Reason.Unsure()
-	return answer.Reason.Unsure() && (g == IfUnsure || (g == OnceUnsure && wasSure))
+// applies reports whether a retry ends a wait, given whether the validator is sure of it, and was of one before.
+func (g GiveBack) applies(wasSure, sure bool) bool {
+	return !sure && (g == IfUnsure || (g == OnceUnsure && wasSure))
 }
 
 // Result is the answer to one check.

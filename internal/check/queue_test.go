@@ -12,7 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/rpc/admit"
+	"github.com/meridian-network/belay/internal/admit"
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -46,7 +47,9 @@ func newClass(memory, held int64) *admit.Class {
 }
 
 // pollEvent is an event of the kind that waits for nodes.
-func pollEvent() *Event { return &Event{round: &Round{Arrived: time.Now(), settled: true}} }
+func pollEvent() *Event {
+	return &Event{round: &Round{Arrived: time.Now(), settled: true}, polls: true}
+}
 
 func TestEveryCheckGetsOneAnswerInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -136,7 +139,7 @@ func TestChecksWaitOnlyAsFarAsTheirMemoryGoes(t *testing.T) {
 	for want, event := range map[api.Answer]*Event{notSeen: new(Event), overloaded: pollEvent()} {
 		class := newClass(1<<20, 1<<18)
 		q := openQueue(scripted(func(*Question) (api.Answer, *Event) { return notSeen, event }), class.Open())
-		b := &Batch{Questions: make([]Question, 5000)}
+		b := &Batch{Questions: make([]Question, 50_000)}
 		for k := range b.Questions {
 			b.Questions[k].Wait = time.Hour
 		}
@@ -177,4 +180,146 @@ func TestAQueueThatEndsAnswersAllThatItHas(t *testing.T) {
 	poll.Happen()
 	next(Result{ID: 1, Answer: valid})
 	next()
+}
+
+// confirming is a decider whose quorum has confirmed the rounds that began by some time. It notes what it decides.
+type confirming struct {
+	scripted
+	by      time.Time
+	decided []decision
+}
+
+type decision struct {
+	checks  int
+	arrived time.Time
+}
+
+func (c *confirming) Pending(r *Round) <-chan struct{} {
+	if r.Arrived.After(c.by) {
+		return make(chan struct{})
+	}
+	return nil
+}
+
+func (c *confirming) Check(ctx context.Context, b *Batch) {
+	c.decided = append(c.decided, decision{len(b.Questions), b.Round.Arrived})
+	c.scripted.Check(ctx, b)
+}
+
+func TestSmallBatchesShareOnlyARoundThatBeganAfterEachArrived(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		at := func(ms int) time.Time { return began.Add(time.Duration(ms) * time.Millisecond) }
+		decider := &confirming{scripted: func(*Question) (api.Answer, *Event) { return valid, nil }, by: at(7)}
+		q := openQueue(decider, nil)
+		for id := range uint64(10) {
+			q.Submit(&Batch{Questions: []Question{{ID: id}}})
+			time.Sleep(time.Millisecond)
+		}
+		var want []Result
+		for id := range uint64(8) {
+			want = append(want, Result{ID: id, Answer: valid})
+		}
+		if got := q.Next(t.Context()); !slices.Equal(got, want) {
+			t.Errorf("got %+v", got)
+		}
+		if !slices.Equal(decider.decided, []decision{{5, at(4)}, {3, at(7)}}) {
+			t.Errorf("it decided %+v", decider.decided)
+		}
+	})
+}
+
+func TestANewCheckThatNeedsAPollWaitsBehindNoCrowdThatWasHeld(t *testing.T) {
+	const crowd = 100 * claimsPerStep
+	notice, theirPoll, ownPoll := new(Event), pollEvent(), pollEvent()
+	decisions := map[uint64]int{}
+	q := openQueue(scripted(func(q *Question) (api.Answer, *Event) {
+		events := []*Event{notice, theirPoll, nil}
+		if q.ID == crowd {
+			events = []*Event{ownPoll, nil}
+		}
+		decisions[q.ID]++
+		return notSeen, events[decisions[q.ID]-1]
+	}), nil)
+	held := &Batch{Questions: make([]Question, crowd)}
+	for k := range held.Questions {
+		held.Questions[k] = Question{ID: uint64(k), Wait: time.Hour}
+	}
+	work := func() {
+		for worked := true; worked; {
+			worked, _ = q.step(t.Context())
+		}
+	}
+	q.Submit(held)
+	work()
+	notice.Happen()
+	q.Submit(&Batch{Questions: []Question{{ID: crowd}}})
+	work()
+	theirPoll.Happen()
+	ownPoll.Happen()
+	q.DropResults()
+	work()
+	if place := slices.IndexFunc(q.results, func(r Result) bool { return r.ID == crowd }); place < 0 || place > claimsPerStep {
+		t.Errorf("its answer is number %d of %d", place, len(q.results))
+	}
+}
+
+func TestACheckIsHeldForAnOverdueChainUntilAnotherValidatorMayKnow(t *testing.T) {
+	unsure := retry(api.ReasonUnconfirmed)
+	for _, giveBack := range []GiveBack{IfUnsure, OnceUnsure} {
+		events := []*Event{alreadyHappened[true], alreadyHappened[true], new(Event)}
+		q := openQueue(scripted(func(*Question) (_ api.Answer, next *Event) {
+			next, events = events[0], events[1:]
+			return unsure, next
+		}), nil)
+		q.Submit(&Batch{Questions: []Question{{Wait: time.Hour, GiveBack: giveBack}}})
+		var got []Result
+		for len(got) < 2 {
+			got = append(got, q.Next(t.Context())...)
+		}
+		if !slices.Equal(got, []Result{{Answer: unsure, Held: true}, {Answer: unsure}}) || len(events) > 0 {
+			t.Errorf("with %d, it got %+v", giveBack, got)
+		}
+	}
+}
+
+// At the target, a halt of 6 s leaves 430,000 checks of the busiest entry point.
+func TestAHaltsChecksFitInAKeysMemoryAndNewOnesGoFirstAtItsEnd(t *testing.T) {
+	const crowd, each, fresh = 500_000, 1000, 20
+	resumed, halted := new(Event), true
+	class := newClass(256<<20, 128<<20)
+	q := openQueue(scripted(func(*Question) (api.Answer, *Event) {
+		if halted {
+			return retry(api.ReasonHalted), resumed
+		}
+		return valid, nil
+	}), class.Open())
+	claims := []message.Claim{claimOf(119, &testBlock{Header: ethrpc.Header{Number: 1 << 20, Time: 1 << 31}}, 10_000)}
+	executing := api.Executing{ChainID: chainID(1), Timestamp: 1 << 31, Timeout: 10}
+	submit := func(first uint64) {
+		b := &Batch{Questions: make([]Question, each)}
+		for k := range b.Questions {
+			b.Questions[k] = Question{ID: first + uint64(k), Claims: claims, Executing: executing, Wait: maxWait}
+		}
+		q.Submit(b)
+	}
+	for first := uint64(0); first < crowd; first += each {
+		submit(first)
+		q.step(t.Context())
+		if last := q.results[each-1]; !last.Held {
+			t.Fatalf("check %d is not held, as %d bytes are in use", last.ID, class.InUse(admit.Held))
+		}
+		q.DropResults()
+	}
+	halted = false
+	resumed.Happen()
+	for k := range uint64(fresh) {
+		submit(crowd + k*each)
+	}
+	for len(q.arrived) > 0 {
+		q.step(t.Context())
+	}
+	if old := len(q.results) - fresh*each; old == 0 || old > fresh*each/20 {
+		t.Errorf("%d that were held were answered before the last new one", old)
+	}
 }

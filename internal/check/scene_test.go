@@ -12,12 +12,18 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/logindex/fill"
+	"github.com/meridian-network/belay/internal/logindex/fill/filltest"
+	"github.com/meridian-network/belay/internal/match"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
 )
 
 var epoch = time.Unix(1_700_000_000, 0)
+
+// idleBlockTime lets a scene's chains stand still. It outlasts the years from epoch to the present.
+const idleBlockTime = 20 * 365 * 24 * time.Hour
 
 type testBlock struct {
 	ethrpc.Header
@@ -34,7 +40,7 @@ type scene struct {
 	heads      []*testBlock
 	settlement *testBlock
 	made       uint64
-	logs       verdict.Logs
+	logs       match.Logs
 }
 
 type readings map[int]*verdict.Nodes
@@ -45,13 +51,8 @@ func chainID(i int) message.ChainID { return message.ChainIDFromUint64(uint64(90
 
 func newScene(t testing.TB, chains int) *scene {
 	s := &scene{TB: t, now: epoch, state: new(safety.State), nodes: readings{}}
-	index, err := logindex.Open(t.TempDir(), logindex.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	s.logs = verdict.Logs{Index: index, Filler: logindex.NewFiller(index, nil, func() []string { return nil }), Yield: func() {}}
-	t.Cleanup(index.Close)
-	t.Cleanup(s.logs.Filler.Close)
+	index, filler := filltest.Start(t, fill.Options{})
+	s.logs = match.Logs{Index: index, Filler: filler, Yield: func() {}}
 	s.settlement = s.child(nil)
 	network := &safety.Network{
 		Settlement:          safety.ChainSpec{ID: chainID(verdict.OfSettlement), Anchor: s.settlement.Block()},
@@ -63,7 +64,7 @@ func newScene(t testing.TB, chains int) *scene {
 		network.Chains = append(network.Chains, safety.ChainSpec{ID: chainID(i), Anchor: b.Block(), AnchorTime: b.Time})
 	}
 	for i := verdict.OfSettlement; i < chains; i++ {
-		s.nodes[i] = &verdict.Nodes{Agree: 1, Readings: []*verdict.Reading{{}}}
+		s.nodes[i] = &verdict.Nodes{Agree: 1, BlockTime: idleBlockTime, Readings: []*verdict.Reading{{MovedBefore: epoch}}}
 	}
 	s.apply(network)
 	return s
@@ -115,7 +116,8 @@ func (s *scene) settlementShowsHead() { s.shows(verdict.OfSettlement, s.settleme
 func (s *scene) withThreeNodes() *scene {
 	for source := range s.nodes {
 		s.nodes[source] = &verdict.Nodes{Agree: 2, Readings: []*verdict.Reading{{Node: 0}, {Node: 1}, {Node: 2}}}
-		if source != verdict.OfSettlement {
+		s.nodes[source].Witnessed.After = s.now
+		if s.nodes[source].BlockTime = idleBlockTime; source != verdict.OfSettlement {
 			s.nodes[source].BlockTime, s.nodes[source].Sequencer = 2*time.Second, source%2 == 0
 		}
 	}
@@ -142,7 +144,7 @@ func (s *scene) index(i int, b *testBlock, logs int) {
 	for log := range hashes {
 		hashes[log] = logHash(b, log)
 	}
-	_ = s.logs.Filler.Share(logindex.Block{Chain: chainID(i), Number: b.Number, Hash: b.Hash, Parent: b.Parent, Time: b.Time}, ethrpc.LogsOf(hashes))
+	_ = s.logs.Filler.Share(logindex.Block{Chain: chainID(i), Number: b.Number, Hash: b.Hash, Parent: b.Parent, Time: b.Time}, &ethrpc.Logs{Hashes: hashes})
 }
 
 func claimOf(i int, b *testBlock, log int) message.Claim {
@@ -179,7 +181,7 @@ func (s *scene) reads(source, node int, head *testBlock) {
 	if source != verdict.OfSettlement {
 		agreed = verdict.AgreedChain(s.state.Chain(source))
 	}
-	last, reply := nodes.Readings[node], verdict.Reply{Tip: head.Block(), Asked: s.now, Answered: s.now}
+	last, reply := nodes.Readings[node], verdict.Reply{Tip: head.Block(), TipTime: head.Time, Asked: s.now, Answered: s.now}
 	for b, fresh, ok := head, []ethrpc.Header(nil), false; !ok; b = b.parent {
 		fresh = append(fresh, b.Header)
 		reply.Branch, ok = last.Graft(fresh, len(fresh)-1, agreed)

@@ -33,7 +33,7 @@ func TestABlockIsVouchedForOnlyBrieflyWhileItWaits(t *testing.T) {
 	}
 }
 
-// The support is shared for 5 ms, and must be right at both ends of that.
+// An observation is kept for a while, and must be right at both ends of that.
 func TestASharedSupportEndsJustAsTheNodesFreeze(t *testing.T) {
 	s := newScene(t, 1)
 	s.nodes[0].BlockTime = time.Second
@@ -42,7 +42,7 @@ func TestASharedSupportEndsJustAsTheNodesFreeze(t *testing.T) {
 	s.shows(0, head)
 	s.apply(digestOf(0, head))
 	frozen, supports := s.now.Add(8*time.Second), new(Supports)
-	for _, after := range []time.Duration{-2 * supportLife, -time.Millisecond, time.Millisecond} {
+	for _, after := range []time.Duration{-2 * quietSpan, -quietSpan / 2, -time.Millisecond, time.Millisecond} {
 		s.now = frozen.Add(after)
 		s.shows(0, head)
 		s.settlementShowsHead()
@@ -52,15 +52,58 @@ func TestASharedSupportEndsJustAsTheNodesFreeze(t *testing.T) {
 	}
 }
 
-func TestSupportIsNotReusedForAnotherStateOrForLong(t *testing.T) {
+func TestSupportIsNotReusedForAnotherStateOrALaterQuestion(t *testing.T) {
 	s := newScene(t, 1)
 	b := s.publish(0)
 	support := &Support{state: s.state, at: s.now}
-	if !support.Serves(s.state, s.now) || support.Serves(s.state, s.now.Add(supportLife)) {
-		t.Error("it is not reused just for its life")
+	if !support.Serves(s.state, s.now) || support.Serves(s.state, s.now.Add(1)) {
+		t.Error("it is not reused just for the questions that came before it")
 	}
 	s.apply(&safety.Rewind{First: b.Block(), Last: b.Block()})
 	if support.Serves(s.state, s.now) {
 		t.Error("it is reused after a rollback")
+	}
+}
+
+func TestABlockThatStopsStandingIsInDoubtInTheNextRound(t *testing.T) {
+	s, supports := newScene(t, 1).withThreeNodes(), new(Supports)
+	s.allShowHeads()
+	b := s.publish(0)
+	s.apply(digestOf(0, b))
+	vouches := func() bool {
+		s.now = s.now.Add(time.Microsecond)
+		return s.evidence(supports).Vouches(0, s.state.Chain(0).At(1))
+	}
+	if s.allShowHeads(); !vouches() {
+		t.Fatal("it does not stand at first")
+	}
+	if s.shows(0, s.child(b.parent)); vouches() {
+		t.Error("it stands though the nodes show a rival")
+	}
+}
+
+func TestASupportFromBeforeAPollCausesNoRetry(t *testing.T) {
+	s, supports := newScene(t, 1), new(Supports)
+	s.allShowHeads()
+	s.apply(digestOf(0, s.publish(0)))
+	for _, polled := range []bool{false, true} {
+		e := s.evidence(supports)
+		if e.polled = polled; e.Vouches(0, s.state.Chain(0).At(1)) != polled {
+			t.Errorf("that it has polled is %v, and that it vouches is not", polled)
+		}
+		s.allShowHeads()
+	}
+}
+
+func TestACheckThatHasWaitedSpoilsNoObservationForLaterOnes(t *testing.T) {
+	s, supports := newScene(t, 1), new(Supports)
+	waited := s.evidence(supports)
+	s.now = s.now.Add(time.Second)
+	s.publish(0)
+	s.allShowHeads()
+	s.evidence(supports).support().crossUnsafe()
+	waited.beat = s.now
+	if waited.support().crossUnsafe(); !supports.heard.chains[0].from.Equal(s.now) {
+		t.Errorf("the chain is observed as of %v ago", s.now.Sub(supports.heard.chains[0].from))
 	}
 }

@@ -14,6 +14,8 @@ const (
 	// that has not been found can turn out absent in many ways, such as by its chain passing its timestamp.
 	// One that has been found is lost only by a notice, so foundPace is just a backstop.
 	lookPace, foundPace = 500 * time.Millisecond, 5 * time.Second
+	// backstopPerCheck lengthens that backstop, as pausePerCheck does the others. A least age holds most checks for seconds.
+	backstopPerCheck = 10 * pausePerCheck
 	// A check of a block that is further above its chain's top waits for the one maxAhead above it. That bounds the topics.
 	maxAhead = 8
 	// noChain is the chain of the topic of halted checks.
@@ -29,8 +31,12 @@ type topic struct {
 	// level is the level that the block must reach, and posted is set if its posting matters too.
 	level  api.Level
 	posted bool
+	// age, unless zero, is the age that must bury the block.
+	age safety.Age
 	// unvouched is set if it is enough that the validator can vouch for the block again.
 	unvouched bool
+	// overdue is set if no validator can, as some chain is overdue. It is then enough that any may.
+	overdue bool
 	// found is set if all the checks' logs have been found. several is set if they have more than one, so that any notice matters.
 	found, several bool
 }
@@ -47,13 +53,20 @@ func topicOf(e *Evidence, q *Question, reason api.Reason) (t topic, ok bool) {
 	c := e.State.Chain(t.chain)
 	t.number, t.posted = min(e.holdUp.claim.BlockNumber, c.Top()+maxAhead), q.Posted
 	t.found, t.several = !e.holdUp.unfound, len(q.Claims) > 1
-	switch {
+	switch t.overdue = e.holdUp.overdue; {
+	case t.overdue && e.holdUp.reason == absentOverdue:
+		t.number, t.level = c.Top()+1, api.LocalUnsafe
 	case reason == api.ReasonUnconfirmed:
 		// Any other doubt ends only with a poll.
 		t.level, t.unvouched = api.CrossSafe, true
 		return t, t.found && !q.Posted && t.number > c.Height(api.CrossSafe)
 	case e.holdUp.reason == api.ReasonBelowLevel:
 		t.level = e.minLevel(q, t.chain)
+	case e.holdUp.reason == api.ReasonTooYoung:
+		// A block that is cross-safe is old enough for any age.
+		if t.level = e.minLevel(q, t.chain); t.level < api.CrossSafe {
+			t.age = e.demands.AgeFrom(t.chain)
+		}
 	case e.holdUp.reason == api.ReasonNotSeen:
 		t.level = min(e.minLevel(q, t.chain), api.CrossUnsafe)
 	}
@@ -70,6 +83,9 @@ func (t topic) changed(from, to *safety.State) bool {
 	}
 	before, after := headsOf(from.Chain(t.chain)), headsOf(to.Chain(t.chain))
 	passed := func(was, is uint64) bool { return (t.number <= was) != (t.number <= is) }
+	if t.age != 0 {
+		return before.notice != after.notice || passed(from.Buried(t.age, t.chain), to.Buried(t.age, t.chain))
+	}
 	// A block is valid at local-unsafe once it is digested, and at the latest once it is cross-unsafe.
 	level, digestMatters := max(t.level, api.CrossUnsafe), t.level == api.LocalUnsafe
 	return before.notice != after.notice ||
@@ -103,16 +119,37 @@ type topics struct {
 	// ofChain has the same events, from those of noChain on. unvouched has those of that kind, and some that have ended.
 	ofChain   [][]*topicEvent
 	unvouched []*topicEvent
-	// unfound counts the checks that have joined an open event, and lack a log.
-	unfound int
+	// joined counts the checks that have joined an open event, by its kind.
+	joined [kinds]int
+}
+
+// kind says how a topic's checks may come to have an answer though it has not changed.
+type kind int
+
+const (
+	unfound kind = iota
+	found
+	halted
+	kinds
+)
+
+func (t topic) kind() kind {
+	switch {
+	case t.chain == noChain:
+		return halted
+	case t.found:
+		return found
+	}
+	return unfound
 }
 
 type topicEvent struct {
 	Event
 	topic
-	// place is its place among its chain's. unfound is its part of [topics.unfound].
-	place, unfound int
-	life           *time.Timer
+	// place is its place among its chain's. joined is its part of [topics.joined].
+	place, joined int
+	began         time.Time
+	life          *time.Timer
 }
 
 // join returns the event of a topic, for a check that was decided on some state.
@@ -120,30 +157,39 @@ func (all *topics) join(t topic, decidedOn *safety.State) *Event {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if latest := all.latestState(); latest != decidedOn && t.changed(decidedOn, latest) {
-		return &alreadyHappened
+		return alreadyHappened[t.overdue]
 	}
 	e := all.open[t]
 	if e == nil {
 		e = all.begin(t, all.lifeOf(t, decidedOn))
 	}
-	if !t.found {
-		e.unfound++
-		all.unfound++
-	}
+	e.joined++
+	all.joined[t.kind()]++
 	return &e.Event
 }
 
-// lifeOf returns how long a topic's checks wait if its block does not change. While digesting is behind, most checks
-// are held, and to decide them all at lookPace would take the time that it needs to catch up. So they then wait longer
-// the more there are, but no longer than their chain is behind. See journal/target-on-machines.md.
+// lifeOf returns how long a topic's checks wait if it does not change. During a halt, or while digesting is behind, most
+// checks are held, and to decide them all at lookPace would take every core. So they wait longer the more there are. One
+// that lacks a log waits no longer than its chain is behind. See journal/target-on-machines.md.
 func (all *topics) lifeOf(t topic, state *safety.State) time.Duration {
-	switch {
-	case t.found:
-		return foundPace
-	case t.chain == noChain:
-		return lookPace
+	least, each, most := lookPace, backstopPerCheck, maxWait
+	if t.kind() == found {
+		least = foundPace
+	} else if t.kind() == unfound {
+		each, most = pausePerCheck, lagOf(state.Chain(t.chain))
 	}
-	return max(lookPace, min(pausePerCheck*time.Duration(all.unfound), lagOf(state.Chain(t.chain))))
+	return max(least, min(each*time.Duration(all.joined[t.kind()]), most)).Truncate(lookPace)
+}
+
+// ring ends an event whose life is up, unless so many checks have come since it began that it is to live longer.
+func (all *topics) ring(e *topicEvent) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if left := all.lifeOf(e.topic, all.latestState()) - time.Since(e.began); left > 0 && !all.hasEnded(e) {
+		e.life.Reset(left)
+	} else {
+		all.end(e)
+	}
 }
 
 // lagOf returns how much newer a chain's head is than its oldest unmatched block, up to foundPace.
@@ -157,7 +203,8 @@ func lagOf(c safety.Chain) time.Duration {
 	return time.Duration(seconds) * time.Second
 }
 
-var alreadyHappened = Event{happened: true}
+// alreadyHappened is by [topic.overdue].
+var alreadyHappened = map[bool]*Event{false: {happened: true}, true: {happened: true, overdue: true}}
 
 func (all *topics) begin(t topic, life time.Duration) *topicEvent {
 	if all.open == nil {
@@ -167,9 +214,9 @@ func (all *topics) begin(t topic, life time.Duration) *topicEvent {
 		all.ofChain = append(all.ofChain, nil)
 	}
 	list := &all.ofChain[t.chain-noChain]
-	e := &topicEvent{topic: t, place: len(*list)}
+	e := &topicEvent{Event: Event{overdue: t.overdue}, topic: t, place: len(*list), began: time.Now()}
 	all.open[t], *list = e, append(*list, e)
-	e.life = time.AfterFunc(life, func() { all.lockAndEnd(e) })
+	e.life = time.AfterFunc(life, func() { all.ring(e) })
 	if t.unvouched {
 		if all.unvouched = append(all.unvouched, e); len(all.unvouched) == 1 {
 			go all.watchUnvouched()
@@ -191,7 +238,7 @@ func (all *topics) end(e *topicEvent) {
 		return
 	}
 	delete(all.open, e.topic)
-	all.unfound -= e.unfound
+	all.joined[e.kind()] -= e.joined
 	list := &all.ofChain[e.chain-noChain]
 	(*list)[len(*list)-1].place = e.place
 	*list = swapOut(*list, e.place)
@@ -202,7 +249,10 @@ func (all *topics) end(e *topicEvent) {
 func (all *topics) notify(before, after *safety.State) {
 	concernsAll := !after.SameDemands(before) || before.LatestNotice() != after.LatestNotice()
 	moved := func(i int) bool {
-		return i != noChain && i < len(before.Network().Chains) && headsOf(before.Chain(i)) != headsOf(after.Chain(i))
+		if i == noChain || i >= len(before.Network().Chains) {
+			return false
+		}
+		return headsOf(before.Chain(i)) != headsOf(after.Chain(i)) || !after.SameBuried(before, i)
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -219,6 +269,19 @@ func (all *topics) notify(before, after *safety.State) {
 	}
 }
 
+// doubtHasEnded is for a topic whose block is unvouched.
+func (t topic) doubtHasEnded(now *Evidence) bool {
+	c := now.State.Chain(t.chain)
+	if unsafe := c.Height(api.CrossSafe) < t.number && t.number <= c.Height(api.LocalUnsafe); !unsafe {
+		return false
+	}
+	b := hitOf(t.chain, c.At(t.number))
+	if t.overdue {
+		return !now.nobodyVouches(b)
+	}
+	return now.vouches(b)
+}
+
 // watchUnvouched runs while any block is unvouched. That can end with no change in the agreed state, as the nodes are heard again.
 func (all *topics) watchUnvouched() {
 	for pause := minPause; ; {
@@ -232,9 +295,7 @@ func (all *topics) watchUnvouched() {
 		}
 		now, covered := all.latest()
 		for _, e := range events {
-			c := now.State.Chain(e.chain)
-			unsafe := c.Height(api.CrossSafe) < e.number && e.number <= c.Height(api.LocalUnsafe)
-			if covered && unsafe && now.Vouches(e.chain, c.At(e.number)) {
+			if covered && e.doubtHasEnded(&now) {
 				all.lockAndEnd(e)
 			}
 		}

@@ -10,8 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/match"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -36,7 +36,7 @@ func withHolding(t *testing.T, test func(*holding)) {
 			e.Readings = maps.Clone(s.nodes)
 			return e, true
 		}
-		defer time.Sleep(2 * foundPace)
+		defer time.Sleep(2 * maxWait)
 		test(h)
 	})
 }
@@ -62,7 +62,7 @@ func (h *holding) grow(i int) (b *testBlock) {
 // hold decides a check, each of whose logs is there if its block is, and returns what it waits for.
 func (h *holding) hold(want api.Reason, level api.Level, claims ...message.Claim) *Event {
 	h.Helper()
-	e, hits := h.evidence(new(Supports)), make([]verdict.Hit, len(claims))
+	e, hits := h.evidence(new(Supports)), make([]match.Hit, len(claims))
 	for k, claim := range claims {
 		if i, _ := h.state.IndexOf(claim.ChainID); claim.BlockNumber <= h.heads[i].Number {
 			hits[k] = *hitOf(i, h.state.Chain(i).At(claim.BlockNumber))
@@ -141,6 +141,30 @@ func TestManyHeldChecksWaitLongerOnlyForAChainWhoseDigestingIsBehind(t *testing.
 	})
 }
 
+func TestAHaltsManyChecksAreDecidedAgainOnlySeldomOrAtItsEnd(t *testing.T) {
+	withHolding(t, func(h *holding) {
+		a1 := claimOf(0, h.grow(0), 0)
+		h.change(func() { h.apply(&safety.Halt{Key: "k"}) })
+		crowd := func() *Event {
+			for range 2 * maxWait / backstopPerCheck {
+				h.topics.join(topic{chain: noChain}, h.state)
+			}
+			return h.hold(api.ReasonHalted, api.CrossUnsafe, a1)
+		}
+		alone := h.hold(api.ReasonHalted, api.CrossUnsafe, a1)
+		time.Sleep(lookPace)
+		h.woken("while few are held", true, alone)
+		first := crowd()
+		time.Sleep(maxWait - time.Millisecond)
+		h.woken("while so many are", false, first)
+		time.Sleep(time.Millisecond)
+		h.woken("by the backstop", true, first)
+		second := crowd()
+		h.change(func() { h.apply(&safety.Resume{Halt: 1}) })
+		h.woken("after the resume", true, second)
+	})
+}
+
 func TestACheckThatWasDecidedOnAnOlderStateMissesNoChange(t *testing.T) {
 	withHolding(t, func(h *holding) {
 		decidedOn := h.state
@@ -160,5 +184,95 @@ func TestChecksOfASilentChainSleepUntilItIsHeard(t *testing.T) {
 		h.change(h.allShowHeads)
 		time.Sleep(minPause)
 		h.woken("once it is heard", true, doubted)
+	})
+}
+
+func TestACheckThatIsTooYoungIsWokenOnceItsWholeSupportIsBuried(t *testing.T) {
+	withHolding(t, func(h *holding) {
+		later := func(chain int) {
+			h.now = h.now.Add(2 * time.Second)
+			h.grow(chain)
+		}
+		b1 := h.grow(1)
+		h.change(func() {
+			digest := digestOf(0, h.publish(0))
+			digest.Links = []safety.Link{{Chain: 1, Block: b1.Block()}}
+			h.apply(digest)
+			h.apply(&safety.SetRoute{MinAge: new(uint64(4))})
+		})
+		a1 := claimOf(0, h.heads[0], 0)
+		later(0)
+		a2 := claimOf(0, h.heads[0], 0)
+		first, both := h.hold(api.ReasonTooYoung, api.LocalUnsafe, a1), h.hold(api.ReasonTooYoung, api.CrossUnsafe, a1, a2)
+		safe := h.hold(api.ReasonTooYoung, api.CrossSafe, a1)
+		later(0)
+		h.woken("while its source's chain stands still", false, first, both, safe)
+		later(1)
+		h.woken("once that chain has gone on", true, first)
+		h.woken("while its younger message is too young", false, both)
+		later(0)
+		h.woken("once that is buried too", true, both)
+		h.woken("while it lacks its level", false, safe)
+
+		lifted := h.hold(api.ReasonTooYoung, api.CrossUnsafe, claimOf(0, h.heads[0], 0))
+		h.change(func() { h.apply(&safety.SetRoute{MinAge: new(uint64(0)), After: 1}) })
+		h.woken("after the lift", true, lifted)
+	})
+}
+
+// B1 consumes from A1. A then rewinds below a later block, and is slow to build its way back.
+func TestChecksThatRestOnAnOverdueChainWantNoPollAndSleepUntilItsNextBlock(t *testing.T) {
+	withHolding(t, func(h *holding) {
+		h.withThreeNodes().allShowHeads()
+		a1 := h.grow(0)
+		h.index(0, a1, 1)
+		h.change(func() {
+			digest := digestOf(1, h.publish(1))
+			digest.Links = []safety.Link{{Chain: 0, Block: a1.Block()}}
+			h.apply(digest)
+		})
+		own, dependent, forged := claimOf(0, a1, 0), claimOf(1, h.heads[1], 0), claimOf(0, a1, 1)
+		later := func(by time.Duration) {
+			h.change(func() { h.now = h.now.Add(by) })
+			h.grow(1)
+		}
+		later(6 * time.Second)
+		a2 := h.grow(0).Block()
+		h.change(func() { h.apply(&safety.Rewind{First: a2, Last: a2}) })
+		h.heads[0] = a1
+		decide := func(claim message.Claim) *Evidence {
+			e := h.evidence(new(Supports))
+			e.Arrived = e.Arrived.Add(2 * time.Second) // The readings are too old, so a poll might help.
+			i, _ := e.State.IndexOf(claim.ChainID)
+			hit := hitOf(i, e.State.Chain(i).At(1))
+			hit.Found = claim != forged
+			q := Question{Claims: []message.Claim{claim}, Executing: api.Executing{Timestamp: hexutil.Uint64(h.now.Unix())}}
+			if got := e.check(&q, []match.Hit{*hit}); got != retry(api.ReasonUnconfirmed) {
+				t.Fatalf("it got %+v", got)
+			}
+			return e
+		}
+		for _, overdue := range []bool{false, true} {
+			later(4 * time.Second)
+			for _, claim := range []message.Claim{own, dependent, forged} {
+				if e := decide(claim); e.holdUp.overdue != overdue || (len(e.Wanted) == 0) != overdue {
+					t.Errorf("at %v, it is overdue (%v), and wants %v", h.now.Sub(epoch), e.holdUp.overdue, e.Wanted)
+				}
+			}
+		}
+		e := decide(forged)
+		ofForged, _ := topicOf(e, new(Question), api.ReasonUnconfirmed)
+		events := []*Event{h.hold(api.ReasonUnconfirmed, api.CrossUnsafe, own), h.hold(api.ReasonUnconfirmed, api.CrossUnsafe, dependent)}
+		time.Sleep(foundPace / 2)
+		events = append(events, h.topics.join(ofForged, h.state))
+		for k, event := range events {
+			if !event.isSure(api.ReasonUnconfirmed) {
+				t.Errorf("check %d would be given back", k)
+			}
+		}
+		h.woken("while the chain is overdue", false, events...)
+		h.change(func() { h.apply(digestOf(0, h.publish(0))) }) // Only another validator has heard of that block.
+		time.Sleep(minPause)
+		h.woken("once another validator may vouch", true, events...)
 	})
 }

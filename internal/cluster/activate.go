@@ -18,8 +18,8 @@ const (
 	supportedFor = 10 * time.Second
 )
 
-// KeepActivating raises the cluster's rules as far as its members support, until ctx ends.
-func (p *Health) KeepActivating(ctx context.Context) {
+// keepActivating raises the cluster's rules as far as its members support, until ctx ends.
+func (p *Health) keepActivating(ctx context.Context) {
 	var s support
 	for sleep.For(ctx, activatePace) {
 		rules := s.observe(p.supportedByAll(), time.Now())

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,6 +27,9 @@ const (
 // One that is alive and has not answered has not agreed to anything.
 var ErrPeerGone = errors.New("the peer sends no heartbeats")
 
+// ErrPeerRefuses is for a peer that has answered with an error, as an earlier release does at a path that it lacks.
+var ErrPeerRefuses = errors.New("the peer says")
+
 // Asker asks other validators questions.
 type Asker struct {
 	Health    *Health
@@ -36,7 +40,16 @@ func (a Asker) alive(peer string) bool { return slices.Contains(a.Health.Peers()
 
 // Ask reads the JSON that a peer serves at a path.
 func (a Asker) Ask(ctx context.Context, peer, path string, into any) error {
-	ctx, cancel := context.WithTimeout(ctx, livePeerTimeout)
+	return a.send(ctx, http.MethodGet, peer, path, nil, livePeerTimeout, into)
+}
+
+// Post is [Asker.Ask] for a question that has a body, and may take some time.
+func (a Asker) Post(ctx context.Context, peer, path string, body []byte, timeout time.Duration, into any) error {
+	return a.send(ctx, http.MethodPost, peer, path, bytes.NewReader(body), timeout, into)
+}
+
+func (a Asker) send(ctx context.Context, method, peer, path string, body io.Reader, timeout time.Duration, into any) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	go func() {
 		defer cancel()
@@ -44,15 +57,15 @@ func (a Asker) Ask(ctx context.Context, peer, path string, into any) error {
 			ok = sleep.For(ctx, alivePace)
 		}
 	}()
-	err := a.getJSON(ctx, a.Transport.URL(peer, path), into)
+	err := a.readJSON(ctx, method, a.Transport.URL(peer, path), body, into)
 	if err != nil && !a.alive(peer) {
 		return ErrPeerGone
 	}
 	return err
 }
 
-func (a Asker) getJSON(ctx context.Context, url string, into any) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+func (a Asker) readJSON(ctx context.Context, method, url string, body io.Reader, into any) error {
+	request, err := http.NewRequestWithContext(ctx, method, url, body)
 	if err != nil {
 		return err
 	}
@@ -62,7 +75,7 @@ func (a Asker) getJSON(ctx context.Context, url string, into any) error {
 	}
 	defer reply.Body.Close()
 	if reply.StatusCode != http.StatusOK {
-		return fmt.Errorf("the peer says %s", reply.Status)
+		return fmt.Errorf("%w %s", ErrPeerRefuses, reply.Status)
 	}
 	return json.NewDecoder(io.LimitReader(reply.Body, maxPeerReplyBytes)).Decode(into)
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,9 +35,9 @@ type HealthOptions struct {
 	Members func() []raftlog.Member
 	Mesh    Mesh
 	Logger  *slog.Logger
-	// Overloaded, if set before Run, says whether clients are offering this validator more than it can do.
+	// Overloaded, unless nil, says whether clients are offering this validator more than it can do.
 	Overloaded func() bool
-	// CutOff, if set before Run, says whether this validator has no quorum.
+	// CutOff, unless nil, says whether this validator has no quorum.
 	CutOff func() bool
 	// Caught, unless nil, returns the lies that this validator has lately caught nodes in.
 	Caught func() []Lie
@@ -73,8 +74,11 @@ func NewHealth(o HealthOptions) *Health {
 	return p
 }
 
-// Run sends beats to each member until ctx ends.
+// Run sends beats to each member, and raises the cluster's rules, until ctx ends.
 func (p *Health) Run(ctx context.Context) {
+	var activating sync.WaitGroup
+	defer activating.Wait()
+	activating.Go(func() { p.keepActivating(ctx) })
 	ticker := time.NewTicker(beatPace)
 	defer ticker.Stop()
 	for {

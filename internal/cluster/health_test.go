@@ -16,7 +16,7 @@ import (
 var quiet = slog.New(slog.DiscardHandler)
 
 func newHealth(name string) *Health {
-	return NewHealth(HealthOptions{Name: name, Replica: NewReplica(nil, quiet, func(_, _ *safety.State) {}), Mesh: new(simulated), Logger: quiet})
+	return NewHealth(HealthOptions{Name: name, Replica: NewReplica(nil, quiet, nil), Mesh: new(simulated), Logger: quiet})
 }
 
 // hear gives a validator a reply from each of some peers, just now.
@@ -104,6 +104,14 @@ func TestARestartedValidatorIsNotOutvotedByRepliesToItsEarlierRun(t *testing.T) 
 	})
 }
 
+// eachRecord observes records, of a replica that has no checkpoints.
+type eachRecord struct {
+	Observer
+	do func()
+}
+
+func (e eachRecord) Observe(_, _ *safety.State) { e.do() }
+
 func TestABeatSentDuringALongCatchUpIsTrue(t *testing.T) {
 	entries := []raftlog.Entry{{Index: 1, Data: safety.Encode(&safety.Network{Chains: []safety.ChainSpec{{ID: message.ChainID{1}}}})}}
 	halt := safety.Encode(&safety.Halt{Key: "first"})
@@ -114,7 +122,7 @@ func TestABeatSentDuringALongCatchUpIsTrue(t *testing.T) {
 
 	peer, p := newHealth("a"), newHealth("b")
 	var last beat
-	p.Replica = NewReplica(nil, quiet, func(_, _ *safety.State) { last = p.beat() })
+	p.Replica = NewReplica(nil, quiet, eachRecord{do: func() { last = p.beat() }})
 	peer.Replica.Apply(entries[:1])
 	p.Replica.Apply(entries[:1])
 	p.Replica.Apply(entries[1:])

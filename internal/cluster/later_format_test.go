@@ -25,7 +25,7 @@ func TestReplicaStopsAtALaterVersionsRecord(t *testing.T) {
 		"a halt of a new kind":       append([]byte{200}, halt[1:]...),
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := NewReplica(nil, quiet, func(_, _ *safety.State) {})
+			r := NewReplica(nil, quiet, nil)
 			r.stop = func() {}
 			network := &safety.Network{Chains: []safety.ChainSpec{{ID: message.ChainID{1}}}}
 			r.Apply([]raftlog.Entry{{Index: 1, Data: safety.Encode(network)}})

@@ -5,6 +5,11 @@ import "time"
 const (
 	// roundPace is the least time between two rounds of the barrier, under a steady stream of checks.
 	roundPace = 2 * time.Millisecond
+	// That grows by a millisecond for each checksPerPace a second, up to longestPace. Each round wakes every stream, and
+	// has it write, and works out which blocks stand. A validator that busy has better uses for its cores.
+	checksPerPace, longestPace = 25_000, 5 * time.Millisecond
+	// rateWindow is the time over which the checks are counted.
+	rateWindow = 250 * time.Millisecond
 	// A round with this many callers waiting costs each of them little, and begins at once.
 	fullRound = 32
 	// After maxVainRounds in a row that a wait did not help, nobody waits for unpacedTime.
@@ -27,10 +32,26 @@ type pacer struct {
 	// triesLeft is how many more rounds may wait in vain.
 	triesLeft    int
 	unpacedUntil time.Time
+	// checks have been decided since countedSince. loadPace is what those of the window before called for.
+	checks       int64
+	countedSince time.Time
+	loadPace     time.Duration
+}
+
+func (p *pacer) pace() time.Duration { return max(roundPace, p.loadPace) }
+
+// count notes some checks that have been decided.
+func (p *pacer) count(checks int64, now time.Time) {
+	p.checks += checks
+	if took := now.Sub(p.countedSince); took >= rateWindow {
+		perSecond := float64(p.checks) / took.Seconds()
+		p.loadPace = min(time.Duration(perSecond/checksPerPace*float64(time.Millisecond)), longestPace)
+		p.checks, p.countedSince = 0, now
+	}
 }
 
 func (p *pacer) join(now time.Time) {
-	isLate := now.Sub(p.began) >= roundPace/2
+	isLate := now.Sub(p.began) >= p.pace()/2
 	p.helped = p.helped || (p.waiting > 0 && isLate)
 	p.waiting++
 }
@@ -40,7 +61,7 @@ func (p *pacer) wait(now time.Time) time.Duration {
 	if p.waiting >= fullRound || now.Before(p.unpacedUntil) {
 		return 0
 	}
-	return max(0, p.began.Add(roundPace).Sub(now))
+	return max(0, p.began.Add(p.pace()).Sub(now))
 }
 
 // release reports whether a round is due, and if so learns from its wait.

@@ -86,6 +86,29 @@ func TestPaceGathersASteadyStreamOfChecks(t *testing.T) {
 	}
 }
 
+func TestPaceIsLongerOnlyWhileChecksAreVeryMany(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := newNearVoters(t)
+		for _, load := range []struct {
+			perSecond int
+			pace      time.Duration
+		}{{40_000, roundPace}, {400_000, longestPace}, {40_000, roundPace}} {
+			var rounds int64
+			for frame := range 4000 {
+				if frame == 2000 {
+					rounds = -v.requests.Load()
+				}
+				time.Sleep(500 * time.Microsecond)
+				v.CountChecks(load.perSecond / 2000)
+				v.DemandPaced()
+			}
+			if rounds += v.requests.Load(); (time.Second/time.Duration(rounds) - load.pace).Abs() > load.pace/10 {
+				t.Errorf("%d checks took %d rounds", load.perSecond, rounds)
+			}
+		}
+	})
+}
+
 func TestPaceSoonPassesOverAVoterThatFallsSilent(t *testing.T) {
 	for _, silent := range []string{"b", "c"} {
 		synctest.Test(t, func(t *testing.T) {

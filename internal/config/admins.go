@@ -12,13 +12,14 @@ import (
 	"github.com/meridian-network/belay/api"
 )
 
-// Admin is a named credential for the admin listener. Give every voter the same list.
+// Admin is a named credential for the admin listener. Give every voter the same list. It counts only until an
+// operator first changes the credentials with `belay admins` or `belay config apply`.
 type Admin struct {
 	// Name says whose it is. The record of acts shows it.
 	Name string `yaml:"name"`
 	// Role is read, halt, operate or admin. Each may do all that the one before it may.
 	Role api.AdminRole `yaml:"role"`
-	// SecretFile holds its secret: 32 bytes in hex. Deleting the file revokes the credential.
+	// SecretFile holds its secret: 32 bytes in hex.
 	SecretFile string `yaml:"secret_file,omitempty"`
 	// Secret is given in place of SecretFile, usually as a reference such as `${ON_CALL_SECRET}`.
 	Secret Secret `yaml:"secret,omitempty"`
@@ -32,6 +33,9 @@ func (s *Secret) UnmarshalText(text []byte) error {
 	*s = Secret(text)
 	return nil
 }
+
+// SecretOf writes a secret in hex.
+func SecretOf(secret [32]byte) Secret { return Secret(hex.EncodeToString(secret[:])) }
 
 // Bytes returns the secret, or zero if it is malformed.
 func (s Secret) Bytes() common.Hash {
@@ -81,14 +85,17 @@ func (p *problems) admins(c *Config) {
 	p.secret("jwt_secret", c.JWTSecret)
 	taken := map[string]bool{api.MainAdmin: true, api.Automatic: true}
 	for i, admin := range c.Admins {
-		field := fmt.Sprintf("admins[%d]", i)
-		p.name(field+".name", admin.Name)
-		p.require(!taken[admin.Name], field+".name", "%q is taken", admin.Name)
-		taken[admin.Name] = true
-		p.require(slices.Contains(api.AdminRoles, admin.Role), field+".role", "want one of %v", api.AdminRoles)
-		p.require((admin.Secret == "") != (admin.SecretFile == ""), field, "give either secret_file or secret")
-		p.secret(field+".secret", admin.Secret)
+		p.admin(fmt.Sprintf("admins[%d]", i), admin, taken)
 	}
+}
+
+func (p *problems) admin(field string, admin Admin, taken map[string]bool) {
+	p.name(field+".name", admin.Name)
+	p.require(!taken[admin.Name], field+".name", "%q is taken", admin.Name)
+	taken[admin.Name] = true
+	p.require(slices.Contains(api.AdminRoles, admin.Role), field+".role", "want one of %v", api.AdminRoles)
+	p.require((admin.Secret == "") != (admin.SecretFile == ""), field, "give either secret_file or secret")
+	p.secret(field+".secret", admin.Secret)
 }
 
 func (p *problems) secret(field string, secret Secret) {

@@ -64,3 +64,13 @@ func (l Listen) URL(address string) string {
 	}
 	return "http://" + address
 }
+
+// AgentsURL returns where a chain's agent is to call this validator. ownAuthority says that the cluster's vouches for it.
+func (c *Config) AgentsURL() (url string, ownAuthority bool) {
+	if c.Listen.Agents == "" {
+		return c.Listen.URL(c.PublicAddress()), false
+	}
+	host, _, _ := net.SplitHostPort(c.PeerAddress()) // The certificate names that host.
+	_, port, _ := net.SplitHostPort(c.Listen.Agents)
+	return "https://" + net.JoinHostPort(host, port), true
+}

@@ -14,6 +14,8 @@ const (
 	_ // The documents give this one to sequencer.listen.
 	AgentFilterPort
 	AgentEnginePort
+	// AgentTransactionsPort is below the others, as the next one up is that of a second validator on the machine.
+	AgentTransactionsPort = AgentPort - 1
 )
 
 // DefaultAgentKeyFile is where an agent keeps its key unless told otherwise.
@@ -51,6 +53,8 @@ type Agent struct {
 	Engine    *AgentEngine    `yaml:"engine,omitempty"`
 	Obey      *AgentObey      `yaml:"obey,omitempty"`
 	Filter    *AgentFilter    `yaml:"filter,omitempty"`
+
+	Transactions *AgentTransactions `yaml:"transactions,omitempty"`
 }
 
 // AgentValidators makes the agent serve the validators, always over TLS.
@@ -71,12 +75,8 @@ type AgentBatcher struct {
 	Listen string `yaml:"listen"`
 	// Hold is how long the batcher waits for each new block. The default is 10s.
 	Hold time.Duration `yaml:"hold,omitempty"`
-	// SoleSource is your word that no batcher of this chain gets blocks in any other way. Only then does the agent tell
-	// validators that a dropped block was never sent.
-	SoleSource bool `yaml:"sole_source"`
-	// sole_source saves the second for which a rollback otherwise waits for settlement. It is off by default, as only the operator
-	// knows how the batcher is set up, and a false word can make a sound consumer invalid. Turn it on once the batcher's only URL
-	// is this agent's. See journal/agent.md.
+	// SoleSource is ignored. Earlier releases wrote it, and their files must load.
+	SoleSource bool `yaml:"sole_source,omitempty"`
 }
 
 // LoadAgent is [Load] for an agent's configuration.
@@ -95,6 +95,9 @@ func ParseAgent(text []byte, dir string) (*Agent, error) {
 	paths := []*string{&a.DataDir, &a.KeyFile}
 	if a.Engine != nil {
 		paths = append(paths, &a.Engine.JWTSecretFile)
+	}
+	if a.Belay != nil && a.Belay.CAFile != "" {
+		paths = append(paths, &a.Belay.CAFile)
 	}
 	return a, errors.Join(makeAbsolute(dir, paths...), refuseBareParts(text), a.check())
 }

@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"fmt"
+	"net/url"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -14,9 +15,12 @@ const defaultBatchWait = time.Minute
 
 // AgentBelay says how the agent asks Belay. The filter, obeying and engine.listen need it.
 type AgentBelay struct {
-	// URLs are the validators' public listeners.
+	// URLs are the validators', at listen.agents or listen.rpc. Off loopback they must be https.
 	URLs []string `yaml:"urls"`
-	// Key is the chain's, from `belay keys issue`. It gives reserved capacity, and lets the agent declare links.
+	// CAFile holds the only authority whose validators the agent believes. Without it, the system's are believed.
+	CAFile string `yaml:"ca_file,omitempty"`
+	// Key is the chain's, from `belay keys issue`. It gives reserved capacity, and lets the agent declare links,
+	// and record a rebuild.
 	Key string `yaml:"key,omitempty"`
 }
 
@@ -30,8 +34,8 @@ type AgentEngine struct {
 	PlainGeth bool `yaml:"plain_geth,omitempty"`
 	// Listen is where the sequencer calls the Engine API through the agent, which checks each block before it is sealed.
 	Listen string `yaml:"listen,omitempty"`
-	// listen keeps the promise "halt" for a stock sequencer. It is off by default, as the chain then stops while the agent
-	// is down. Turn it on once a supervisor restarts the agent. See journal/stock-sequencers.md.
+	// listen keeps the promise "halt" for a stock sequencer, so the filter needs it. It is off by default, as a replica
+	// needs none. See journal/bugs/filter-alone.md.
 
 	// MinLevel is what that check asks of each message. The default is cross-unsafe.
 	MinLevel api.Level `yaml:"min_level,omitempty"`
@@ -59,11 +63,25 @@ type AgentFilter struct {
 	Beside string `yaml:"beside,omitempty"`
 }
 
+// AgentTransactions puts the agent on the way of users' transactions, to keep those whose messages are too young.
+type AgentTransactions struct {
+	// Listen is where it serves eth_sendRawTransaction, over HTTP with no password.
+	Listen string `yaml:"listen"`
+}
+
 // Seals reports whether the agent stands on the Engine API.
 func (a *Agent) Seals() bool { return a.Engine != nil && a.Engine.Listen != "" }
 
+// InTheClear reports whether a URL is of plain HTTP, and leaves the machine.
+func InTheClear(address string) bool {
+	parsed, err := url.Parse(address)
+	return err == nil && parsed.Scheme == "http" && !IsLoopback(parsed.Hostname())
+}
+
 // AsksBelay reports whether a part is on that needs [AgentBelay].
-func (a *Agent) AsksBelay() bool { return a.Obey != nil || a.Filter != nil || a.Seals() }
+func (a *Agent) AsksBelay() bool {
+	return a.Obey != nil || a.Filter != nil || a.Transactions != nil || a.Seals()
+}
 
 func (a *Agent) fillStockDefaults() {
 	if a.Engine != nil {
@@ -74,7 +92,7 @@ func (a *Agent) fillStockDefaults() {
 	}
 }
 
-// refuseBareParts fails if obey or filter has nothing under it, as when its one setting was deleted. That would turn
+// refuseBareParts fails if a part has nothing under it, as when its one setting was deleted. That would turn
 // the part off.
 func refuseBareParts(text []byte) error {
 	keys, err := decode[map[string]any](text)
@@ -90,6 +108,8 @@ func refuseBareParts(text []byte) error {
 		return errors.New("obey: give it dry_run: false in order to obey, or take the key out")
 	case isBare("filter"):
 		return errors.New("filter: give filter.listen, or take the key out")
+	case isBare("transactions"):
+		return errors.New("transactions: give transactions.listen, or take the key out")
 	}
 	return nil
 }
@@ -100,7 +120,10 @@ func (p *problems) stockParts(a *Agent) {
 	}
 	if a.Belay != nil {
 		for i, url := range a.Belay.URLs {
-			p.url(fmt.Sprintf("belay.urls[%d]", i), url, "http", "https")
+			field := fmt.Sprintf("belay.urls[%d]", i)
+			p.url(field, url, "http", "https")
+			p.require(!InTheClear(url), field, "over plain HTTP, an impostor could order a rebuild or hide a halt. "+
+				"Give that validator's listen.agents as https, and the cluster's ca.pem as belay.ca_file")
 		}
 	}
 	if a.Filter != nil || a.Seals() {
@@ -109,6 +132,11 @@ func (p *problems) stockParts(a *Agent) {
 	if a.Filter != nil {
 		p.address("filter.listen", a.Filter.Listen)
 		p.optionalURL("filter.beside", a.Filter.Beside)
+		p.require(a.Seals() || a.Filter.Beside != "", "filter",
+			"a pool that misses the failsafe would seal a halted message. Give engine.listen, and point the sequencer at it")
+	}
+	if a.Transactions != nil {
+		p.address("transactions.listen", a.Transactions.Listen)
 	}
 	if a.Engine != nil {
 		p.url("engine.url", a.Engine.URL, "http", "https")
@@ -125,11 +153,25 @@ func (p *problems) stockParts(a *Agent) {
 		p.require(a.Engine != nil, "obey", "give engine.url and engine.jwt_secret_file too")
 		p.require(a.Obey.BatchWait >= time.Millisecond, "obey.batch_wait", "want 1ms or more, not %v", a.Obey.BatchWait)
 		p.require(len(a.Obey.Conductors) == 0 || a.RollupNode != "", "obey.conductors", "give rollup_node too")
+		p.obeying(a)
 		p.optionalURL("obey.batcher", a.Obey.Batcher)
 		for i, url := range a.Obey.Conductors {
 			p.nodeURL(fmt.Sprintf("obey.conductors[%d]", i), url)
 		}
 	}
+}
+
+// obeying refuses an agent that could not finish a rebuild safely. A dry run begins none.
+func (p *problems) obeying(a *Agent) {
+	if a.Obey.DryRun {
+		return
+	}
+	stopsPrograms := a.Obey.Batcher != "" || len(a.Obey.Conductors) > 0
+	besideReplica := a.RollupNode != "" && !stopsPrograms && a.Batcher == nil
+	p.require(a.Seals() || besideReplica, "obey", "a rebuild could undo a block that reaches the node meanwhile. "+
+		"Give engine.listen, and point the node's consensus client at it. Beside a replica, rollup_node will do")
+	p.require(!stopsPrograms || (a.Belay != nil && a.Belay.Key != ""), "belay.key",
+		"the agent records each rebuild with it. Get one with `belay keys issue NAME --chain %v`", a.Chain)
 }
 
 func (p *problems) optionalURL(field, url string) {

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"net/url"
 	"strings"
 )
@@ -35,6 +36,13 @@ func (a *Archive) Place() (bucket, prefix string) {
 		prefix += "/"
 	}
 	return u.Host, prefix
+}
+
+// Check says what is wrong with the settings. It does not contact the store.
+func (a *Archive) Check() error {
+	var p problems
+	p.archive(a)
+	return errors.Join(p...)
 }
 
 func (p *problems) archive(a *Archive) {

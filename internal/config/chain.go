@@ -13,7 +13,8 @@ import (
 )
 
 // Chain is a chain to follow, and the nodes through which to follow it. A running
-// validator picks up changes to all but its ID, its anchor, Derived and Activation.
+// validator picks up changes to all but its ID, its anchor, Derived and Activation. Once an operator has set the
+// chain's nodes with `belay nodes` or `belay config apply`, those changeable fields count only with Override.
 type Chain struct {
 	// ID is the chain's ID, as eth_chainId gives it.
 	ID message.ChainID `yaml:"id"`
@@ -23,32 +24,38 @@ type Chain struct {
 	// node, not a load balancer. A URL that is given twice counts once.
 	Nodes []string `yaml:"nodes,omitempty"`
 	// Sequencer is the URL of the sequencer's own node. It is one more node, unless Nodes has it too.
+	// Without it, a rewind that the chain does not announce gets no notice until the chain has built again.
 	Sequencer string `yaml:"sequencer,omitempty"`
 	// With a sequencer marked, a cascade's 10 s start when that one node shows a rewind, and its staying low for 8 s is
 	// a rollback. None is marked by default, as only the operator knows which node it is. Mark it if Belay can reach
-	// the sequencer's own node. See journal/nodes.md and docs/promises.md.
+	// the sequencer's own node. See journal/nodes.md and docs/guarantees/promises.md.
 
 	// Agree is how many nodes must show a block before Belay believes it. The default,
 	// and the least, is a majority of the nodes.
 	Agree int `yaml:"agree,omitempty"`
 	// BlockTime is the chain's usual time between blocks. A node whose head stands still
 	// for four of them, and at least 8 s, is frozen, and is not believed.
-	// Leave it out if the chain keeps no steady pace.
+	// Nor is one whose newest timestamp is that old. With none, checks that rest on the chain's nodes get retry
+	// once it has been idle for 8 s. For a chain that builds on demand, give a quarter of its longest pause.
 	BlockTime time.Duration `yaml:"block_time,omitempty"`
-	// Without a block_time, a frozen node is believed: one kept a log valid 31 s after it was rolled back. There is no default, as one
-	// that is too short stops the chain, and a chain that builds on demand would seem frozen when idle. Set it for every chain with a
-	// steady pace, as `belay init` does. See journal/nodes.md and journal/diagnosis.md.
+	// A long one lets a frozen node keep a dropped log valid for as long, so it is never guessed. `belay init` measures
+	// it. See journal/current-nodes.md.
 
 	// Derived says that the chain emits no BatchPosted, as no stock rollup does. Its posted blocks are then those that
-	// Agree of its nodes call safe.
+	// Agree of its rollup nodes show that they have derived.
 	Derived bool `yaml:"derived,omitempty"`
-	// RollupNodes are the URLs of a derived chain's op-nodes, at least Agree of them, which are asked for
-	// optimism_syncStatus. Without any, its Nodes are asked for that, or else for the safe tag.
+	// RollupNodes are the URLs of a derived chain's op-nodes, at least Agree of them, which must serve
+	// optimism_syncStatus, optimism_rollupConfig and superroot_atTimestamp. Without any, its Nodes must serve those.
 	RollupNodes []string `yaml:"rollup_nodes,omitempty"`
-	// Activation is a Unix time. The chain's messages begin after its first block at or after that time.
+	// Activation is a Unix time. The chain's messages begin after its first block at or after that time. A derived chain's
+	// is only what its rollup nodes gave when it was added, or 100000000000 if they had none. The cluster follows theirs.
 	Activation uint64 `yaml:"activation,omitempty"`
 
 	Agent *ChainAgent `yaml:"agent,omitempty"`
+	// Override makes this validator read the chain as this entry says, whatever is agreed. `belay status` lists it.
+	Override bool `yaml:"override,omitempty"`
+	// override gives a validator a nearer node, or a working one when the agreed ones are dead. It is off by default, as
+	// `belay nodes` then changes every validator. See journal/agreed-settings.md.
 
 	Anchor Anchor `yaml:"anchor"`
 	// Voided lists blocks above the anchor that the chain had posted and left before Belay followed it. Their batches are

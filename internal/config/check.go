@@ -48,10 +48,14 @@ func (c *Config) check() error {
 	p.network(c.Network)
 	p.tuning(c.Tuning)
 	p.archive(c.Archive)
-	p.require(c.AbandonAfter == 0 || c.AbandonAfter >= time.Second, "abandon_after", "give 1s or more, or leave it out")
-	p.require(c.AutoHalt.Rollbacks == 0 && c.AutoHalt.Within == 0 || c.AutoHalt.Rollbacks > 0 && c.AutoHalt.Within >= time.Second,
-		"auto_halt", "give rollbacks and within together, the latter 1s or more")
+	p.limits(c.AutoHalt, c.AbandonAfter)
 	return errors.Join(p...)
+}
+
+func (p *problems) limits(halt AutoHalt, abandonAfter time.Duration) {
+	p.require(abandonAfter == 0 || abandonAfter >= time.Second, "abandon_after", "give 1s or more, or leave it out")
+	p.require(halt.Rollbacks == 0 && halt.Within == 0 || halt.Rollbacks > 0 && halt.Within >= time.Second,
+		"auto_halt", "give rollbacks and within together, the latter 1s or more")
 }
 
 func (p *problems) name(field, name string) {
@@ -107,7 +111,7 @@ func (c *Config) peerAddresses() (addresses []string) {
 
 func (p *problems) distinct(c *Config) {
 	used := map[string]bool{}
-	for _, address := range append(c.peerAddresses(), c.Listen.RPC, c.Listen.Admin) {
+	for _, address := range append(c.peerAddresses(), c.Listen.RPC, c.Listen.Admin, c.Listen.Agents) {
 		if _, port, err := net.SplitHostPort(address); err == nil && port != "0" {
 			p.require(!used[address], "listen and voters", "%s is used twice", address)
 			used[address] = true
@@ -147,16 +151,24 @@ func (p *problems) network(n Network) {
 	p.require(len(n.Chains) > 0, "network.chains", "give at least one")
 	ids := map[message.ChainID]bool{}
 	p.chain("network.settlement", n.Settlement.Chain, ids)
-	p.require(n.Settlement.Sequencer == "", "network.settlement.sequencer", "settlement has no sequencer; list that URL under nodes")
-	p.require(n.Settlement.Agent == nil, "network.settlement.agent", "settlement has no agent")
+	p.settlement("network.settlement", n.Settlement.Chain)
 	for i, chain := range n.Chains {
 		p.chain(fmt.Sprintf("network.chains[%d]", i), chain, ids)
 	}
 	for _, chain := range n.All() {
-		id, err := message.ParseChainID(chain.Name)
-		p.require(err != nil || id == chain.ID || !ids[id], "network",
-			"chain %v is named %s, which is another chain's ID; give it another name", chain.ID, chain.Name)
+		p.chainName("network", chain.ID, chain.Name, ids)
 	}
+}
+
+func (p *problems) settlement(field string, chain Chain) {
+	p.require(chain.Sequencer == "", field+".sequencer", "settlement has no sequencer; list that URL under nodes")
+	p.require(chain.Agent == nil, field+".agent", "settlement has no agent")
+}
+
+func (p *problems) chainName(field string, own message.ChainID, name string, ids map[message.ChainID]bool) {
+	id, err := message.ParseChainID(name)
+	p.require(err != nil || id == own || !ids[id], field,
+		"chain %v is named %s, which is another chain's ID; give it another name", own, name)
 }
 
 func (p *problems) chain(field string, chain Chain, ids map[message.ChainID]bool) {

@@ -24,11 +24,12 @@ func (n *Network) NeedsInbox() bool {
 	return slices.ContainsFunc(n.Chains, func(c Chain) bool { return !c.Derived })
 }
 
-// latestActivation is in the year 5138. Any time since 1973 is more, if it is given in milliseconds.
-const latestActivation = 100_000_000_000
+// Undated is the activation of a derived chain whose fork has no date yet. It is in the year 5138, and any time since
+// 1973 is more, if it is given in milliseconds.
+const Undated = 100_000_000_000
 
 func (p *problems) activation(field string, time uint64) {
-	p.require(time <= latestActivation, field, "%d is thousands of years away; give it in seconds", time)
+	p.require(time <= Undated, field, "%d is thousands of years away; give it in seconds", time)
 }
 
 func (p *problems) rollupNodes(field string, chain Chain) {

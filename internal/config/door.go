@@ -60,6 +60,10 @@ func (p *problems) door(c *Config) {
 	p.require(limits.MemoryMB == 0 || limits.MemoryMB >= leastMemoryMB && limits.MemoryMB < 1<<30, "limits.memory_mb", "want %d or more, not %d", leastMemoryMB, limits.MemoryMB)
 	p.require(limits.PublicCores == 0 || limits.PublicCores >= 0.001, "limits.public_cores", "want 0.001 or more, not %v", limits.PublicCores)
 	p.require(c.Listen.TLS == nil || c.Listen.TLS.CertFile != "" && c.Listen.TLS.KeyFile != "", "listen.tls", "give cert_file and key_file")
+	if c.Listen.Agents != "" {
+		p.address("listen.agents", c.Listen.Agents)
+		p.require(c.TLS != nil, "listen.agents", "give tls too, whose certificate it shows")
+	}
 	p.require(len(c.Listen.ProxyNetworks()) == len(c.Listen.Proxies), "listen.proxies", "want IP addresses, or networks such as 10.0.0.0/24, not %q", c.Listen.Proxies)
 	p.require(!c.Listen.ProxyProtocol || len(c.Listen.Proxies) > 0, "listen.proxy_protocol", "give the proxies' addresses in listen.proxies")
 	for _, host := range c.Listen.Hosts {

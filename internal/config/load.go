@@ -18,6 +18,7 @@ const (
 	RPCPort = 9650 + iota
 	AdminPort
 	PeerPort
+	AgentsPort
 )
 
 // Defaults that commands share with the file.
@@ -25,6 +26,7 @@ const (
 	DefaultCluster            = "belay"
 	DefaultSecretFile         = "jwt.hex"
 	DefaultTakeoverSecretFile = "takeover.hex"
+	DefaultIndexBudgetMB      = 64 << 10
 )
 
 // Load reads a configuration, fills in its defaults, makes its paths absolute,
@@ -164,7 +166,7 @@ func (c *Config) fillDefaults() {
 	fill(&c.Listen.Admin, loopback(AdminPort))
 	fill(&c.Listen.Peer, cmp.Or(own.Peer, loopback(PeerPort)))
 	fill(&c.Network.ExpiryWindow, message.DefaultExpiryWindowSeconds*time.Second)
-	fill(&c.Tuning.IndexBudgetMB, 64<<10)
+	fill(&c.Tuning.IndexBudgetMB, DefaultIndexBudgetMB)
 	fill(&c.Tuning.TransfersBudgetMB, 4<<10)
 	fill(&c.Tuning.HeadPollsPerSecond, 500)
 }

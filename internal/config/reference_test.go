@@ -16,16 +16,16 @@ import (
 
 // -update brings the reference into line with the comments. It is off by default, so that a stale reference fails the
 // test. Give it after changing a setting. See journal/switches.md and CONTRIBUTING.md.
-var update = flag.Bool("update", false, "rewrite docs/configuration.md")
+var update = flag.Bool("update", false, "rewrite docs/running/configuration.md")
 
-const referencePath = "../../docs/configuration.md"
+const referencePath = "../../docs/running/configuration.md"
 
 const referenceOpening = `# Configuration
 
 <!-- Made from internal/config by: go test ./internal/config -run Reference -update -->
 
 Each validator has one YAML file, which ~belay init~ writes and ~belay doctor~ tests. [Operations](operations.md) says how to use it.
-An agent has [a file of its own](agent.md#configuration).
+An agent has [a file of its own](../using/agent.md#configuration).
 An unknown key is an error. A relative path is relative to the file, and a leading tilde is your home. A duration is written as ~500ms~, ~2s~ or ~7d~.
 
 Any text may hold ~${NAME}~, for a variable of the environment, or ~${file:PATH}~, for a file's contents. Inside brackets or braces, put that text in quotes.
@@ -45,7 +45,7 @@ func TestReferenceIsUpToDate(t *testing.T) {
 		}
 	}
 	if got, err := os.ReadFile(referencePath); err != nil || string(got) != want {
-		t.Errorf("docs/configuration.md is stale (%v). Run: go test ./internal/config -run Reference -update", err)
+		t.Errorf("docs/running/configuration.md is stale (%v). Run: go test ./internal/config -run Reference -update", err)
 	}
 }
 

@@ -34,19 +34,9 @@ func TestSecretsComeFromTheEnvironmentOrFilesAndAreNotWrittenBack(t *testing.T) 
 	if err != nil || secret[0] != 0x5e || urls != "ws://l1:8546/SECRET-1 http://l2:8545/SECRET-2" {
 		t.Errorf("got %s and %x: %v", urls, secret, err)
 	}
-	err = References{}.EditNetwork(path, func(n *Network) error {
-		n.Chains[0].Sequencer = n.Chains[0].Nodes[0]
-		return nil
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	edited, _ := os.ReadFile(path)
 	marshalled, _ := c.Marshal()
-	for _, text := range []string{string(edited), string(marshalled)} {
-		if strings.Contains(text, "SECRET-") || strings.Contains(text, "5ec") || !strings.Contains(text, "${file:url}") {
-			t.Errorf("a secret is written, or its reference is not:\n%s", text)
-		}
+	if text := string(marshalled); strings.Contains(text, "SECRET-") || strings.Contains(text, "5ec") || !strings.Contains(text, "${file:url}") {
+		t.Errorf("a secret is written, or its reference is not:\n%s", text)
 	}
 }
 

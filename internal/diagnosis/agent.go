@@ -15,6 +15,6 @@ func agentTroubles(name names, id message.ChainID, agent *api.AgentStatus) []api
 		Kind: api.TroubleAgent, Warning: true, ChainID: id,
 		Text: sentence("the agent %s of %s needs attention: %s", agent.Name, name(id), strings.Join(agent.Problems, "; ")),
 		Advice: "Have the chain's operator mend that; `belay doctor agent` tests its settings. Meanwhile its " +
-			"cascades may take a second longer, and a batcher, pool or sequencer that goes through it may be held up.",
+			"blocks may be read more slowly, and a batcher, pool or sequencer that goes through it may be held up.",
 	}}
 }

@@ -24,6 +24,11 @@ var countedTroubles = [...]counted{
 		"Search every validator's log for `two readings of a block differ`, and stop the one that keeps misreading.",
 	},
 	{
+		[]string{"belay_digest_second_hashing_failures_total"}, 10 * time.Second, api.TroubleHashedOnce,
+		"Some messages look forged, but get retry, as only one validator has been able to hash their block.",
+		"Start any validator that is down, and see that a node of each chain serves its blocks' receipts.",
+	},
+	{
 		[]string{"belay_rpc_panics_total"}, math.MaxInt64, api.TroublePanicked,
 		"A call to this validator has met a bug.",
 		"Find `a method panicked` in its log, and report that line. This is listed until it is restarted.",
@@ -41,7 +46,8 @@ var countedTroubles = [...]counted{
 	{
 		[]string{"belay_index_over_budget_bytes"}, 0, api.TroubleIndexOverBudget,
 		"This validator's log index exceeds its budget.",
-		"See that the disk has room, and do not delete the index. It may have the only copy of a dead chain's logs.",
+		"See that the disk has room, and raise tuning.index_budget_mb, or set up or mend the archive. " +
+			"Do not delete the index, as it may have the last copy of a log.",
 	},
 }
 

@@ -22,6 +22,7 @@ var unreadyAdvice = map[api.TroubleKind]string{
 	api.TroubleDiverged: "take `belay backup` from another validator, keep both logs, and report it. " +
 		"Then restart this one",
 	api.TroubleDiskFull: "free some space. It goes on by itself",
+	api.TroubleStuck:    "if that lasts, end it with SIGQUIT, which logs what it was doing, and start it again",
 	api.TroubleCopying:  "wait, and empty no other validator's disk meanwhile",
 }
 

@@ -129,11 +129,15 @@ func (s stall) words(status api.Status) (text, first, command string) {
 		text = "has been awaited for over 10 s, and has not been read"
 		first = "If the validators are catching up or overloaded, that passes. `belay doctor` tests the nodes."
 	case Place:
-		text = "has been kept out for over 10 s, though its nodes show it: it has fallen, or was announced as dropped"
+		text = "has been kept out for over 10 s, though its nodes show it: it was undone, or was announced as dropped"
 		first = "Have its sequencer build a rival of it, or post it."
 	case Match:
 		text = fmt.Sprintf("has waited for over 10 s for a log of block %d of %s, which may not exist", s.Source.Number, name(s.Source.ChainID))
 		first = "If that block is about to be built, wait. If it is old, add a node that still has it."
+		if s.Compared {
+			text = fmt.Sprintf("has waited for over 10 s for a log that block %d of %s seems to lack", s.Source.Number, name(s.Source.ChainID))
+			first = "It becomes invalid once that chain has built a block of the present time, or has posted that one."
+		}
 	}
 	switch {
 	case s.Root == status.Settlement.ChainID:

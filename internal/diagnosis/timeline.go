@@ -250,5 +250,5 @@ func gravity(t api.Trouble) int {
 	case t.Warning:
 		return -1
 	}
-	return len(t.HoldsUp)
+	return len(t.HoldsUp) + len(t.Chains)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -70,7 +71,7 @@ func (h *Timeline) ofValidators(present []api.Trouble) []api.Trouble {
 		}
 	}
 	for _, name := range h.self.ListedInVain {
-		all = append(all, ListedInVain(name))
+		all = append(all, ListedInVain(name, h.self.Name))
 	}
 	// The chains share one store, so the first failure stands for all.
 	if k := slices.IndexFunc(h.self.History, func(c api.History) bool { return c.ArchiveProblem != "" }); k >= 0 {
@@ -164,11 +165,15 @@ var problemAdvice = map[api.ProblemKind]string{
 	api.ProblemAwaitsNextBlock: "wait for that block",
 	api.ProblemInDoubt: "compare the heads in `belay nodes`. If the chain has dropped those blocks, " +
 		"its sequencer can say so with `belay_announceRewind`, or an operator can void the first",
-	api.ProblemNoSafeHead: "see that the chain posts, and that its rollup nodes are well, which `belay doctor` tests",
+	api.ProblemNoActivation: "compare its rollup nodes' configurations, which `belay doctor` reads",
+	api.ProblemNoSafeHead:   "see that the chain posts, and that its rollup nodes are well, which `belay doctor` tests",
 	api.ProblemSafeInvalid: "its sequencer cannot rewind below a safe block. Belay judges the block afresh if its " +
 		"source builds again. Otherwise the chain's own consensus must replace it. `belay why CHAIN BLOCK` has the cause",
 	api.ProblemUnreadRival: "add a node that has the posted block, with `belay nodes add CHAIN URL`",
-	api.ProblemBacklog:     "see that its posted blocks can be read, and that settlement finalizes",
+	api.ProblemUnknownSource: "if the cluster had that chain, put a validator's *.memory.chains file that lists it back, " +
+		"run `belay recover`, and add the chain before you confirm. Only if it never had, void the block",
+	api.ProblemAwaitsHashing: "start any validator that is down, and see that a node serves the block's receipts",
+	api.ProblemBacklog:       "see that its posted blocks can be read, and that settlement finalizes",
 }
 
 // sourceTroubles lists what keeps Belay from following a chain, and then its nodes that are unwell.
@@ -188,9 +193,15 @@ func sourceTroubles(name names, id message.ChainID, source api.Source, blind, de
 func cannotFollow(name names, id message.ChainID, source api.Source, problem api.Problem, blind, derived bool) api.Trouble {
 	text := sentence("Belay cannot follow %s: %s", name(id), problem.Detail)
 	advice := strings.ReplaceAll(cmp.Or(problemAdvice[problem.Kind], "see the runbook's BelayCannotFollow"), "CHAIN", id.String())
+	answers := false
 	if problem.Kind == api.ProblemSilent {
 		for _, node := range source.Nodes {
-			text += fmt.Sprintf(" Node %s is %s.", node.Name, node.State)
+			if node.Cause == api.NodeHasUnknownField {
+				text += fmt.Sprintf(" Node %s answers, but %s.", node.Name, ethrpc.UnknownField)
+				advice, answers = ethrpc.UnknownFieldAdvice, true
+			} else {
+				text += fmt.Sprintf(" Node %s is %s.", node.Name, node.State)
+			}
 		}
 	}
 	switch {
@@ -198,7 +209,7 @@ func cannotFollow(name names, id message.ChainID, source api.Source, problem api
 		advice += fmt.Sprintf(". Only if you know that it is not, and never will be, `%s` ends the wait", voidCommand(id, *problem.Block))
 	case problem.Kind == api.ProblemAwaitsNextBlock && !derived:
 		advice += fmt.Sprintf(". If the chain will build none, `%s` frees the other chains", abandonCommand(id, true))
-	case name(id) == "settlement" || blind:
+	case name(id) == "settlement" || blind || answers:
 	case problem.Kind == api.ProblemSilent && derived:
 		advice += fmt.Sprintf(". If the chain itself is dead, `belay chains retire %v --reason TEXT` "+
 			"once its blocks are finalized or voided", id)
@@ -229,18 +240,23 @@ func unwellNode(name names, id message.ChainID, source api.Source, node api.Node
 		api.NodeBehind:      fmt.Sprintf("is %s behind", count(uint64(node.LagBlocks), "block")),
 		api.NodeFrozen:      "is frozen: it answers, but its head does not change",
 		api.NodeUnreachable: "is unreachable",
-		api.NodeDissenting:  "dissents: it shows another branch than the agreed one, or has served false data",
+		api.NodeDissenting:  "dissents: it shows another branch than the agreed one",
 	}[node.State]
+	advice := fmt.Sprintf("repair it, or `belay nodes replace %v %s URL`", id, node.Name)
+	switch {
+	case node.Cause == api.NodeServedFalseData:
+		how, advice = "dissents: it has served false data", "it may have been broken into. Repair"+strings.TrimPrefix(advice, "repair")
+	case node.Cause == api.NodeHasUnknownField:
+		how, advice = "answers, but "+ethrpc.UnknownField, ethrpc.UnknownFieldAdvice
+	case node.State == api.NodeDissenting:
+		advice = "it may only be slow to follow a rollback. If it stays there, " + advice
+	}
 	t := api.Trouble{
 		Kind: api.TroubleKind(node.State), Warning: true, ChainID: id, Name: node.Name,
-		Text:   sentence("node %s of %s %s", node.Name, name(id), how),
-		Advice: sentence("repair it, or `belay nodes replace %v %s URL`", id, node.Name),
+		Text: sentence("node %s of %s %s", node.Name, name(id), how), Advice: sentence("%s", advice),
 	}
 	if source.Healthy() == int(source.Agree) {
 		t.Text += " No node is left to spare."
-	}
-	if node.State == api.NodeDissenting {
-		t.Advice = "It may have been broken into. " + t.Advice
 	}
 	return t
 }
@@ -301,13 +317,16 @@ func usually(p pace) string {
 	return fmt.Sprintf(", though it lately did so within %v", slices.Max(p.waits).Round(time.Second))
 }
 
+const unconfirmedAdvice = "For a moment during a rollback, or until the cluster has caught up after a restore, that is normal. " +
+	"If it lasts, see `belay nodes`."
+
 // unconfirmed is the last resort: a head that is withheld must never pass for all being well.
 func unconfirmed(name names, status api.Status) (all []api.Trouble) {
 	add := func(id message.ChainID) {
 		all = append(all, api.Trouble{
 			Kind: api.TroubleUnconfirmed, ChainID: id,
 			Text:   sentence("this validator cannot vouch for the newest blocks of %s, so checks of them get retry", name(id)),
-			Advice: "For a moment during a rollback, or until the cluster has caught up after a restore, that is normal. If it lasts, see `belay nodes`.",
+			Advice: unconfirmedAdvice,
 		})
 	}
 	if status.Settlement.Head == nil {
@@ -322,8 +341,16 @@ func unconfirmed(name names, status api.Status) (all []api.Trouble) {
 	return all
 }
 
-// ListedInVain is the trouble with a configuration that lists a voter which is none.
-func ListedInVain(name string) api.Trouble {
+// ListedInVain is the trouble with a configuration that lists a voter which is none, and would be waited for. self is that validator's name.
+func ListedInVain(name, self string) api.Trouble {
+	if name == self {
+		return api.Trouble{
+			Kind: api.TroubleListedInVain, Warning: true, Name: name,
+			Text: "This validator was set up to be a voter, and is still a reader.",
+			Advice: sentence("if a voter has invited it, see that voter's status. Or run `belay members add %s`, "+
+				"or `belay members replace OLD %[1]s`, on a voter", name),
+		}
+	}
 	return api.Trouble{
 		Kind: api.TroubleListedInVain, Warning: true, Name: name,
 		Text:   sentence("this validator's configuration lists %s as a voter, and it is none. If every voter stops, the cluster waits for it", name),
@@ -338,7 +365,7 @@ func validatorDown(member api.Member) api.Trouble {
 		Advice: sentence("start it, or if it is gone for good, `belay members remove %s`", member.Name),
 	}
 	if member.Voter {
-		t.Advice = sentence("start it, and restart no other voter meanwhile. If it is gone for good, `belay members replace %s NEW`", member.Name)
+		t.Advice = sentence("start it, and restart no other voter meanwhile. If it is gone for good, `belay members invite NAME HOST --replace %s`", member.Name)
 	}
 	return t
 }

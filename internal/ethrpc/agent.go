@@ -32,7 +32,7 @@ func (c *Chain) DescribeAgent() *api.AgentStatus {
 	if agent == nil {
 		return nil
 	}
-	status := agent.Describe(c.Nodes().Config.Sequencer != "")
+	status := agent.Describe()
 	if status != nil && c.agentConduct.liedLately() {
 		status.Problems = append(status.Problems, "it has served receipts that do not match their block")
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/meridian-network/belay/internal/agentlink"
@@ -66,7 +67,13 @@ func (a *agentConduct) avoided() bool {
 }
 
 // AgentFirst is a [Chain] that asks the chain's agent for a block's logs before it asks the nodes.
-type AgentFirst struct{ *Chain }
+type AgentFirst struct {
+	*Chain
+	// Expected, unless nil, reports whether some hashes are just those of another reading, which was verified. The agent's
+	// receipts then need not be, which spares over half of the work. Such logs have only their hashes, as nothing else is
+	// borne out: a log's hash does not tell its topics from its data. If the hashes differ, the block is read as usual.
+	Expected func(header Header, hashes []common.Hash) bool
+}
 
 // Logs is [Chain.Logs]. The nodes are asked as soon as the agent fails or is late, and the first to match the header wins.
 // Only the nodes' error is returned, as nothing may be concluded from an agent's.
@@ -107,7 +114,7 @@ func (c AgentFirst) Logs(ctx context.Context, header Header) (*Logs, error) {
 	return nil, ctx.Err() // It ended before the nodes were asked.
 }
 
-func (c *Chain) logsFrom(
+func (c AgentFirst) logsFrom(
 	ctx context.Context, agent *agentlink.Client, header Header, alone time.Duration, wait func(time.Duration),
 ) (*Logs, error) {
 	newFlow := func() *flow {
@@ -116,20 +123,41 @@ func (c *Chain) logsFrom(
 	if logs := c.logsOfDraft(ctx, header, newFlow()); logs != nil {
 		return logs, nil
 	}
-	wait(alone) // A draft that was waited for has put the nodes off.
-	flow := newFlow()
-	defer flow.end()
-	stream, err := agent.Receipts(ctx, header.Hash)
+	fetch := func(read func(io.Reader) (*Logs, error)) (*Logs, error) {
+		wait(alone) // An earlier stream has put the nodes off.
+		flow := newFlow()
+		defer flow.end()
+		stream, err := agent.Receipts(ctx, header.Hash)
+		if err != nil {
+			return nil, err
+		}
+		defer stream.Close()
+		logs, err := read(flow.of(stream))
+		if err == nil {
+			readEnd(flow)
+			flow.served()
+		}
+		return logs, err
+	}
+	if c.Expected != nil {
+		logs, err := fetch(func(stream io.Reader) (*Logs, error) { return c.readExpected(ctx, header, stream) })
+		if !errors.Is(err, errUnexpected) {
+			return logs, err
+		}
+	}
+	return fetch(func(stream io.Reader) (*Logs, error) { return c.ReadCompact(ctx, header, stream) })
+}
+
+var errUnexpected = errors.New("the logs are not those expected")
+
+func (c AgentFirst) readExpected(ctx context.Context, header Header, stream io.Reader) (*Logs, error) {
+	hashes, err := c.hashCompact(ctx, stream)
 	if err != nil {
 		return nil, err
+	} else if !c.Expected(header, hashes) {
+		return nil, errUnexpected
 	}
-	defer stream.Close()
-	logs, err := c.ReadCompact(header, flow.of(stream))
-	if err == nil {
-		readEnd(flow)
-		flow.served()
-	}
-	return logs, err
+	return &Logs{Hashes: hashes, OnlyHashes: true}, nil
 }
 
 // readEnd follows a stream's end mark. Its connection is used again only if the reply's own end has been read.

@@ -7,10 +7,13 @@ import (
 	"log/slog"
 	"net/http"
 	"reflect"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/internal/agentlink"
 	"github.com/meridian-network/belay/internal/config"
@@ -72,6 +75,31 @@ func TestOnlyAFirstReadingAsksTheAgent(t *testing.T) {
 	}
 	w.node.Hold(chaintest.Receipts)
 	w.wantLogs(t)
+}
+
+func TestOnlyTheExpectedHashesAreTakenUnverified(t *testing.T) {
+	for name, c := range map[string]struct {
+		agentLies, firstWasWrong bool
+		asked                    int32
+	}{"both are sound": {asked: 1}, "the agent lies": {true, false, 2}, "the first reading was wrong": {false, true, 2}} {
+		w := newWithAgent(t, func(w *withAgent, reply http.ResponseWriter, _ *http.Request) {
+			reply.Write(map[bool][]byte{false: w.frames, true: w.rival}[c.agentLies])
+		})
+		w.Expected = func(_ Header, hashes []common.Hash) bool {
+			return !c.firstWasWrong && slices.Equal(hashes, w.logs.Hashes)
+		}
+		if !c.agentLies {
+			w.node.Hold(chaintest.Receipts)
+		}
+		want := w.logs
+		if c.asked == 1 {
+			want = &Logs{Hashes: w.logs.Hashes, OnlyHashes: true}
+		}
+		got, err := w.Logs(t.Context(), w.header)
+		if err != nil || !reflect.DeepEqual(got, want) || (!c.agentLies && w.asked.Load() != c.asked) {
+			t.Errorf("%s: got %+v and %v from %d requests, want %+v", name, got, err, w.asked.Load(), want)
+		}
+	}
 }
 
 func TestAnAgentGetsLongerOnlyWhileManyChainsAreRead(t *testing.T) {

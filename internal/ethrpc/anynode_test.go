@@ -155,11 +155,29 @@ func TestTheNextNodeIsAskedHoweverUsualASlowReplyLooks(t *testing.T) {
 		c.megabyteTime.Store(int64(time.Second))
 		c.receiptsBytes.Store(1 << 30)
 		f := c.newFlow(time.Second, func(d time.Duration) { askedNext = askedNext || d <= 0 }, func(int) {})
-		reply := f.of(bytes.NewReader(make([]byte, 4<<20)))
-		for began := time.Now(); time.Since(began) < 2*maxReadAlone; time.Sleep(maxReadAlone / 3) {
-			if _, err := reply.Read(make([]byte, 512<<10)); err != nil || askedNext != (time.Since(began) > maxReadAlone) {
-				t.Fatalf("after %v the read gives %v, and that the next node has been asked is %v", time.Since(began), err, askedNext)
+		reply := f.of(metered{bytes.NewReader(make([]byte, 4<<20)), func(int) error { time.Sleep(maxReadAlone / 3); return nil }})
+		for began := time.Now(); time.Since(began) < 2*maxReadAlone; {
+			waited := time.Since(began)
+			if _, err := reply.Read(make([]byte, 512<<10)); err != nil || askedNext != (waited > maxReadAlone) {
+				t.Fatalf("after %v the read gives %v, and that the next node has been asked is %v", waited, err, askedNext)
 			}
+		}
+	})
+}
+
+// In a burst the reader waits for the workers. A second reply would only add to their work.
+func TestTheNextNodeIsNotAskedBecauseTheReaderIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &Chain{limits: NewLimits(config.Tuning{}, 0)}
+		f := c.newFlow(time.Second, func(d time.Duration) {
+			if d <= 0 {
+				t.Error("the next node is asked")
+			}
+		}, func(int) {})
+		reply := f.of(bytes.NewReader(make([]byte, 4<<20)))
+		for range 3 {
+			time.Sleep(maxReadAlone)
+			_, _ = reply.Read(make([]byte, 512<<10))
 		}
 	})
 }

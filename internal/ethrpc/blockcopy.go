@@ -13,40 +13,37 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 )
 
 // A copy of a block lets a validator that hears no node read that block for itself. It is a run of RLP strings:
 //
-//	header, in JSON | receipt 0 | receipt 1 | ...
+//	header | receipt 0 | receipt 1 | ...
 //
+// The header is in JSON, as 12f1ce31 needs it, unless it could only be read raw.
 // The block's hash commits to all of it, so a bit that its sender has flipped makes it fail, and cannot change what is read.
 
-// headerText is a header with the fields that give its hash.
-type headerText struct {
-	Header
-	fields []byte
-}
-
-func (h *headerText) UnmarshalJSONFrom(block *jsontext.Decoder) (err error) {
-	if h.fields, err = plainFields(block); err != nil {
-		return err
+// text returns a header as a copy has it.
+func (v *verified) text() []byte {
+	if v.fields == nil {
+		return v.rlp
 	}
-	h.fields = bytes.Replace(h.fields, []byte(noField+","), []byte("{"), 1) // or it would be there twice
-	h.Header, err = decodeHeader(h.fields)
-	return err
+	return bytes.Replace(v.fields, []byte(noField+","), []byte("{"), 1) // or it would be there twice
 }
 
-func decodeHeader(fields []byte) (Header, error) {
+func decodeHeader(text []byte) (_ Header, err error) {
 	var read verified
-	err := json.Unmarshal(fields, &read, frugal)
+	if bytes.HasPrefix(text, []byte("{")) {
+		err = json.Unmarshal(text, &read, frugal)
+	} else {
+		err = read.setRaw(text)
+	}
 	return read.Header, err
 }
 
 // Copy reads a block from any node, and writes a copy. It calls open only once the block
 // is verified. Two nodes may serve it at the same moment, and open is then called for each.
 func (c *Chain) Copy(ctx context.Context, hash common.Hash, open func() io.Writer) error {
-	header, err := c.headerText(ctx, hash)
+	header, err := c.wholeHeader(ctx, hash)
 	if err != nil {
 		return err
 	}
@@ -63,13 +60,10 @@ func (c *Chain) Copy(ctx context.Context, hash common.Hash, open func() io.Write
 	return err
 }
 
-func (c *Chain) headerText(ctx context.Context, hash common.Hash) (headerText, error) {
-	return fromAny(ctx, c, 0, c.headerTime.patience(minHeaderPatience), func(ctx context.Context, n *Node, _ func(time.Duration)) (headerText, error) {
-		return ask(ctx, n.headers, func(conn *conn) (header headerText, err error) {
-			err = conn.headerMethods.try(func(form headerForm) error {
-				method, params := form.request(hash.Hex())
-				return conn.call(&header, method, params)
-			})
+func (c *Chain) wholeHeader(ctx context.Context, hash common.Hash) (verified, error) {
+	return fromAny(ctx, c, 0, c.headerTime.patience(minHeaderPatience), func(ctx context.Context, n *Node, _ func(time.Duration)) (verified, error) {
+		return ask(ctx, n.headers, func(conn *conn) (verified, error) {
+			header, err := conn.verifiedHeader(hash.Hex())
 			if err == nil && header.Hash != hash {
 				err = fmt.Errorf("%w: asked for %v, got %v", errFalse, hash, header.Hash)
 			}
@@ -79,9 +73,9 @@ func (c *Chain) headerText(ctx context.Context, hash common.Hash) (headerText, e
 }
 
 // writeCopy reports no error: that would be no fault of a node's, and the reader notices a short copy.
-func writeCopy(to io.Writer, header headerText, receipts [][]byte) {
+func writeCopy(to io.Writer, header verified, receipts [][]byte) {
 	w := bufio.NewWriter(to)
-	for _, text := range append([][]byte{header.fields}, receipts...) {
+	for _, text := range append([][]byte{header.text()}, receipts...) {
 		_, _ = w.Write(appendRLPHead(nil, rlpString, len(text)))
 		_, _ = w.Write(text)
 	}

@@ -85,27 +85,28 @@ func (c *Chain) Concurred(ctx context.Context, tag func(*Node, context.Context) 
 // Its error wraps [ErrNotFound] only if so many lack the block that the rest cannot agree.
 func (set *NodeSet) concur(ctx context.Context, read func(context.Context, *Node) (Header, error)) (Header, error) {
 	type answer struct {
+		node   *Node
 		header Header
 		err    error
 	}
-	answers, expected := make(chan answer, len(set.Nodes)), len(set.Nodes)
+	answers, awaited := make(chan answer, len(set.Nodes)), slices.Clone(set.Nodes)
 	for _, n := range set.Nodes {
-		if n.isOverdue() {
-			expected--
-		}
 		// The slower reads are left to finish, since ending one would close its connection.
 		go func() {
 			header, err := read(ctx, n)
-			answers <- answer{header, err}
+			answers <- answer{n, header, err}
 		}()
 	}
 	votes, agree := map[Header]int{}, set.Config.MustAgree()
 	var lacking, failed []error
-	for answered := range set.Nodes {
-		if answered >= expected && errors.Is(errors.Join(failed...), ErrRationed) {
+	mayAnswer := func(n *Node) bool { return !n.isOverdue() }
+	for range set.Nodes {
+		if errors.Is(errors.Join(failed...), ErrRationed) && !slices.ContainsFunc(awaited, mayAnswer) {
 			break // The caller will have more of the ration long before a node that hangs is given up on.
 		}
-		switch a := <-answers; {
+		a := <-answers
+		awaited = slices.DeleteFunc(awaited, func(n *Node) bool { return n == a.node })
+		switch {
 		case errors.Is(a.err, ErrNotFound):
 			if lacking = append(lacking, a.err); len(set.Nodes)-len(lacking) < agree {
 				return Header{}, errors.Join(lacking...)

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/meridian-network/belay/internal/base/budget"
+	"github.com/meridian-network/belay/internal/base/bulk"
 	"github.com/meridian-network/belay/internal/config"
 )
 
@@ -33,7 +34,7 @@ func TestLongReceiptsKeepNoOtherChainFromTheWorkers(t *testing.T) {
 	for range replies {
 		received.Add(1)
 		reading.Go(func() {
-			_, _, _ = fold(func() stuckPart { return stuck }, budget.New(1<<30).Open().Borrow(), 1, func(to *slicer) error {
+			_, _, _ = fold(bulk.TaskOf(t.Context()), func() stuckPart { return stuck }, budget.New(1<<30).Open().Borrow(), 1, func(to *slicer) error {
 				defer received.Done()
 				return to.adopt(long)
 			})

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/meridian-network/belay/internal/base/budget"
+	"github.com/meridian-network/belay/internal/base/machine"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/message"
 )
@@ -23,6 +24,8 @@ import (
 type Limits struct {
 	// SpoolDir is the folder for a reply that is too large for memory. The default is the system's temporary one.
 	SpoolDir string
+	// Machine connects to the nodes. The default is the one that each caller's context names.
+	Machine machine.Machine
 
 	maxBlockLogs int64
 	// replies is the memory for replies that are being read. Each node has an
@@ -84,6 +87,9 @@ func ForClient(ctx context.Context) context.Context {
 func ForKeys(ctx context.Context) context.Context {
 	return context.WithValue(ctx, forClientKey{}, withKeys)
 }
+
+// IsForClient reports whether the reads made with a context are rationed.
+func IsForClient(ctx context.Context) bool { return ctx.Value(forClientKey{}) != nil }
 
 // clients are those who share a ration.
 type clients int

@@ -1,7 +1,9 @@
 package ethrpc
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -9,7 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/internal/base/jsondepth"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/message"
 )
 
 func TestTheBodyOfAnHTTPErrorIsNotDecodedIfItIsDeeplyNested(t *testing.T) {
@@ -25,5 +29,34 @@ func TestTheBodyOfAnHTTPErrorIsNotDecodedIfItIsDeeplyNested(t *testing.T) {
 		}
 		chain.Close()
 		node.Close()
+	}
+}
+
+func TestADeeplyNestedReplyIsNotDecoded(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var call struct {
+			ID     uint64
+			Method string
+		}
+		if json.NewDecoder(r.Body).Decode(&call) != nil {
+			http.Error(w, "no WebSockets", http.StatusBadRequest)
+			return
+		}
+		result := strings.Repeat("[", 9000) + strings.Repeat("]", 9000)
+		if call.Method == "eth_chainId" {
+			result = `"0x7"`
+		}
+		fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%d,"result":%s}`, call.ID, result)
+	}))
+	defer node.Close()
+	chain := New(config.Chain{ID: message.ChainID{31: 7}, Nodes: []string{node.URL}}, slog.New(slog.DiscardHandler))
+	defer chain.Close()
+	for range 2 { // A poll's reply is checked only if it is new.
+		if _, err := chain.Nodes().Nodes[0].Poll(t.Context(), time.Minute); !errors.Is(err, jsondepth.ErrTooDeep) {
+			t.Errorf("a poll gives %.100v", err)
+		}
+	}
+	if _, err := chain.Nodes().Nodes[0].Finalized(t.Context()); !errors.Is(err, jsondepth.ErrTooDeep) {
+		t.Errorf("another call gives %.100v", err)
 	}
 }

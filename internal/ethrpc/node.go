@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/meridian-network/belay/internal/config"
 )
@@ -25,15 +24,13 @@ type Node struct {
 	replies          headReplies
 	repeatedHeads    atomic.Int64
 	lacksRawReceipts atomic.Bool
+	hasUnknownField  atomic.Bool
 	// rawThrottled is set if the latest read of receipts was refused as too many when it asked for raw ones.
 	rawThrottled  atomic.Bool
 	headerMethods headerMethods
 	headerBatch   batchSize
 	receiptBatch  batchSize
 	conduct
-
-	offersSyncStatus  atomic.Bool
-	syncStatusRefused atomic.Pointer[time.Time]
 }
 
 func (c *Chain) newNode(d dialer) *Node {
@@ -42,6 +39,7 @@ func (c *Chain) newNode(d dialer) *Node {
 	n.life, n.close = context.WithCancel(c.life)
 	d.near, d.headerMethods, d.rawHeaders = new(atomic.Bool), &n.headerMethods, &c.rawHeaders
 	d.throttle, d.upgrades, d.usual = new(throttle), new(throttle), &c.usualReceipts
+	d.machine = c.limits.Machine
 	ration, memory := rations{c.limits.newRation(), c.limits.newRation()}, c.memory
 	n.headers, n.receipts = newPool(n.life, d, ration, memory), newPool(n.life, d, ration, memory)
 	n.lookups = newPool(n.life, d, ration, memory)

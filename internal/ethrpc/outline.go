@@ -17,7 +17,7 @@ type Payload struct {
 // payloads returns those of the batch being filled, given its logs' payload hashes. It returns nil once the block is
 // known to be too large. A part sees only its own logs, so [joinPayloads] has the last word.
 func (p *logsPart) payloads(hashes []common.Hash) []Payload {
-	if (p.slice != nil && p.slice.place >= maxPayloadSlices) || len(p.done)*logsPerBatch >= MaxPayloads {
+	if p.onlyHashes || (p.slice != nil && p.slice.place >= maxPayloadSlices) || len(p.done)*logsPerBatch >= MaxPayloads {
 		return nil
 	}
 	payloads := make([]Payload, len(hashes))
@@ -50,7 +50,7 @@ func joinEmitters(runs []*logsPart, logs int) []uint32 {
 }
 
 // joinPayloads returns the payloads of all a block's logs, or nil.
-func joinPayloads(parts []Logs, logs int) (all []Payload) {
+func joinPayloads(parts []*Logs, logs int) (all []Payload) {
 	if logs > MaxPayloads {
 		return nil
 	}

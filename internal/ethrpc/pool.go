@@ -139,7 +139,7 @@ func (p *pool) await(ctx context.Context, idle <-chan *conn) (*conn, error) {
 	dialed, failed := make(chan *conn), make(chan error, 1)
 	dial := func() {
 		defer func() { <-p.dials }()
-		c, err := p.dial(p.life)
+		c, err := p.dial(p.onMachine(p.life, ctx))
 		if err != nil {
 			failed <- err
 			return

@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"reflect"
@@ -31,7 +32,7 @@ func TestCompactReceiptsGiveTheSameLogsByEitherMethod(t *testing.T) {
 		for _, shape := range [][2]int{{0, 0}, {1, 0}, {1, 1}, {300, 3}, {2, 2500}} {
 			receipts, want := traffic(shape[0], shape[1])
 			header := n.add(receipts...)
-			got, err := c.ReadCompact(header, bytes.NewReader(compactStreamOf(t, c, header)))
+			got, err := c.ReadCompact(context.Background(), header, bytes.NewReader(compactStreamOf(t, c, header)))
 			if err != nil || !reflect.DeepEqual(got, want) {
 				t.Fatalf("without %s, %v receipts and logs give others, or %v", lacks, shape, err)
 			}
@@ -51,7 +52,7 @@ func TestAVastCompactFrameIsRefusedBeforeItIsRead(t *testing.T) {
 	c := follow(t, "http", newNode(t))
 	for _, sizes := range [][2]uint32{{1 << 31, 1 << 31}, {64, 30 << 20}, {30 << 20, 64}} {
 		head := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, sizes[0]), sizes[1])
-		_, err := c.ReadCompact(Header{}, bytes.NewReader(head))
+		_, err := c.ReadCompact(context.Background(), Header{}, bytes.NewReader(head))
 		if !errors.Is(err, compact.ErrMalformed) || c.limits.HeldBytes() != 0 {
 			t.Errorf("with sizes %v it holds %d bytes, and ended with %v", sizes, c.limits.HeldBytes(), err)
 		}
@@ -70,7 +71,7 @@ func FuzzCompactReceipts(f *testing.F) {
 		f.Add(spoiled)
 	}
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		if got, err := c.ReadCompact(header, bytes.NewReader(stream)); err == nil && !reflect.DeepEqual(got, want) {
+		if got, err := c.ReadCompact(context.Background(), header, bytes.NewReader(stream)); err == nil && !reflect.DeepEqual(got, want) {
 			t.Fatal("other logs passed")
 		}
 	})
@@ -89,7 +90,7 @@ func BenchmarkCompactReceipts(b *testing.B) {
 			return c.CompactReceipts(b.Context(), header, stream)
 		},
 		"validator": func() error {
-			_, err := c.ReadCompact(header, bytes.NewReader(stream.Bytes()))
+			_, err := c.ReadCompact(context.Background(), header, bytes.NewReader(stream.Bytes()))
 			return err
 		},
 	} {
@@ -122,12 +123,12 @@ func BenchmarkBesideLongFrames(b *testing.B) {
 	for range maxDrafts {
 		liars.Go(func() {
 			for !over.Load() {
-				_, _ = c.ReadCompact(Header{}, bytes.NewReader(madeUp))
+				_, _ = c.ReadCompact(context.Background(), Header{}, bytes.NewReader(madeUp))
 			}
 		})
 	}
 	for b.Loop() {
-		if _, err := c.ReadCompact(header, bytes.NewReader(stream)); err != nil {
+		if _, err := c.ReadCompact(context.Background(), header, bytes.NewReader(stream)); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -94,7 +94,7 @@ func (a *assembledReply) fetchMore() error {
 	default:
 		return err
 	}
-	if a.conn.spent {
+	if a.conn.spent && a.conn.another == nil {
 		return err
 	}
 	return nil

@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -78,7 +79,7 @@ func TestReceiptRootAgreesWithGoEthereum(t *testing.T) {
 }
 
 func digestReply(method receiptsMethod, header Header, reply []byte) ([]*logsPart, error) {
-	return digest(header, newLogsPart, budget.New(1<<30).Open().Borrow(), math.MaxInt64, func(to *slicer) error {
+	return digest(context.Background(), header, newLogsPart, budget.New(1<<30).Open().Borrow(), math.MaxInt64, func(to *slicer) error {
 		_, err := method.read(bytes.NewReader(reply), to)
 		return err
 	})

@@ -27,15 +27,15 @@ type leaves struct {
 }
 
 func (l leaves) bytes() int64 {
-	return int64(len(l.hashes)*common.HashLength + max(cap(l.first), cap(l.last)))
+	return int64(cap(l.hashes)*common.HashLength + max(cap(l.first), cap(l.last)))
 }
 
 // maxBatchedBytes bounds a receipt that is hashed beside others. A longer one would leave the other lanes idle.
-const maxBatchedBytes = 8 << 10
+const maxBatchedBytes = 16 << 10
 
 // hashLeaves hashes a run of receipts, which may begin or end the block's.
 func hashLeaves(receipts [][]byte, first, last bool) leaves {
-	l := leaves{hashes: make([]common.Hash, len(receipts))}
+	l := leaves{hashes: leafLists.get(len(receipts))}
 	hasher, batch := nodeHasher{state: crypto.NewKeccakState()}, hashing.NewBatch()
 	defer batch.Release()
 	batched := 0 // The batch has the receipts from this one on.
@@ -221,16 +221,16 @@ const (
 	rlpString, rlpList      = 0x80, 0xc0
 	emptyString, hashString = rlpString, rlpString + common.HashLength
 	leafFlag                = 0x20
+	maxShortRLP             = 55
 	fanOut                  = 16
 )
 
 func appendRLPHead(to []byte, kind byte, size int) []byte {
-	const maxShort = 55
-	if size <= maxShort {
+	if size <= maxShortRLP {
 		return append(to, kind+byte(size))
 	}
 	var digits [8]byte
 	binary.BigEndian.PutUint64(digits[:], uint64(size))
 	n := (bits.Len(uint(size)) + 7) / 8
-	return append(append(to, kind+maxShort+byte(n)), digits[8-n:]...)
+	return append(append(to, kind+maxShortRLP+byte(n)), digits[8-n:]...)
 }

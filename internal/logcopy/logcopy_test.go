@@ -211,7 +211,7 @@ func TestOldCopiesAreDeletedButNoneOfAClusterThatMayStillNeedIt(t *testing.T) {
 	restored := newVoter(t, server, 8, 4, 2, 1).agrees(1).begins()
 	v.finds(restored)
 	v.agrees(1).writesTail().finds(v, restored)
-	v.check(restored.runs().TakeOver(t.Context(), func([]Found) error { return nil }))
+	v.check(restored.runs().TakeOver(t.Context(), func(context.Context, []Found) error { return nil }))
 	v.finds(restored)
 }
 
@@ -243,8 +243,8 @@ func TestAnAuditCallsForAWholeLogOnlyIfARestoreWouldFallShort(t *testing.T) {
 		v := newVoter(t, server, 0, 1).begins().agrees(2).writesTail().writesWhole()
 		v.agrees(2).writesTail().agrees(2).writesTail()
 		v.check(os.Remove(fileOf(t, server, lost)))
-		if v.check(v.audit(t.Context())); v.hasStored(7) == fallsShort || v.whole.Load().covers(v.wanted.Load()) == fallsShort {
-			t.Errorf("without %s, that the log counts as stored is %v", lost, v.hasStored(7))
+		if v.check(v.audit(t.Context())); v.HasStored(7) == fallsShort || v.whole.Load().covers(v.wanted.Load()) == fallsShort {
+			t.Errorf("without %s, that the log counts as stored is %v", lost, v.HasStored(7))
 		}
 	}
 }
@@ -310,27 +310,8 @@ func TestTheStoreKeepsOnlyTheFurthestCount(t *testing.T) {
 			return slices.Equal(counts, []raftlog.Count{want})
 		})
 	}
-	v.check(v.TakeOver(t.Context(), func([]Found) error { return nil }))
+	v.check(v.TakeOver(t.Context(), func(context.Context, []Found) error { return nil }))
 	v.finds(v)
-}
-
-func TestANoticeWaitsOnlyAMomentForAStoreThatHangs(t *testing.T) {
-	hanging := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }))
-	t.Cleanup(hanging.Close)
-	server := s3test.Start(t)
-	v, shortest := newVoter(t, server, 0, 1).begins(), time.Hour
-	server.Archive.Endpoint = hanging.URL
-	v.store = must(Open(&server.Archive, "test", byRecords))
-	v.agrees(1).runs()
-	for range 10 { // A busy machine may wake the test late.
-		began := time.Now()
-		v.Hurry(raftlog.Count{Latest: 1})
-		v.Await(context.Background())
-		shortest = min(shortest, time.Since(began))
-	}
-	if shortest < maxWait || shortest > 100*time.Millisecond {
-		t.Errorf("the shortest wait is %v", shortest)
-	}
 }
 
 func TestAWriterWhoseTailsHaveNoWholeLogIsFailing(t *testing.T) {

@@ -4,6 +4,8 @@
 // voter's objects continue any other's. Under agreed-log/CLUSTER/ there are:
 //
 //	notices/FROM-LATEST               empty; the notices after FROM have reached LATEST
+//	chains/KEY/CHAIN                  empty; the chain may have been added
+//	skips/HISTORY                     empty; a later history may have begun without one of the voters
 //	KEY/RESTORE/HISTORY/0-LAST        the whole log, up to the entry LAST
 //	KEY/RESTORE/HISTORY/AFTER-LAST    a tail: the entries after AFTER, up to LAST
 //	KEY/RESTORE/replaces              where the other copies ended when that restore took over

@@ -16,10 +16,12 @@ import (
 const (
 	// auditPace bounds how long the loss of an object goes unseen. A failed write brings an audit at once.
 	auditPace = 10 * time.Second
-	// A store is down once it has failed for downAfter. No halt's reply then waits for it.
+	// A store is down once it has failed for downAfter. No notice or reply then waits for it.
 	downAfter = time.Second
-	// storedPace is how often such a reply looks at the copy.
-	storedPace = 2 * time.Millisecond
+	// storedPace is how often one that waits looks at the copy.
+	storedPace = time.Millisecond
+	// awaitedRetryPace is how soon it has a failed write made again, and then the audit.
+	awaitedRetryPace = 25 * time.Millisecond
 )
 
 // run is a row of tails with no gap. It counts once a whole log covers first, the entry that it follows.
@@ -50,7 +52,15 @@ func (o *outcome) err() error { return o.last.Load().err }
 
 // AwaitStored waits until a restore would find the log up to an index, or the store is down. It fails if ctx ends first.
 func (w *Writer) AwaitStored(ctx context.Context, index uint64) error {
-	for w != nil && !w.hasStored(index) && !w.storeIsDown() {
+	waits := func() bool { return w != nil && w.owner() != nil && !w.HasStored(index) && !w.storeIsDown() }
+	if waits() && index > w.begun.Load() {
+		w.hurried.Store(struct{}{})
+	}
+	for hurriedAt := time.Now(); waits(); {
+		if w.inDoubt() && time.Since(hurriedAt) >= awaitedRetryPace {
+			hurriedAt = time.Now()
+			w.hurried.Store(struct{}{})
+		}
 		if w.awaitedAt.Store(time.Now()); !sleep.For(ctx, storedPace) {
 			return ctx.Err()
 		}
@@ -58,13 +68,18 @@ func (w *Writer) AwaitStored(ctx context.Context, index uint64) error {
 	return nil
 }
 
-func (w *Writer) hasStored(index uint64) bool {
+// HasStored reports whether this writer's objects give a restore the log up to an index.
+func (w *Writer) HasStored(index uint64) bool {
+	if w == nil {
+		return false
+	}
 	owner := w.owner()
 	if owner == nil {
-		return true
+		return false
 	}
-	need, tails, whole := extent{history: owner.History, index: index}, w.unbroken.Load(), w.whole.Load()
-	isCovered := whole.covers(need) || (whole.covers(tails.first) && tails.last.covers(need))
+	need, whole := extent{history: owner.History, index: index}, w.whole.Load()
+	reaches := func(tails run) bool { return whole.covers(tails.first) && tails.last.covers(need) }
+	isCovered := whole.covers(need) || reaches(w.unbroken.Load()) || reaches(w.overtaken.Load())
 	return isCovered && !w.inDoubt() && !w.lacksASignature()
 }
 
@@ -120,9 +135,11 @@ func (w *Writer) unlessHung(work func(context.Context) error) func(context.Conte
 // keepAuditing has its own goroutine, as a listing may take far longer than a write.
 func (w *Writer) keepAuditing(ctx context.Context) {
 	w.auditedAt.Store(time.Now())
-	for sleep.For(ctx, tailPace) {
+	for ctx.Err() == nil {
+		_, hurried := w.hurried.Watch()
+		sleep.Unless(ctx, tailPace, hurried)
 		isDue := w.inDoubt() || time.Since(w.auditedAt.Load()) >= auditPace
-		if began := time.Now(); isDue && !w.tailFails() {
+		if began := time.Now(); isDue && !w.tailFails() && ctx.Err() == nil {
 			err := w.unlessHung(w.audit)(ctx)
 			if w.audited.note(began, err); err == nil {
 				w.auditedAt.Store(began)
@@ -143,6 +160,7 @@ func (w *Writer) audit(ctx context.Context) error {
 	}
 	w.logger.Warn("the archive has lost part of the agreed log's copy, so the whole log is written again")
 	w.whole.Store(extent{})
+	w.overtaken.Store(run{})
 	w.counted.Store(raftlog.Count{}) // The count of the notices may have gone with it.
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 // takeover is an attempt to replace the other copies.
 type takeover struct {
 	asked   time.Time
-	approve func([]Found) error
+	approve func(context.Context, []Found) error
 	// These are set once it has ended.
 	done bool
 	err  error
@@ -22,7 +22,7 @@ type takeover struct {
 //
 // An attempt that has begun outlasts ctx, so a later call succeeds however slow the store is. One that fails is not
 // repeated until the next call, as the operator may meanwhile prefer one of those copies.
-func (w *Writer) TakeOver(ctx context.Context, approve func([]Found) error) error {
+func (w *Writer) TakeOver(ctx context.Context, approve func(context.Context, []Found) error) error {
 	if w == nil || w.owner() == nil {
 		return nil
 	}
@@ -52,13 +52,13 @@ func (w *Writer) takeOverWhenAsked(ctx context.Context) {
 	}
 }
 
-func (w *Writer) replaceOthers(ctx context.Context, approve func([]Found) error) error {
+func (w *Writer) replaceOthers(ctx context.Context, approve func(context.Context, []Found) error) error {
 	owner := w.owner()
 	if owner == nil {
 		return errRejoining
 	}
-	w.replacing.Lock()
-	defer w.replacing.Unlock()
+	w.replacing <- struct{}{}
+	defer func() { <-w.replacing }()
 	f := w.store.folderOf(owner.Key)
 	now, err := f.list(ctx)
 	if err != nil {
@@ -68,7 +68,7 @@ func (w *Writer) replaceOthers(ctx context.Context, approve func([]Found) error)
 	if err != nil {
 		return err
 	}
-	if err := approve(others); err != nil {
+	if err := approve(ctx, others); err != nil {
 		return err
 	}
 	return f.replaceOthers(ctx, now, owner.Restore)

@@ -141,8 +141,8 @@ func (w *Writer) tidy(ctx context.Context) error {
 }
 
 func (w *Writer) listAndReplace(ctx context.Context, f *folder, owner *Owner) (listing, error) {
-	w.replacing.Lock()
-	defer w.replacing.Unlock()
+	w.replacing <- struct{}{}
+	defer func() { <-w.replacing }()
 	now, err := f.list(ctx)
 	replaces := owner.Restore != 0 && !owner.Provisional
 	if err == nil && replaces && !slices.Contains(now.names, replacesName(owner.Restore)) {

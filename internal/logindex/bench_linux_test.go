@@ -1,10 +1,13 @@
-package logindex
+package logindex_test
 
 import (
 	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/logindex/indextest"
 )
 
 // BenchmarkColdMatch has 8 readers ask for logs drawn evenly from 40 million,
@@ -16,12 +19,12 @@ func BenchmarkColdMatch(b *testing.B) {
 		roundReads = 64 << 20 / (2 * 4096) // a page of the index may straddle two of the kernel's
 	)
 	dir, blocks := b.TempDir(), run(chainA, 0, 2000, averageLogs)
-	store(b, manual(b, dir, Options{MemoryBytes: 1}), blocks...)
-	x := manual(b, dir, Options{})
+	store(b, manual(b, dir, logindex.Options{MemoryBytes: 1}), blocks...)
+	x := manual(b, dir, logindex.Options{})
 	var latencies []time.Duration
 	for b.Loop() {
 		b.StopTimer()
-		emptyPageCache(b, dir)
+		indextest.EmptyPageCache(b, dir)
 		questions, round := randomQuestions(blocks, roundReads), make([]time.Duration, roundReads)
 		b.StartTimer()
 		var group sync.WaitGroup
@@ -29,7 +32,7 @@ func BenchmarkColdMatch(b *testing.B) {
 			group.Go(func() {
 				for i := reader; i < roundReads; i += readers {
 					began := time.Now()
-					if x.Match(questions[i].hash, questions[i].claim) != Matches {
+					if x.Match(questions[i].hash, questions[i].claim) != logindex.Matches {
 						b.Error("no match")
 					}
 					round[i] = time.Since(began)
@@ -39,7 +42,7 @@ func BenchmarkColdMatch(b *testing.B) {
 		group.Wait()
 		latencies = append(latencies, round...)
 	}
-	reportLatencies(b, latencies)
+	indextest.ReportLatencies(b, latencies)
 	b.ReportMetric(float64(folderBytes(b, dir))/float64(len(blocks)*averageLogs), "bytes/log")
 }
 
@@ -47,13 +50,13 @@ func BenchmarkColdMatch(b *testing.B) {
 func BenchmarkColdBlock(b *testing.B) {
 	const messages, turn = 4096, 256
 	dir, blocks := b.TempDir(), run(chainA, 0, 1000, averageLogs)
-	store(b, manual(b, dir, Options{MemoryBytes: 1}), blocks...)
-	x := manual(b, dir, Options{})
+	store(b, manual(b, dir, logindex.Options{MemoryBytes: 1}), blocks...)
+	x := manual(b, dir, logindex.Options{})
 	for _, name := range []string{"one-by-one", "prefetched"} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
-				emptyPageCache(b, dir)
+				indextest.EmptyPageCache(b, dir)
 				questions := randomQuestions(blocks, messages)
 				b.StartTimer()
 				for some := range slices.Chunk(questions, turn) {
@@ -61,7 +64,7 @@ func BenchmarkColdBlock(b *testing.B) {
 						x.Prefetch(some[i].claim.Position)
 					}
 					for _, q := range some {
-						if x.Match(q.hash, q.claim) != Matches {
+						if x.Match(q.hash, q.claim) != logindex.Matches {
 							b.Fatal("no match")
 						}
 					}

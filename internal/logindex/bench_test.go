@@ -1,4 +1,4 @@
-package logindex
+package logindex_test
 
 import (
 	"bytes"
@@ -8,18 +8,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/eventually"
 )
-
-// At peak an average block has 20,000 logs, and the busiest chain's about 77,000.
-const averageLogs, hottestLogs = 20_000, 77_000
 
 func reportPerLog(b *testing.B, logs int) {
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*logs), "ns/log")
@@ -27,45 +24,45 @@ func reportPerLog(b *testing.B, logs int) {
 
 // BenchmarkPack is the cost of Put, paid by the one validator that digests a block.
 func BenchmarkPack(b *testing.B) {
-	f, s := newFormat([32]byte{}), newSample(chainA, 1, 0, hottestLogs)
-	hashes := s.logHashes()
+	f, s := logindex.NewFormat([32]byte{}), newSample(chainA, 1, 0, hottestLogs)
+	hashes := s.LogHashes()
 	for b.Loop() {
-		f.pack(s.Block, hashes)
+		f.Pack(s.Block, hashes)
 	}
-	reportPerLog(b, s.logs)
+	reportPerLog(b, s.Logs)
 }
 
 // BenchmarkReceive is what each of the others pays to verify a block and write it.
 func BenchmarkReceive(b *testing.B) {
-	x, s := manual(b, b.TempDir(), Options{}), newSample(chainA, 1, 0, averageLogs)
-	body, _ := x.format.encodeBlock(x.format.pack(s.Block, s.logHashes()))
+	x, s := manual(b, b.TempDir(), logindex.Options{}), newSample(chainA, 1, 0, averageLogs)
+	body, _ := x.Format.EncodeBlock(x.Format.Pack(s.Block, s.LogHashes()))
 	data, _ := io.ReadAll(body)
 	for b.Loop() {
-		p, err := x.format.decodeBlock(bytes.NewReader(data))
+		p, err := x.Format.DecodeBlock(bytes.NewReader(data))
 		if err == nil {
-			_, err = x.disk.segment(s.id().segment()).append(p)
+			_, err = x.Disk.Segment(s.ID().Segment()).Append(p)
 		}
 		if err != nil {
 			b.Fatal(err)
 		}
 	}
-	reportPerLog(b, s.logs)
+	reportPerLog(b, s.Logs)
 }
 
 func BenchmarkMatch(b *testing.B) {
 	dir, blocks := b.TempDir(), run(chainA, 0, 100, averageLogs)
-	filled := manual(b, dir, Options{})
+	filled := manual(b, dir, logindex.Options{})
 	store(b, filled, blocks...)
 	questions := randomQuestions(blocks, 1<<16)
 	for _, from := range []string{"memory", "page-cache"} {
 		x := filled
 		if from != "memory" {
-			x = manual(b, dir, Options{})
+			x = manual(b, dir, logindex.Options{})
 		}
 		b.Run(from, func(b *testing.B) {
 			b.ReportAllocs()
 			for i := 0; b.Loop(); i++ {
-				if q := &questions[i%len(questions)]; x.Match(q.hash, q.claim) != Matches {
+				if q := &questions[i%len(questions)]; x.Match(q.hash, q.claim) != logindex.Matches {
 					b.Fatal("no match")
 				}
 			}
@@ -82,35 +79,21 @@ func randomQuestions(blocks []sample, count int) []question {
 	questions := make([]question, count)
 	for i := range questions {
 		s := blocks[rand.N(len(blocks))]
-		questions[i] = question{s.Hash, s.claim(rand.N(s.logs))}
+		questions[i] = question{s.Hash, s.Claim(rand.N(s.Logs))}
 	}
 	return questions
-}
-
-// BenchmarkFetch is the time from Want until an average block, on a peer's disk, can be read.
-func BenchmarkFetch(b *testing.B) {
-	dir, blocks := b.TempDir(), run(chainA, 0, uint64(b.N), averageLogs)
-	store(b, manual(b, dir, Options{}), blocks...)
-	n := startNode(b, b.TempDir(), Options{}, &fakeChain{}, startNode(b, dir, Options{}, &fakeChain{}).addr)
-	b.ResetTimer()
-	for _, s := range blocks {
-		for changed := n.index.Changed(); !s.in(n.index); changed = n.index.Changed() {
-			n.Want(s.Chain, s.Number, s.Hash)
-			<-changed
-		}
-	}
 }
 
 // BenchmarkOpen restarts on as many segments as 12 chains leave in 7 days, and reads one block.
 func BenchmarkOpen(b *testing.B) {
 	dir, s := b.TempDir(), newSample(chainA, 1, 0, 1)
-	x := manual(b, dir, Options{})
+	x := manual(b, dir, logindex.Options{})
 	store(b, x, s)
 	for chain := range uint64(12) {
-		for first := uint64(segmentHeights); first < message.DefaultExpiryWindowSeconds/2; first += segmentHeights {
-			path := x.disk.path(segmentID{message.ChainIDFromUint64(chain), first})
+		for first := uint64(logindex.SegmentHeights); first < message.DefaultExpiryWindowSeconds/2; first += logindex.SegmentHeights {
+			path := x.Disk.Path(logindex.SegmentID{Chain: message.ChainIDFromUint64(chain), First: first})
 			if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700),
-				os.WriteFile(path+recordsSuffix, nil, 0o600), os.WriteFile(path+pagesSuffix, nil, 0o600)); err != nil {
+				os.WriteFile(path+logindex.RecordsSuffix, nil, 0o600), os.WriteFile(path+logindex.PagesSuffix, nil, 0o600)); err != nil {
 				b.Fatal(err)
 			}
 		}
@@ -118,79 +101,66 @@ func BenchmarkOpen(b *testing.B) {
 	var untilRead time.Duration
 	for b.Loop() {
 		began := time.Now()
-		x := open(b, dir, Options{})
-		s.expect(b, x, Matches)
+		x, stop := open(b, dir, logindex.Options{})
+		s.Expect(b, x, logindex.Matches)
 		untilRead += time.Since(began)
-		eventually.Holds(b, "the survey ends", x.disk.catalog.complete.Load)
-		x.Close()
+		eventually.Holds(b, "the survey ends", x.Disk.Catalog.IsComplete)
+		stop()
 	}
 	b.ReportMetric(float64(untilRead.Microseconds())/float64(b.N), "µs-to-first-read")
 }
 
-// BenchmarkShareAndStore is the processor's time for one second of workloads/target.yaml, on one validator of three:
-// it sends 20 blocks to two peers, takes in 40, and writes and marks all 60. Making fingerprints is left out.
-func BenchmarkShareAndStore(b *testing.B) {
-	const chains, blocksPerSecond, logs = 120, 60, 20_000
-	var nodes [3]node
-	for k := range nodes {
-		nodes[k] = startNode(b, b.TempDir(), Options{MemoryBytes: MemoryFor(chains)}, new(fakeChain))
-	}
-	blocks := make([]*packed, b.N*blocksPerSecond)
-	for k := range uint64(len(blocks)) {
-		s := newSample(message.ChainIDFromUint64(k%chains), k/chains, 0, logs)
-		blocks[k] = nodes[0].index.format.pack(s.Block, s.logHashes())
-	}
-	before := processorTime(b)
-	for k, p := range blocks {
-		from := nodes[k%len(nodes)]
-		from.index.add(p)
-		for _, n := range nodes {
-			if n.index.MarkFinal(p.Chain, p.Number, p.Hash); n != from && from.send(n.addr, p) != nil {
-				b.Fatal("a block was not sent")
-			}
-		}
-	}
-	for _, n := range nodes {
-		if err := n.index.inWriter(b.Context(), n.index.flush); err != nil {
-			b.Fatal(err)
-		}
-	}
-	b.ReportMetric((processorTime(b)-before).Seconds()/float64(b.N*len(nodes)), "cores")
-	b.ReportMetric(float64(nodes[0].index.disk.catalog.totalBytes.Load())/float64(len(blocks)*logs), "bytes/log")
-}
-
-func processorTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		b.Fatal(err)
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // BenchmarkSeal compares sealing a segment in place with writing it again as the archive's object.
 func BenchmarkSeal(b *testing.B) {
-	x, blocks := manual(b, b.TempDir(), Options{MemoryBytes: 1}), run(chainA, 0, segmentHeights, averageLogs)
-	top := blocks[segmentHeights-1].id()
-	x.MarkFinal(top.chain, top.number, top.hash)
+	x, blocks := manual(b, b.TempDir(), logindex.Options{MemoryBytes: 1}), run(chainA, 0, logindex.SegmentHeights, averageLogs)
+	top := blocks[logindex.SegmentHeights-1].ID()
+	x.MarkFinal(top.Chain, top.Number, top.Hash)
 	store(b, x, blocks...)
-	s := x.disk.segment(top.segment())
-	b.Run("in-place", func(b *testing.B) {
-		for b.Loop() {
-			if s.sealed.Store(false); !x.disk.seal(s) || os.Remove(s.path+sealSuffix) != nil {
-				b.Fatal("it was not sealed")
-			}
+	s := x.Disk.Segment(top.Segment())
+	for b.Loop() {
+		if !x.Disk.SealAgain(s) || os.Remove(x.Disk.Path(top.Segment())+logindex.SealSuffix) != nil {
+			b.Fatal("it was not sealed")
 		}
-	})
-	b.Run("as-an-object", func(b *testing.B) {
-		for b.Loop() {
-			file, err := os.Create(s.path + ".object")
-			object := &objectWriter{to: file}
-			for _, block := range slices.Backward(blocks) {
-				err = errors.Join(err, object.add(x.whole(block.id())))
+	}
+}
+
+// BenchmarkLookups asks about the last five blocks of 120 chains. Between two lots, other work empties the processor's
+// own caches, as hashing does.
+func BenchmarkLookups(b *testing.B) {
+	dir := b.TempDir()
+	var blocks []sample
+	for chain := range uint64(120) {
+		blocks = append(blocks, run(message.ChainIDFromUint64(chain), 0, 5, 5000)...)
+	}
+	filled, questions, other := manual(b, dir, logindex.Options{}), randomQuestions(blocks, 1<<16), make([]byte, 4<<20)
+	store(b, filled, blocks...)
+	reopened := manual(b, dir, logindex.Options{})
+	for _, s := range blocks {
+		s.In(reopened)
+	}
+	for from, x := range map[string]*logindex.Index{"memory": filled, "page-cache": reopened} {
+		b.Run(from, func(b *testing.B) {
+			const lot = 8 * logindex.MaxLookups
+			var lookups logindex.Lookups
+			var matches, atHand [logindex.MaxLookups]bool
+			var spent []time.Duration
+			for i := 0; b.Loop(); i++ {
+				for k := 0; k < len(other); k += 64 {
+					other[k]++
+				}
+				asked, began := slices.Clone(questions[i*lot%len(questions):][:lot]), time.Now()
+				for some := range slices.Chunk(asked, logindex.MaxLookups) {
+					for k := range some {
+						lookups.Add(&some[k].hash, &some[k].claim, &matches[k], &atHand[k])
+					}
+					lookups.Match(x)
+				}
+				if spent = append(spent, time.Since(began)); from == "memory" && slices.Contains(matches[:], false) {
+					b.Fatal("no match")
+				}
 			}
-			if _, _, failure := object.finish(); errors.Join(err, failure, file.Close()) != nil {
-				b.Fatal(err, failure)
-			}
-		}
-	})
+			slices.Sort(spent)
+			b.ReportMetric(float64(spent[len(spent)/2])/lot, "median-ns/lookup")
+		})
+	}
 }

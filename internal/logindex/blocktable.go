@@ -22,7 +22,7 @@ type blockTable struct {
 
 // tableNode is immutable, so a change copies the nodes before it.
 type tableNode struct {
-	block *packed
+	block *Packed
 	next  *tableNode
 }
 
@@ -41,7 +41,7 @@ func scatter(seed uint64, key *[32]byte) uint64 {
 }
 
 // find returns nil unless the list, which may be nil, has a block.
-func (n *tableNode) find(chain *message.ChainID, number uint64, hash *common.Hash) *packed {
+func (n *tableNode) find(chain *message.ChainID, number uint64, hash *common.Hash) *Packed {
 	for ; n != nil; n = n.next {
 		if p := n.block; p.Number == number && p.Hash == *hash && p.Chain == *chain {
 			return p
@@ -50,7 +50,7 @@ func (n *tableNode) find(chain *message.ChainID, number uint64, hash *common.Has
 	return nil
 }
 
-func (n *tableNode) without(p *packed) *tableNode {
+func (n *tableNode) without(p *Packed) *tableNode {
 	switch {
 	case n == nil || p == nil:
 		return n
@@ -60,18 +60,18 @@ func (n *tableNode) without(p *packed) *tableNode {
 	return &tableNode{n.block, n.next.without(p)}
 }
 
-func (t *blockTable) find(id blockID) *packed {
-	return t.bucket(id.number, &id.hash).Load().find(&id.chain, id.number, &id.hash)
+func (t *blockTable) find(id BlockID) *Packed {
+	return t.bucket(id.Number, &id.Hash).Load().find(&id.Chain, id.Number, &id.Hash)
 }
 
 // put adds a block, in place of any other reading of it.
-func (t *blockTable) put(p *packed) {
+func (t *blockTable) put(p *Packed) {
 	bucket := t.bucket(p.Number, &p.Hash)
-	bucket.Store(&tableNode{p, bucket.Load().without(t.find(p.id()))})
+	bucket.Store(&tableNode{p, bucket.Load().without(t.find(p.ID()))})
 }
 
 // remove does nothing if another reading has taken the block's place.
-func (t *blockTable) remove(p *packed) {
+func (t *blockTable) remove(p *Packed) {
 	bucket := t.bucket(p.Number, &p.Hash)
 	bucket.Store(bucket.Load().without(p))
 }

@@ -1,6 +1,7 @@
 package logindex
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -17,7 +18,7 @@ const formatPrefix = "format-"
 
 // catalog knows which segments exist, and their sizes.
 type catalog struct {
-	// complete is set once the files from before Open have been listed.
+	// complete is set once the files from before the start have been listed.
 	complete   atomic.Bool
 	totalBytes atomic.Int64
 
@@ -29,33 +30,39 @@ type catalog struct {
 	synced sync.Map
 }
 
-func (c *catalog) mayHold(id segmentID) bool {
+// IsComplete reports whether the files from before the start have been listed.
+func (c *catalog) IsComplete() bool { return c.complete.Load() }
+
+// SizeBytes returns the size of all the files.
+func (c *catalog) SizeBytes() int64 { return c.totalBytes.Load() }
+
+func (c *catalog) mayHold(id SegmentID) bool {
 	if !c.complete.Load() {
 		return true
 	}
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	_, ok := c.sizes[id.chain][id.first]
+	_, ok := c.sizes[id.Chain][id.First]
 	return ok
 }
 
-func (c *catalog) mayBeSealed(id segmentID) bool {
+func (c *catalog) MayBeSealed(id SegmentID) bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return c.sealed[id.chain][id.first] || !c.complete.Load()
+	return c.sealed[id.Chain][id.First] || !c.complete.Load()
 }
 
-func (c *catalog) setSealed(id segmentID, sealed bool) {
+func (c *catalog) setSealed(id SegmentID, sealed bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
-	case c.sealed[id.chain][id.first] == sealed:
+	case c.sealed[id.Chain][id.First] == sealed:
 	case sealed:
-		ofChain(&c.sealed, id.chain)[id.first] = true
-		diskBytes.Set(float64(c.totalBytes.Add(sealBytes)))
+		ofChain(&c.sealed, id.Chain)[id.First] = true
+		diskBytes.Set(float64(c.totalBytes.Add(SealBytes)))
 	default:
-		delete(c.sealed[id.chain], id.first)
-		diskBytes.Set(float64(c.totalBytes.Add(-sealBytes)))
+		delete(c.sealed[id.Chain], id.First)
+		diskBytes.Set(float64(c.totalBytes.Add(-SealBytes)))
 	}
 }
 
@@ -71,20 +78,20 @@ func ofChain[V any](table *map[message.ChainID]map[uint64]V, chain message.Chain
 }
 
 // grow notes that a segment has at least this size.
-func (c *catalog) grow(id segmentID, sizeBytes int64) {
+func (c *catalog) grow(id SegmentID, sizeBytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	before := ofChain(&c.sizes, id.chain)[id.first]
-	c.sizes[id.chain][id.first] = max(before, sizeBytes)
+	before := ofChain(&c.sizes, id.Chain)[id.First]
+	c.sizes[id.Chain][id.First] = max(before, sizeBytes)
 	diskBytes.Set(float64(c.totalBytes.Add(max(sizeBytes-before, 0))))
 }
 
-func (c *catalog) forget(id segmentID) {
+func (c *catalog) forget(id SegmentID) {
 	c.setSealed(id, false)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	diskBytes.Set(float64(c.totalBytes.Add(-c.sizes[id.chain][id.first])))
-	delete(c.sizes[id.chain], id.first)
+	diskBytes.Set(float64(c.totalBytes.Add(-c.sizes[id.Chain][id.First])))
+	delete(c.sizes[id.Chain], id.First)
 	c.synced.Delete(id)
 }
 
@@ -94,15 +101,6 @@ func (c *catalog) chains() []message.ChainID {
 	return slices.Collect(maps.Keys(c.sizes))
 }
 
-func (c *catalog) bytesOf(chain message.ChainID) (total int64) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	for _, sizeBytes := range c.sizes[chain] {
-		total += sizeBytes
-	}
-	return total + int64(len(c.sealed[chain]))*sealBytes
-}
-
 // sizesOf returns the size of each of a chain's segments, by its first number.
 func (c *catalog) sizesOf(chain message.ChainID) map[uint64]int64 {
 	c.mu.RLock()
@@ -110,8 +108,8 @@ func (c *catalog) sizesOf(chain message.ChainID) map[uint64]int64 {
 	return maps.Clone(c.sizes[chain])
 }
 
-// firsts returns the first number of each of a chain's segments, in order.
-func (c *catalog) firsts(chain message.ChainID) []uint64 {
+// Firsts returns the first number of each of a chain's segments, in order.
+func (c *catalog) Firsts(chain message.ChainID) []uint64 {
 	c.mu.RLock()
 	firsts := slices.Collect(maps.Keys(c.sizes[chain]))
 	c.mu.RUnlock()
@@ -119,9 +117,9 @@ func (c *catalog) firsts(chain message.ChainID) []uint64 {
 	return firsts
 }
 
-// listSealed returns the segments that have a seal.
-func (c *catalog) listSealed() sealedList {
-	list := sealedList{}
+// ListSealed returns the segments that have a seal.
+func (c *catalog) ListSealed() SealedList {
+	list := SealedList{}
 	for _, chain := range c.chains() {
 		c.mu.RLock()
 		list[chain] = slices.Collect(maps.Keys(c.sealed[chain]))
@@ -131,9 +129,9 @@ func (c *catalog) listSealed() sealedList {
 	return list
 }
 
-// survey completes the catalog. It leaves the files of other formats and keys, which may be a dead chain's only logs.
+// Survey completes the catalog. It leaves the files of other formats and keys, which may be a dead chain's only logs.
 // A folder that cannot be listed counts as empty.
-func (d *disk) survey(cancel <-chan struct{}) {
+func (d *Disk) Survey(cancel <-chan struct{}) {
 	chains, _ := os.ReadDir(d.root)
 	for _, folder := range chains {
 		select {
@@ -145,10 +143,10 @@ func (d *disk) survey(cancel <-chan struct{}) {
 			d.surveyChain(chain, filepath.Join(d.root, folder.Name()))
 		}
 	}
-	d.catalog.complete.Store(true)
+	d.Catalog.complete.Store(true)
 }
 
-func (d *disk) surveyChain(chain message.ChainID, dir string) {
+func (d *Disk) surveyChain(chain message.ChainID, dir string) {
 	sizes := map[uint64]int64{}
 	files, _ := os.ReadDir(dir)
 	for _, file := range files {
@@ -157,14 +155,38 @@ func (d *disk) surveyChain(chain message.ChainID, dir string) {
 		if err != nil {
 			continue
 		}
-		if strings.HasSuffix(file.Name(), sealSuffix) {
-			d.catalog.setSealed(segmentID{chain, first}, true)
+		if strings.HasSuffix(file.Name(), SealSuffix) {
+			d.Catalog.setSealed(SegmentOf(chain, first), true)
 			sizes[first] += 0 // Even a seal that has lost its segment must expire.
 		} else if info, err := file.Info(); err == nil {
 			sizes[first] += info.Size()
 		}
 	}
 	for first, sizeBytes := range sizes {
-		d.catalog.grow(segmentID{chain, first}, sizeBytes)
+		d.Catalog.grow(SegmentOf(chain, first), sizeBytes)
 	}
+}
+
+// SealedList has the first numbers of a disk's sealed segments, by chain and in order.
+type SealedList map[message.ChainID][]uint64
+
+var ErrUnlisted = errors.New("the log index has yet to list its files")
+
+// HeldBelow returns the end of the highest segment that the disk has below a height, but no more than that height. It is zero if there is none.
+func (x *Index) HeldBelow(at Height) (end uint64, _ error) {
+	if !x.Disk.Catalog.IsComplete() {
+		return 0, ErrUnlisted
+	}
+	c := &x.Disk.Catalog
+	if at.Number > 0 && c.mayHold(SegmentOf(at.Chain, at.Number-1)) {
+		return at.Number, nil
+	}
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for first := range c.sizes[at.Chain] {
+		if first < at.Number {
+			end = max(end, first+SegmentHeights)
+		}
+	}
+	return min(end, at.Number), nil
 }

@@ -12,7 +12,7 @@ import (
 const (
 	// formatName changes whenever the meaning of stored bytes does.
 	formatName = "belay log index: keyed fingerprints"
-	entryBytes = 16
+	EntryBytes = 16
 )
 
 // entry is what is kept of one log: a keyed fingerprint of its access-list checksum.
@@ -20,7 +20,7 @@ const (
 // An attacker may choose both the log emitted and the log claimed, and may have the key, which is in every backup.
 // A pair that collides could then be found offline in 2^64 steps. So the fingerprint is also salted with its block's hash.
 // That hash depends on the log emitted, so each claim is tried against one log alone, with a chance of 2^-128.
-type entry [entryBytes]byte
+type entry [EntryBytes]byte
 
 // equal takes the same time wherever two entries differ.
 func (e *entry) equal(other *entry) bool {
@@ -33,7 +33,7 @@ func (e *entry) xor(other *entry) (low, high uint64) {
 	return words.Uint64(e[:]) ^ words.Uint64(other[:]), words.Uint64(e[8:]) ^ words.Uint64(other[8:])
 }
 
-func (f format) compare(in *record, stored entry, claim message.Claim) Result {
+func (f Format) compare(in *Record, stored entry, claim message.Claim) Result {
 	if claimed := f.fingerprint(in, claim.Checksum); stored.equal(&claimed) {
 		return Matches
 	}
@@ -42,7 +42,7 @@ func (f format) compare(in *record, stored entry, claim message.Claim) Result {
 
 // fingerprint is SHA-256((secret XOR the start of the block's hash) ++ checksum), cut short. The input has one
 // length and fits one compression, so HMAC's second pass would add nothing.
-func (f format) fingerprint(in *record, checksum common.Hash) entry {
+func (f Format) fingerprint(in *Record, checksum common.Hash) entry {
 	var one [1]hashing.Keyed
 	f.fillInput(&one[0], in, &checksum)
 	hashing.SumKeyed(one[:])
@@ -50,13 +50,13 @@ func (f format) fingerprint(in *record, checksum common.Hash) entry {
 }
 
 // fillInput writes the input of a fingerprint.
-func (f *format) fillInput(input *hashing.Keyed, in *record, checksum *common.Hash) {
+func (f *Format) fillInput(input *hashing.Keyed, in *Record, checksum *common.Hash) {
 	salt := new(entry)
-	if in.salted {
+	if in.Salted {
 		salt = (*entry)(in.Hash[:])
 	}
 	low, high := (*entry)(&f.secret).xor(salt)
 	binary.LittleEndian.PutUint64(input[:], low)
 	binary.LittleEndian.PutUint64(input[8:], high)
-	*(*common.Hash)(input[entryBytes:]) = *checksum
+	*(*common.Hash)(input[EntryBytes:]) = *checksum
 }

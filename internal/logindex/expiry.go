@@ -14,16 +14,18 @@ import (
 // is that of the earliest finalized head among the chains that are not retired. The machine's clock must agree, as chains
 // may stamp their blocks with any time.
 type expiry struct {
-	windowSeconds uint64
+	WindowSeconds uint64
 
 	mu         sync.Mutex
 	finalTimes map[message.ChainID]uint64
 	retired    map[message.ChainID]bool
-	// lowest is zero, or the last result of [expiry.lowestInService]. Whoever asks about every chain would pay chains times chains.
+	// passedBelow has, for each chain, a number below which every block is known to have expired.
+	passedBelow map[message.ChainID]uint64
+	// lowest is zero, or the last result of [Expiry.lowestInService]. Whoever asks about every chain would pay chains times chains.
 	lowest uint64
 }
 
-func (e *expiry) setFinal(chain message.ChainID, timestamp uint64) {
+func (e *expiry) SetFinal(chain message.ChainID, timestamp uint64) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.finalTimes == nil {
@@ -34,8 +36,8 @@ func (e *expiry) setFinal(chain message.ChainID, timestamp uint64) {
 	}
 }
 
-// retire reports whether that is news.
-func (e *expiry) retire(chain message.ChainID) bool {
+// Retire reports whether that is news.
+func (e *expiry) Retire(chain message.ChainID) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.retired == nil {
@@ -48,8 +50,8 @@ func (e *expiry) retire(chain message.ChainID) bool {
 	return !was
 }
 
-// now returns the time by which a chain's blocks expire, or zero until its finalized head is known.
-func (e *expiry) now(chain message.ChainID) uint64 {
+// Now returns the time by which a chain's blocks expire, or zero until its finalized head is known.
+func (e *expiry) Now(chain message.ChainID) uint64 {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if _, known := e.finalTimes[chain]; !known {
@@ -75,24 +77,46 @@ func (e *expiry) lowestInService() uint64 {
 	return e.lowest
 }
 
-// passedWholly reports whether even a chain's finalized head has expired, as only a retired one's can.
-func (e *expiry) passedWholly(chain message.ChainID) bool {
+// PassedWholly reports whether even a chain's finalized head has expired, as only a retired one's can.
+func (e *expiry) PassedWholly(chain message.ChainID) bool {
 	e.mu.Lock()
 	final, retired := e.finalTimes[chain], e.retired[chain]
 	e.mu.Unlock()
-	return retired && e.passed(chain, final)
+	return retired && e.Passed(chain, final)
 }
 
-// isOlder reports whether a timestamp is more than a span before that of its chain's finalized head.
-func (e *expiry) isOlder(chain message.ChainID, timestamp uint64, span time.Duration) bool {
+// IsOlder reports whether a timestamp is more than a span before that of its chain's finalized head.
+func (e *expiry) IsOlder(chain message.ChainID, timestamp uint64, span time.Duration) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	final := e.finalTimes[chain]
 	return final > timestamp && final-timestamp > uint64(span/time.Second)
 }
 
-// passed reports whether a chain's blocks with that timestamp have expired.
-func (e *expiry) passed(chain message.ChainID, timestamp uint64) bool {
-	now := e.now(chain)
-	return now > timestamp && now-timestamp > e.windowSeconds
+// Passed reports whether a chain's blocks with that timestamp have expired.
+func (e *expiry) Passed(chain message.ChainID, timestamp uint64) bool {
+	now := e.Now(chain)
+	return now > timestamp && now-timestamp > e.WindowSeconds
+}
+
+// NotePassed records that a chain's blocks below a number have expired. Whoever drops them, or does not fetch them, says so.
+func (e *expiry) NotePassed(chain message.ChainID, below uint64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.passedBelow == nil {
+		e.passedBelow = map[message.ChainID]uint64{}
+	}
+	e.passedBelow[chain] = max(e.passedBelow[chain], below)
+}
+
+// PassedBelow returns the highest number that [expiry.NotePassed] was given. It dates a block whose timestamp is gone.
+func (e *expiry) PassedBelow(chain message.ChainID) uint64 {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.passedBelow[chain]
+}
+
+// Expired reports whether a chain's blocks with that timestamp are too old to keep.
+func (x *Index) Expired(chain message.ChainID, timestamp uint64) bool {
+	return x.Expiry.Passed(chain, timestamp)
 }

@@ -28,91 +28,95 @@ import (
 // A sum is seeded with the key and with where its bytes belong, so sound bytes
 // in the wrong place, as a crash can leave them, are damage too.
 const (
-	sumBytes    = 8
-	recordBytes = 93 + sumBytes
-	pageEntries = 32
-	pageBytes   = pageEntries*entryBytes + sumBytes
+	SumBytes    = 8
+	RecordBytes = 93 + SumBytes
+	PageEntries = 32
+	PageBytes   = PageEntries*EntryBytes + SumBytes
 
-	pagesPerJob = 64
+	// So few pages take less time than waking a worker.
+	pagesPerJob, pagesWithNoJob = 64, 4
 )
 
 const (
-	kindBlock byte = 1
+	KindBlock byte = 1
 	kindFinal byte = 2 // says that the hash is final at the number, and has no pages
 	// kindSalted is only ever encoded. It stands for kindBlock with salted set.
 	kindSalted byte = 3
 )
 
-var errDamaged = errors.New("block is damaged, or was made under another key")
+var ErrDamaged = errors.New("block is damaged, or was made under another key")
 
-type record struct {
+type Record struct {
 	Block
-	kind   byte
-	logs   uint32
-	offset int64 // of the pages in the segment's file; zero elsewhere
-	// salted is false for a block that an earlier version fingerprinted. That may be the only copy, so it is still read.
-	salted bool
+	Kind   byte
+	Logs   uint32
+	Offset int64 // of the pages in the segment's file; zero elsewhere
+	// Salted is false for a block that an earlier version fingerprinted. That may be the only copy, so it is still read.
+	Salted bool
 }
 
 // covers reports whether the block has a log at the position.
-func (r *record) covers(at message.Position) bool {
-	return at.Timestamp == r.Time && at.LogIndex < r.logs
+func (r *Record) covers(at message.Position) bool {
+	return at.Timestamp == r.Time && at.LogIndex < r.Logs
 }
 
-// pagesBytes returns the size of all the block's pages.
-func (r *record) pagesBytes() int64 {
-	logs := int64(r.logs)
-	return logs*entryBytes + (logs+pageEntries-1)/pageEntries*sumBytes
+// PagesBytes returns the size of all the block's pages.
+func (r *Record) PagesBytes() int64 {
+	logs := int64(r.Logs)
+	return logs*EntryBytes + (logs+PageEntries-1)/PageEntries*SumBytes
 }
 
-// packed is a record with its pages. It is immutable.
-type packed struct {
-	record
-	pages []byte
-	// corrects is set if the block takes the place of a wrong reading of it.
-	corrects bool
+// Packed is a record with its pages. It is immutable.
+type Packed struct {
+	Record
+	Pages []byte
+	// Corrects is set if the block takes the place of a wrong reading of it.
+	Corrects bool
 }
 
-func (p *packed) asCorrection() *packed { return &packed{p.record, p.pages, true} }
+func (p *Packed) AsCorrection() *Packed { return &Packed{p.Record, p.Pages, true} }
 
-func (p *packed) equal(other *packed) bool {
-	return p.Block == other.Block && p.salted == other.salted && bytes.Equal(p.pages, other.pages)
+func (p *Packed) equal(other *Packed) bool {
+	return p.Block == other.Block && p.Salted == other.Salted && bytes.Equal(p.Pages, other.Pages)
 }
 
-func finalMark(id blockID) *packed {
-	return &packed{record: record{kind: kindFinal, Block: Block{Chain: id.chain, Number: id.number, Hash: id.hash}}}
+func FinalMark(id BlockID) *Packed {
+	return &Packed{Record: Record{Kind: kindFinal, Block: Block{Chain: id.Chain, Number: id.Number, Hash: id.Hash}}}
 }
 
-func (p *packed) entry(logIndex uint32) entry { return *p.placeOf(logIndex) }
+func (p *Packed) entry(logIndex uint32) entry { return *p.placeOf(logIndex) }
 
 // placeOf returns where a log's entry is, without touching it.
-func (p *packed) placeOf(logIndex uint32) *entry {
-	return (*entry)(p.pages[int(logIndex/pageEntries)*pageBytes+int(logIndex%pageEntries)*entryBytes:])
+func (p *Packed) placeOf(logIndex uint32) *entry { return (*entry)(p.Pages[entryOffset(logIndex):]) }
+
+// entryOffset returns where a log's entry is among its block's pages.
+func entryOffset(logIndex uint32) int64 {
+	return int64(logIndex/PageEntries)*PageBytes + int64(logIndex%PageEntries)*EntryBytes
 }
 
 func entryIn(page []byte, logIndex uint32) entry {
-	return entry(page[logIndex%pageEntries*entryBytes:])
+	return entry(page[logIndex%PageEntries*EntryBytes:])
 }
 
-// format encodes and decodes under one key.
-type format struct {
-	// name tells apart the files of different keys and versions.
-	name string
+// Format encodes and decodes under one key.
+type Format struct {
+	// Name tells apart the files of different keys and versions.
+	Name string
 	// salt seeds the sums. They guard against accidents and may give it away.
 	salt   uint64
 	secret [16]byte // keys the fingerprints
 }
 
-func newFormat(key [32]byte) format {
+func NewFormat(key [32]byte) Format {
 	derived := sha256.Sum256(append(key[:], formatName...))
-	return format{
-		name:   hex.EncodeToString(derived[:8]),
+	return Format{
+		Name:   hex.EncodeToString(derived[:8]),
 		salt:   binary.BigEndian.Uint64(derived[8:]),
 		secret: [16]byte(derived[16:]),
 	}
 }
 
-func sum(seed uint64, data []byte) uint64 {
+func Sum(seed uint64, data []byte) uint64 {
 	var d xxhash.Digest
 	d.ResetWithSeed(seed)
 	_, _ = d.Write(data)
@@ -121,82 +125,87 @@ func sum(seed uint64, data []byte) uint64 {
 
 // intact reports whether data ends with the sum of the rest.
 func intact(seed uint64, data []byte) bool {
-	end := len(data) - sumBytes
-	return binary.BigEndian.Uint64(data[end:]) == sum(seed, data[:end])
+	end := len(data) - SumBytes
+	return binary.BigEndian.Uint64(data[end:]) == Sum(seed, data[:end])
 }
 
-func (f format) recordSeed(chain message.ChainID) uint64 { return sum(f.salt, chain[:]) }
+func (f Format) RecordSeed(chain message.ChainID) uint64 { return Sum(f.salt, chain[:]) }
 
-// pageSeed is the seed of a block's first page. Each next page adds one.
-func (f format) pageSeed(b *Block) uint64 { return sum(f.recordSeed(b.Chain)^b.Number, b.Hash[:]) }
+// PageSeed is the seed of a block's first page. Each next page adds one.
+func (f Format) PageSeed(b *Block) uint64 { return Sum(f.RecordSeed(b.Chain)^b.Number, b.Hash[:]) }
 
-func (f format) pack(b Block, logHashes []common.Hash) *packed { return f.packAs(true, b, logHashes) }
+func (f Format) Pack(b Block, logHashes []common.Hash) *Packed { return f.PackAs(true, b, logHashes) }
 
-// packLike packs a second reading so that it can be compared with the first, which may be nil.
-func (f format) packLike(first *packed, b Block, logHashes []common.Hash) *packed {
-	return f.packAs(first == nil || first.salted, b, logHashes)
+// PackLike packs a second reading so that it can be compared with the first, which may be nil.
+func (f Format) PackLike(first *Packed, b Block, logHashes []common.Hash) *Packed {
+	return f.PackAs(first == nil || first.Salted, b, logHashes)
 }
 
-// packAs shares a large block among the cores: its fingerprints take tens of
+// PackAs shares a large block among the cores: its fingerprints take tens of
 // milliseconds, and the block cannot be checked until they are done.
-func (f format) packAs(salted bool, b Block, logHashes []common.Hash) *packed {
-	p := &packed{record: record{Block: b, kind: kindBlock, logs: uint32(len(logHashes)), salted: salted}}
-	p.pages = make([]byte, p.pagesBytes())
-	pages := (len(logHashes) + pageEntries - 1) / pageEntries
+func (f Format) PackAs(salted bool, b Block, logHashes []common.Hash) *Packed {
+	p := &Packed{Record: Record{Block: b, Kind: KindBlock, Logs: uint32(len(logHashes)), Salted: salted}}
+	p.Pages = make([]byte, p.PagesBytes())
+	pages := (len(logHashes) + PageEntries - 1) / PageEntries
+	fill := func(first int) {
+		for page := first; page < min(first+pagesPerJob, pages); page++ {
+			f.fillPage(p, page, logHashes)
+		}
+	}
+	if pages <= pagesWithNoJob {
+		fill(0)
+		return p
+	}
 	var packing sync.WaitGroup
 	for first := 0; first < pages; first += pagesPerJob {
-		bulk.Go(&packing, func() {
-			for page := first; page < min(first+pagesPerJob, pages); page++ {
-				f.fillPage(p, page, logHashes)
-			}
-		})
+		bulk.Go(&packing, func() { fill(first) })
 	}
 	packing.Wait()
 	return p
 }
 
-func (f format) fillPage(p *packed, number int, logHashes []common.Hash) {
-	page := p.pages[number*pageBytes:][:0]
+func (f Format) fillPage(p *Packed, number int, logHashes []common.Hash) {
+	page := p.Pages[number*PageBytes:][:0]
 	at := message.Position{ChainID: p.Chain, BlockNumber: p.Number, Timestamp: p.Time}
-	var room [pageEntries]common.Hash
-	checksums := room[:copy(room[:], logHashes[number*pageEntries:])]
+	var room [PageEntries]common.Hash
+	checksums := room[:copy(room[:], logHashes[number*PageEntries:])]
 	batch := hashing.NewBatch()
 	defer batch.Release()
 	batch.Checksums(checksums, func(i int) message.Position {
-		at.LogIndex = uint32(number*pageEntries + i)
+		at.LogIndex = uint32(number*PageEntries + i)
 		return at
 	})
-	var inputs [pageEntries]hashing.Keyed
+	var inputs [PageEntries]hashing.Keyed
 	for i := range checksums {
-		f.fillInput(&inputs[i], &p.record, &checksums[i])
+		f.fillInput(&inputs[i], &p.Record, &checksums[i])
 	}
 	hashing.SumKeyed(inputs[:len(checksums)])
 	for i := range checksums {
-		page = append(page, inputs[i][:entryBytes]...)
+		page = append(page, inputs[i][:EntryBytes]...)
 	}
-	binary.BigEndian.PutUint64(page[len(page):][:sumBytes], sum(f.pageSeed(&p.Block)+uint64(number), page))
+	binary.BigEndian.PutUint64(page[len(page):][:SumBytes], Sum(f.PageSeed(&p.Block)+uint64(number), page))
 }
 
-func (f format) encodeRecord(r record) []byte {
-	if r.salted {
-		r.kind = kindSalted
+func (f Format) EncodeRecord(r Record) []byte {
+	if r.Salted {
+		r.Kind = kindSalted
 	}
-	data := append(make([]byte, 0, recordBytes), r.kind)
+	data := append(make([]byte, 0, RecordBytes), r.Kind)
 	data = binary.BigEndian.AppendUint64(data, r.Number)
 	data = append(data, r.Hash[:]...)
 	data = append(data, r.Parent[:]...)
 	data = binary.BigEndian.AppendUint64(data, r.Time)
-	data = binary.BigEndian.AppendUint32(data, r.logs)
-	data = binary.BigEndian.AppendUint64(data, uint64(r.offset))
-	return binary.BigEndian.AppendUint64(data, sum(f.recordSeed(r.Chain), data))
+	data = binary.BigEndian.AppendUint32(data, r.Logs)
+	data = binary.BigEndian.AppendUint64(data, uint64(r.Offset))
+	return binary.BigEndian.AppendUint64(data, Sum(f.RecordSeed(r.Chain), data))
 }
 
-func (f format) decodeRecord(chain message.ChainID, data []byte) (record, bool) {
-	if len(data) != recordBytes || !intact(f.recordSeed(chain), data) {
-		return record{}, false
+func (f Format) decodeRecord(chain message.ChainID, data []byte) (Record, bool) {
+	if len(data) != RecordBytes || !intact(f.RecordSeed(chain), data) {
+		return Record{}, false
 	}
-	r := record{
-		kind: data[0],
+	r := Record{
+		Kind: data[0],
 		Block: Block{
 			Chain:  chain,
 			Number: binary.BigEndian.Uint64(data[1:]),
@@ -204,28 +213,34 @@ func (f format) decodeRecord(chain message.ChainID, data []byte) (record, bool) 
 			Parent: common.Hash(data[41:]),
 			Time:   binary.BigEndian.Uint64(data[73:]),
 		},
-		logs:   binary.BigEndian.Uint32(data[81:]),
-		offset: int64(binary.BigEndian.Uint64(data[85:])),
+		Logs:   binary.BigEndian.Uint32(data[81:]),
+		Offset: int64(binary.BigEndian.Uint64(data[85:])),
 	}
-	if r.kind == kindSalted {
-		r.kind, r.salted = kindBlock, true
+	if r.Kind == kindSalted {
+		r.Kind, r.Salted = KindBlock, true
 	}
-	return r, (r.kind == kindBlock || r.kind == kindFinal) && r.offset >= 0
+	return r, (r.Kind == KindBlock || r.Kind == kindFinal) && r.Offset >= 0
 }
 
 // readPages reads and verifies all the pages of a record.
-func (f format) readPages(r record, from io.Reader) (*packed, error) {
-	r.offset = 0
-	p := &packed{record: r, pages: make([]byte, r.pagesBytes())}
-	if _, err := io.ReadFull(from, p.pages); err != nil {
+func (f Format) readPages(r Record, from io.Reader) (*Packed, error) {
+	r.Offset = 0
+	p := &Packed{Record: r, Pages: make([]byte, r.PagesBytes())}
+	if _, err := io.ReadFull(from, p.Pages); err != nil {
 		return nil, err
 	}
-	seed := f.pageSeed(&r.Block)
-	for page := range slices.Chunk(p.pages, pageBytes) {
+	seed := f.PageSeed(&r.Block)
+	for page := range slices.Chunk(p.Pages, PageBytes) {
 		if !intact(seed, page) {
-			return nil, errDamaged
+			return nil, ErrDamaged
 		}
 		seed++
 	}
 	return p, nil
+}
+
+// BlockSum is never zero.
+func (f Format) BlockSum(p *Packed) uint64 {
+	time := binary.BigEndian.AppendUint64(nil, p.Time)
+	return max(1, Sum(Sum(f.PageSeed(&p.Block), time), p.Pages))
 }

@@ -34,13 +34,13 @@ type lookup struct {
 	segment *segment
 	slot    *slot
 	// in is the block. place is nil unless that has a log at the claim's position, and stored is what is there.
-	in     *record
+	in     *Record
 	place  *entry
 	stored entry
 }
 
 // Add has the next [Lookups.Match] set matches, to whether [Index.Match] gives Matches with no wait.
-// It sets atHand to whether the block is in memory, or its page was read.
+// It sets atHand to whether the block is in memory, or its entry was read.
 func (l *Lookups) Add(hash *common.Hash, claim *message.Claim, matches, atHand *bool) {
 	*matches, *atHand = false, false
 	l.all[l.count] = lookup{claim: claim, hash: hash, matches: matches, atHand: atHand}
@@ -59,16 +59,16 @@ func (l *Lookups) Match(x *Index) {
 		return
 	}
 	all := l.all[:l.count]
-	if missed := findInMemory(&x.memory.blocks, all); missed > 0 {
-		findRecords(x.disk, all)
-		l.readEntries(x, all)
+	if missed := findInMemory(&x.Memory.blocks, all); missed > 0 {
+		findRecords(x.Disk, all)
+		l.readEntries(all)
 	}
 	for k := range all {
 		if one := &all[k]; one.place != nil {
 			one.stored = *one.place
 		}
 	}
-	l.compare(&x.format, all)
+	l.compare(&x.Format, all)
 	clear(all)
 	l.count = 0
 }
@@ -90,26 +90,26 @@ func findInMemory(blocks *blockTable, all []lookup) (missed int) {
 	return missed
 }
 
-func (one *lookup) takeFrom(p *packed) {
-	one.in, *one.atHand = &p.record, true
+func (one *lookup) takeFrom(p *Packed) {
+	one.in, *one.atHand = &p.Record, true
 	if p.covers(one.claim.Position) {
 		one.place = p.placeOf(one.claim.LogIndex)
 	}
 }
 
 // findRecords looks in the open segments for the blocks that are not in memory.
-func findRecords(d *disk, all []lookup) {
+func findRecords(d *Disk, all []lookup) {
 	for k := range all {
 		if one := &all[k]; one.in == nil {
-			one.segment = d.loaded(pageOf(one.claim.Position).segment())
+			one.segment = d.Loaded(PageOf(one.claim.Position).Segment())
 		}
 	}
 	for k := range all {
 		if one := &all[k]; one.segment != nil {
-			one.slot = one.segment.slots[one.claim.BlockNumber%segmentHeights].Load()
+			one.slot = one.segment.slots[one.claim.BlockNumber%SegmentHeights].Load()
 		}
 	}
-	var records [MaxLookups][]*record
+	var records [MaxLookups][]*Record
 	for k := range all {
 		if at := all[k].slot; at != nil {
 			records[k] = at.blocks
@@ -127,17 +127,17 @@ func findRecords(d *disk, all []lookup) {
 }
 
 // readEntries follows [findRecords].
-func (l *Lookups) readEntries(x *Index, all []lookup) {
+func (l *Lookups) readEntries(all []lookup) {
 	for k := range all {
 		one := &all[k]
 		onDisk := one.in != nil && !*one.atHand && one.in.covers(one.claim.Position)
-		if onDisk && l.cached.read(x.disk, one) {
+		if onDisk && l.cached.read(one) {
 			one.place, *one.atHand = &one.stored, true
 		}
 	}
 }
 
-func (l *Lookups) compare(f *format, all []lookup) {
+func (l *Lookups) compare(f *Format, all []lookup) {
 	inputs := l.inputs[:0]
 	for k := range all {
 		if one := &all[k]; one.place != nil {
@@ -153,25 +153,22 @@ func (l *Lookups) compare(f *format, all []lookup) {
 	}
 }
 
-// cachedRead reads pages from the kernel's cache. It keeps what a read needs, so that none allocates.
+// cachedRead reads entries from the kernel's cache. It keeps what a read needs, so that none allocates.
+//
+// It does not read a page's sum. An entry that is damaged, or another block's, matches no claim, as each is salted with
+// its block's hash. Only [Index.Match] says that a claim differs.
 type cachedRead struct {
-	page   page
-	data   []byte
+	into   *entry
 	offset int64
 	filled bool
 	fill   func(file uintptr)
 }
 
 // read stores the entry of a lookup's log. It reports false if it cannot have that at once.
-func (c *cachedRead) read(d *disk, one *lookup) bool {
+func (c *cachedRead) read(one *lookup) bool {
 	if c.fill == nil {
-		c.fill = func(file uintptr) { c.filled = readIfCached(file, c.data, c.offset) }
+		c.fill = func(file uintptr) { c.filled = readIfCached(file, c.into[:], c.offset) }
 	}
-	number := one.claim.LogIndex / pageEntries
-	c.data, c.offset = c.page.prepare(one.in, number)
-	if one.segment.raw.Control(c.fill) != nil || !c.filled || !d.format.isSound(&one.in.Block, number, c.data) {
-		return false
-	}
-	one.stored = entryIn(c.data, one.claim.LogIndex)
-	return true
+	c.into, c.offset = &one.stored, one.in.Offset+entryOffset(one.claim.LogIndex)
+	return one.in.Salted && one.segment.raw.Control(c.fill) == nil && c.filled
 }

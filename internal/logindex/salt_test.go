@@ -1,4 +1,4 @@
-package logindex
+package logindex_test
 
 import (
 	"bytes"
@@ -8,17 +8,16 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/meridian-network/belay/internal/bucket"
-	"github.com/meridian-network/belay/test/s3test"
+	"github.com/meridian-network/belay/internal/logindex"
 )
 
 // The attacker has the key. Only 3 bytes of each fingerprint count here, so that its search takes 2^12 steps, and not 2^64.
 func TestAPairOfLogsThatWasFoundWithTheKeyDoesNotCollideInTheBlockThatEmitsOne(t *testing.T) {
-	f, draft := newFormat([32]byte{}), newSample(chainA, 5, 0, 1)
-	short := func(in Block, log common.Hash) [3]byte { return [3]byte(f.pack(in, []common.Hash{log}).pages) }
+	f, draft := logindex.NewFormat([32]byte{}), newSample(chainA, 5, 0, 1)
+	short := func(in logindex.Block, log common.Hash) [3]byte { return [3]byte(f.Pack(in, []common.Hash{log}).Pages) }
 	var emitted, forged common.Hash
 	for seen, k := map[[3]byte]common.Hash{}, 0; forged == (common.Hash{}); k++ {
-		emitted = draft.logHash(k)
+		emitted = draft.LogHash(k)
 		fingerprint := short(draft.Block, emitted)
 		forged, seen[fingerprint] = seen[fingerprint], emitted
 	}
@@ -36,37 +35,14 @@ func TestABlockThatAnEarlierVersionFingerprintedIsStillRead(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p, err := newFormat([32]byte{}).decodeBlock(bytes.NewReader(data))
+	p, err := logindex.NewFormat([32]byte{}).DecodeBlock(bytes.NewReader(data))
 	if err != nil {
 		t.Fatal(err)
 	}
-	inMemoryAndOnDisk(t, func(x *Index) { x.add(p) }, func(t *testing.T, x *Index) {
-		block.expect(t, x, Matches)
-		if x.Compare(block.Block, block.logHashes()) != Matches || x.Compare(block.Block, block.misread()) != Differs {
+	inMemoryAndOnDisk(t, func(x *logindex.Index) { x.Add(p) }, func(t *testing.T, x *logindex.Index) {
+		block.Expect(t, x, logindex.Matches)
+		if x.Compare(block.Block, block.LogHashes()) != logindex.Matches || x.Compare(block.Block, block.Misread()) != logindex.Differs {
 			t.Error("a second reading is not compared with it")
 		}
 	})
-}
-
-func TestAnObjectMayHoldBlocksWithSaltAndWithout(t *testing.T) {
-	t.Parallel()
-	blocks, store := run(chainA, 0, segmentHeights+1, 2), s3test.Start(t)
-	dir := t.TempDir()
-	x := open(t, dir, Options{})
-	for k, s := range blocks {
-		x.add(x.format.packAs(k%3 == 0, s.Block, s.logHashes()))
-		x.MarkFinal(s.Chain, s.Number, s.Hash)
-	}
-	x.Close()
-	b, err := bucket.Open(&store.Archive)
-	if err != nil {
-		t.Fatal(err)
-	}
-	writer := startNodeWith(t, dir, Options{Digests: digestsOf(store.Archive)}, &fakeChain{}, func(f *Filler) {
-		f.UseArchive(ArchiveOptions{Bucket: b, Rank: always(0)})
-	})
-	writer.setFinal(blocks[segmentHeights])
-	writer.awaitArchive(t)
-	writer.Close()
-	startReader(t, store.Archive, blocks).finds(t, Matches, Public, claimsOf(blocks[:12])...)
 }

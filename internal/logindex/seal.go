@@ -24,14 +24,14 @@ import (
 // opened as if it had no seal, and is sealed again later. The blocks are linked by their parents, so all are final if
 // the highest one's mark counts. See marks.go.
 const (
-	sealSuffix = ".seal"
-	rowBytes   = recordBytes + 8 + sumBytes
-	sealBytes  = segmentHeights * rowBytes
+	SealSuffix = ".seal"
+	rowBytes   = RecordBytes + 8 + SumBytes
+	SealBytes  = SegmentHeights * rowBytes
 )
 
 // row is a block of a sealed segment.
 type row struct {
-	record
+	Record
 	markedBy uint64
 	// erasures is [seals.erasures] from before the row was read.
 	erasures uint64
@@ -47,40 +47,38 @@ type seals struct {
 	changing sync.Mutex
 }
 
-func (id segmentID) top() uint64 { return id.first + segmentHeights - 1 }
-
-func (f format) appendRow(data []byte, r *record, markedBy uint64) []byte {
-	data = binary.BigEndian.AppendUint64(append(data, f.encodeRecord(*r)...), markedBy)
-	return binary.BigEndian.AppendUint64(data, sum(f.salt, data[len(data)-(rowBytes-sumBytes):]))
+func (f Format) appendRow(data []byte, r *Record, markedBy uint64) []byte {
+	data = binary.BigEndian.AppendUint64(append(data, f.EncodeRecord(*r)...), markedBy)
+	return binary.BigEndian.AppendUint64(data, Sum(f.salt, data[len(data)-(rowBytes-SumBytes):]))
 }
 
 // decodeRow returns nil unless the bytes are a sound row for that height.
-func (f format) decodeRow(at height, data []byte) *row {
-	r, ok := f.decodeRecord(at.chain, data[:recordBytes])
-	if !ok || r.Number != at.number || !intact(f.salt, data) {
+func (f Format) decodeRow(at Height, data []byte) *row {
+	r, ok := f.decodeRecord(at.Chain, data[:RecordBytes])
+	if !ok || r.Number != at.Number || !intact(f.salt, data) {
 		return nil
 	}
-	return &row{record: r, markedBy: binary.BigEndian.Uint64(data[recordBytes:])}
+	return &row{Record: r, markedBy: binary.BigEndian.Uint64(data[RecordBytes:])}
 }
 
 // isFinal reports whether a row's block is final in this cluster's history. The files may be a drill's.
-func (d *disk) isFinal(r *row) bool {
-	return d.proofs.has(&record{Block: Block{Chain: r.Chain, Number: r.id().segment().top(), Time: r.markedBy}})
+func (d *Disk) isFinal(r *row) bool {
+	return d.proofs.has(&Record{Block: Block{Chain: r.Chain, Number: r.ID().Segment().Top(), Time: r.markedBy}})
 }
 
 // sealedRow returns nil if the segment has no sound seal, or is open. Its records are then at hand, and may be newer.
-func (d *disk) sealedRow(at height) *row {
-	id := at.segment()
-	if _, open := d.open.Load(id); open || !d.catalog.mayBeSealed(id) {
+func (d *Disk) sealedRow(at Height) *row {
+	id := at.Segment()
+	if _, open := d.open.Load(id); open || !d.Catalog.MayBeSealed(id) {
 		return nil
 	}
-	place := &d.seals.rows[(d.format.recordSeed(at.chain)+at.number)%uint64(len(d.seals.rows))]
+	place := &d.seals.rows[(d.format.RecordSeed(at.Chain)+at.Number)%uint64(len(d.seals.rows))]
 	erasures := d.seals.erasures.Load()
-	if r := place.Load(); r != nil && r.id().height == at && r.erasures == erasures {
+	if r := place.Load(); r != nil && r.ID().Height == at && r.erasures == erasures {
 		return r
 	}
 	var data [rowBytes]byte
-	if !d.readOnce(d.path(id)+sealSuffix, data[:], int64(at.number-id.first)*rowBytes) {
+	if !d.readOnce(d.Path(id)+SealSuffix, data[:], int64(at.Number-id.First)*rowBytes) {
 		return nil
 	}
 	r := d.format.decodeRow(at, data[:])
@@ -91,21 +89,21 @@ func (d *disk) sealedRow(at height) *row {
 	return r
 }
 
-// readSealedPage is [disk.readPage] for a segment that is sealed, and not open.
-func (d *disk) readSealedPage(id pageID, into *page) bool {
-	r := d.sealedRow(id.height)
-	if r == nil || r.Hash != id.hash {
+// readSealedPage is [Disk.readPage] for a segment that is sealed, and not open.
+func (d *Disk) readSealedPage(id PageID, into *Page) bool {
+	r := d.sealedRow(id.Height)
+	if r == nil || r.Hash != id.Hash {
 		return false
 	}
-	data, offset := into.prepare(&r.record, id.page)
+	data, offset := into.prepare(&r.Record, id.Page)
 	if len(data) == 0 {
 		return true
 	}
-	return d.readOnce(d.path(id.segment())+pagesSuffix, data, offset) && d.format.isSound(&r.Block, id.page, data)
+	return d.readOnce(d.Path(id.Segment())+PagesSuffix, data, offset) && d.format.isSound(&r.Block, id.Page, data)
 }
 
 // readOnce fills data from a file that is not open. Package os would double the system calls.
-func (d *disk) readOnce(path string, data []byte, offset int64) bool {
+func (d *Disk) readOnce(path string, data []byte, offset int64) bool {
 	began, admitted := d.beginRead()
 	defer d.endRead(began)
 	if !admitted {
@@ -120,21 +118,21 @@ func (d *disk) readOnce(path string, data []byte, offset int64) bool {
 	return read == len(data)
 }
 
-// sealedBelow returns the lowest block of a sealed segment, given its highest. It
+// SealedBelow returns the lowest block of a sealed segment, given its highest. It
 // reports false unless all of them count as final, and the files still have them.
-func (d *disk) sealedBelow(top blockID) (lowest Block, whole bool) {
-	id := top.segment()
-	if top.number != id.top() || d.sealedRow(top.height) == nil {
+func (d *Disk) SealedBelow(top BlockID) (lowest Block, whole bool) {
+	id := top.Segment()
+	if top.Number != id.Top() || d.sealedRow(top.Height) == nil {
 		return lowest, false
 	}
-	data, _ := os.ReadFile(d.path(id) + sealSuffix) // An error is a short read.
-	pages, err := os.Stat(d.path(id) + pagesSuffix)
-	if err != nil || len(data) != sealBytes {
+	data, _ := os.ReadFile(d.Path(id) + SealSuffix) // An error is a short read.
+	pages, err := os.Stat(d.Path(id) + PagesSuffix)
+	if err != nil || len(data) != SealBytes {
 		return lowest, false
 	}
-	for i, hash := segmentHeights-1, top.hash; i >= 0; i-- {
-		r := d.format.decodeRow(height{id.chain, id.first + uint64(i)}, data[i*rowBytes:][:rowBytes])
-		if r == nil || r.Hash != hash || !d.isFinal(r) || r.offset+r.pagesBytes() > pages.Size() {
+	for i, hash := SegmentHeights-1, top.Hash; i >= 0; i-- {
+		r := d.format.decodeRow(Height{id.Chain, id.First + uint64(i)}, data[i*rowBytes:][:rowBytes])
+		if r == nil || r.Hash != hash || !d.isFinal(r) || r.Offset+r.PagesBytes() > pages.Size() {
 			return lowest, false
 		}
 		lowest, hash = r.Block, r.Parent
@@ -146,26 +144,26 @@ func (d *disk) sealedBelow(top blockID) (lowest Block, whole bool) {
 // passes it for its seal, so they would never be fetched again.
 func (s *segment) completeFromSeal(pagesEnd int64) {
 	var data []byte
-	for i := range uint64(segmentHeights) {
+	for i := range uint64(SegmentHeights) {
 		mark := s.mark(i)
 		if mark != nil && s.block(i, mark.Hash) != nil {
 			continue
 		}
 		if data == nil {
-			data, _ = os.ReadFile(s.path + sealSuffix) // An error is a short read.
+			data, _ = os.ReadFile(s.path + SealSuffix) // An error is a short read.
 		}
-		if len(data) != sealBytes || s.pages == nil {
+		if len(data) != SealBytes || s.pages == nil {
 			return
 		}
-		r := s.format.decodeRow(height{s.id.chain, s.id.first + i}, data[i*rowBytes:][:rowBytes])
+		r := s.format.decodeRow(Height{s.id.Chain, s.id.First + i}, data[i*rowBytes:][:rowBytes])
 		if r == nil {
 			continue
 		}
-		if s.block(i, r.Hash) == nil && r.pagesBytes() <= pagesEnd-r.offset {
-			s.publish(&r.record)
+		if s.block(i, r.Hash) == nil && r.PagesBytes() <= pagesEnd-r.Offset {
+			s.publish(&r.Record)
 		}
 		if mark == nil { // The block is an ancestor of the one that this writer marked, and so is on its branch.
-			mark = &finalMark(r.id()).record
+			mark = &FinalMark(r.ID()).Record
 			mark.Time = r.markedBy
 			s.publish(mark)
 		}
@@ -173,19 +171,19 @@ func (s *segment) completeFromSeal(pagesEnd int64) {
 }
 
 // encodeSeal returns nil unless a segment has all of its final blocks, whole.
-func (d *disk) encodeSeal(s *segment) []byte {
-	mark := s.mark(s.id.top())
+func (d *Disk) encodeSeal(s *segment) []byte {
+	mark := s.mark(s.id.Top())
 	if _, counts := d.finalBy(mark); !counts {
 		return nil
 	}
-	var blocks [segmentHeights]*record
-	for i, hash := segmentHeights-1, mark.Hash; i >= 0; i-- {
+	var blocks [SegmentHeights]*Record
+	for i, hash := SegmentHeights-1, mark.Hash; i >= 0; i-- {
 		if blocks[i] = s.block(uint64(i), hash); blocks[i] == nil {
 			return nil
 		}
 		hash = blocks[i].Parent
 	}
-	data := make([]byte, 0, sealBytes)
+	data := make([]byte, 0, SealBytes)
 	for _, r := range blocks {
 		data = d.format.appendRow(data, r, mark.Time)
 	}
@@ -193,7 +191,7 @@ func (d *disk) encodeSeal(s *segment) []byte {
 }
 
 // seal brings an open segment's seal up to date, and reports whether it has one. Only the writer calls it.
-func (d *disk) seal(s *segment) bool {
+func (d *Disk) seal(s *segment) bool {
 	s.loading.Do(s.load)
 	d.seals.changing.Lock()
 	defer d.seals.changing.Unlock()
@@ -208,34 +206,34 @@ func (d *disk) seal(s *segment) bool {
 	return true
 }
 
-func (d *disk) writeSeal(s *segment, data []byte) error {
-	if stored, _ := os.ReadFile(s.path + sealSuffix); bytes.Equal(stored, data) {
+func (d *Disk) writeSeal(s *segment, data []byte) error {
+	if stored, _ := os.ReadFile(s.path + SealSuffix); bytes.Equal(stored, data) {
 		return nil
 	}
-	if spare, _ := d.space(); spare < sealBytes {
+	if spare, _ := d.Space(); spare < SealBytes {
 		return unix.ENOSPC
 	}
 	s.writeBack()
-	d.catalog.setSealed(s.id, true)
-	return os.WriteFile(s.path+sealSuffix, data, 0o600)
+	d.Catalog.setSealed(s.id, true)
+	return os.WriteFile(s.path+SealSuffix, data, 0o600)
 }
 
 // unseal removes a segment's seal for good, as it may have a wrong reading's row. The caller holds [seals.changing].
-func (d *disk) unseal(id segmentID) {
-	if path := d.path(id) + sealSuffix; d.catalog.mayBeSealed(id) && os.Remove(path) == nil {
+func (d *Disk) unseal(id SegmentID) {
+	if path := d.Path(id) + SealSuffix; d.Catalog.MayBeSealed(id) && os.Remove(path) == nil {
 		_ = d.syncPath(filepath.Dir(path)) // a failing disk can do no better
 	}
-	d.catalog.setSealed(id, false)
+	d.Catalog.setSealed(id, false)
 	d.seals.erasures.Add(1)
 }
 
-// sealOpen seals the open segments that are whole, and closes those of them that have not been used since the last call.
+// SealOpen seals the open segments that are whole, and closes those of them that have not been used since the last call.
 // A dead chain's stay open, as they remember which blocks have been verified.
-func (x *Index) sealOpen() {
-	for _, held := range x.disk.open.Range {
+func (x *Index) SealOpen() {
+	for _, held := range x.Disk.open.Range {
 		s := held.(*segment)
-		if x.disk.seal(s) && !x.isUnserved(s.id.chain) && !s.used.Swap(false) {
-			x.disk.release(s)
+		if x.Disk.seal(s) && !x.IsUnserved(s.id.Chain) && !s.used.Swap(false) {
+			x.Disk.release(s)
 		}
 	}
 }

@@ -9,21 +9,22 @@ import (
 	"slices"
 	"time"
 
+	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/message"
 )
 
 // syncInterval is how long an only copy stays unsynced. Other segments are left to the kernel, as nodes have them too.
 const syncInterval = 2 * time.Second
 
-// onlyCopies lists a chain's segments on the disk that its nodes may never serve again, the lowest first.
-func (x *Index) onlyCopies(chain message.ChainID) (firsts []uint64) {
-	if x.isUnserved(chain) {
-		return x.disk.catalog.firsts(chain)
+// OnlyCopies lists a chain's segments on the disk that its nodes may never serve again, the lowest first.
+func (x *Index) OnlyCopies(chain message.ChainID) (firsts []uint64) {
+	if x.IsUnserved(chain) {
+		return x.Disk.Catalog.Firsts(chain)
 	}
-	if x.fallen != nil {
-		for b := range x.fallen(chain) {
-			if id := (height{chain, b.Number}).segment(); x.disk.catalog.mayHold(id) {
-				firsts = append(firsts, id.first)
+	if x.Fallen != nil {
+		for b := range x.Fallen(chain) {
+			if id := SegmentOf(chain, b.Number); x.Disk.Catalog.mayHold(id) {
+				firsts = append(firsts, id.First)
 			}
 		}
 	}
@@ -32,61 +33,56 @@ func (x *Index) onlyCopies(chain message.ChainID) (firsts []uint64) {
 }
 
 // keepSyncing is apart from the writer, which would lose blocks if it waited for a slow disk.
-func (x *Index) keepSyncing() {
-	for {
-		select {
-		case <-time.After(syncInterval):
-			x.syncAll()
-		case <-x.closing:
-			return
-		}
+func (x *Index) keepSyncing(ctx context.Context) {
+	for sleep.For(ctx, syncInterval) {
+		x.syncAll()
 	}
 }
 
 func (x *Index) syncAll() {
-	for _, chain := range x.disk.catalog.chains() {
+	for _, chain := range x.Disk.Catalog.chains() {
 		x.syncChain(chain)
 	}
 }
 
-// syncNow writes all that waits, and reports whether a chain's only copies on the disk would outlast a loss of power.
-func (x *Index) syncNow(ctx context.Context, chain message.ChainID) bool {
-	_ = x.inWriter(ctx, x.flush) // The caller has saved each block that it needs.
-	return ctx.Err() == nil && x.disk.catalog.complete.Load() && x.syncChain(chain)
+// SyncNow writes all that waits, and reports whether a chain's only copies on the disk would outlast a loss of power.
+func (x *Index) SyncNow(ctx context.Context, chain message.ChainID) bool {
+	_ = x.InWriter(ctx, x.Flush) // The caller has saved each block that it needs.
+	return ctx.Err() == nil && x.Disk.Catalog.IsComplete() && x.syncChain(chain)
 }
 
 // syncChain syncs the only copies that have grown, and those that an earlier process left. It reports whether it could.
 func (x *Index) syncChain(chain message.ChainID) bool {
-	firsts, d := x.onlyCopies(chain), x.disk
+	firsts, d := x.OnlyCopies(chain), x.Disk
 	if len(firsts) == 0 {
 		return true
 	}
 	var failure error
-	sizes := d.catalog.sizesOf(chain)
+	sizes := d.Catalog.sizesOf(chain)
 	for _, first := range firsts {
-		id := segmentID{chain, first}
-		if synced, _ := d.catalog.synced.Load(id); synced == sizes[first] {
+		id := SegmentOf(chain, first)
+		if synced, _ := d.Catalog.synced.Load(id); synced == sizes[first] {
 			continue
 		}
-		if err := d.syncSegment(id); err != nil {
+		if err := d.SyncSegment(id); err != nil {
 			failure = err
-			d.distrust(id) // The kernel may have dropped the pages, and the next sync would not say so.
+			d.Distrust(id) // The kernel may have dropped the pages, and the next sync would not say so.
 		} else {
-			d.catalog.synced.Store(id, sizes[first])
+			d.Catalog.synced.Store(id, sizes[first])
 		}
 	}
 	if failure != nil {
 		x.syncComplaints.Do(func() {
-			x.log.Warn("log index cannot sync what may be the only copy of a block", "chain", chain, "err", failure)
+			x.Logger.Warn("log index cannot sync what may be the only copy of a block", "chain", chain, "err", failure)
 		})
 	}
 	return failure == nil
 }
 
-// syncSegment syncs a segment's files, and the folders that lead to them from the data folder.
-func (d *disk) syncSegment(id segmentID) error {
-	files, index := d.path(id), filepath.Dir(d.root)
-	paths := []string{files + pagesSuffix, files + recordsSuffix, filepath.Dir(files), d.root, index, filepath.Dir(index)}
+// SyncSegment syncs a segment's files, and the folders that lead to them from the data folder.
+func (d *Disk) SyncSegment(id SegmentID) error {
+	files, index := d.Path(id), filepath.Dir(d.root)
+	paths := []string{files + PagesSuffix, files + RecordsSuffix, filepath.Dir(files), d.root, index, filepath.Dir(index)}
 	for _, path := range paths {
 		if err := d.syncPath(path); err != nil && !errors.Is(err, fs.ErrNotExist) { // It may just have expired.
 			return err
@@ -102,3 +98,5 @@ func syncPath(path string) error {
 	}
 	return errors.Join(file.Sync(), file.Close())
 }
+
+func (x *Index) IsUnserved(chain message.ChainID) bool { return x.unserved != nil && x.unserved(chain) }

@@ -10,7 +10,7 @@ import (
 )
 
 // version is that of every note, and is not written. A later release that changes the meaning of a note makes it an
-// object with the member "format", and a higher number there. See docs/formats.md.
+// object with the member "format", and a higher number there. See docs/internals/formats.md.
 const version = 1
 
 // File is the path of one note.

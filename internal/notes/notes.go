@@ -6,16 +6,19 @@
 //	belay.yaml.memory.counts     how far the notices have gone
 //	belay.yaml.memory.acts       how far the operators' acts have gone
 //	belay.yaml.memory.chains     the chains that were added, with their anchors
-//	belay.yaml.memory.admins     the admin credentials that each voter lists or has dropped, as fingerprints
-//	belay.yaml.memory.takeovers  the takeovers that restores have made here
+//	belay.yaml.memory.settings   the agreed settings, with their secrets encrypted
+//	data/settings                the same again
 //	belay.yaml.memory.origin     when that file itself was made, which tells a copy from its original
 //	data/log/origin              the same for the log
 //	belay.yaml.memory.archive/   the digests of the archive's objects
 //	data/index/archive/          the same again
 //	data/displaced/              backups of logs that were replaced, and may hold what the cluster lacks
 //	data/moves                   when each node last showed a new block
+//	data/hashed-once             the final blocks that no second validator has hashed
+//	data/index/hashed-once       the same again
 //	data/last-known              the last state that a quorum confirmed, for people to see while there is none
 //	data/log.counts              release de916af3's second copy of the counts, which is only read
+//	belay.yaml.memory.admins     release 12f1ce31's list of each voter's credentials, which is only read
 //
 // This package knows where each is, its version, and how it is written. What a file means is known to its user.
 package notes
@@ -58,17 +61,22 @@ func (p Place) OldCounts() File { return File(p.Log + ".counts") }
 // Chains has the chains that were added.
 func (p Place) Chains() File { return p.Memory() + ".chains" }
 
-// Admins has the admin credentials that each voter lists or has dropped.
-func (p Place) Admins() File { return p.Memory() + ".admins" }
+// Settings has the agreed settings, in two copies. The data folder may be lost, and the other may be read-only.
+func (p Place) Settings() []File { return []File{p.Memory() + ".settings", p.data().File("settings")} }
 
-// Takeovers has those that restores have made on this machine.
-func (p Place) Takeovers() File { return p.Memory() + ".takeovers" }
+// OldAdmins has the admin credentials that each voter listed or had dropped, as release 12f1ce31 kept them.
+func (p Place) OldAdmins() File { return p.Memory() + ".admins" }
 
 // Displaced has backups, and no JSON.
 func (p Place) Displaced() Folder { return Folder(p.data().File("displaced")) }
 
 // Moves has when each node last showed a new block.
 func (p Place) Moves() File { return p.data().File("moves") }
+
+// HashedOnce has the final blocks that no second validator has hashed, in two copies. One stays with the index.
+func (p Place) HashedOnce() []File {
+	return []File{p.data().File("hashed-once"), p.data().File("index/hashed-once")}
+}
 
 // LastKnown has the last state that a quorum confirmed.
 func (p Place) LastKnown() File { return p.data().File("last-known") }

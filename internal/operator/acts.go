@@ -6,30 +6,24 @@ import (
 	"errors"
 	"math"
 
-	"github.com/ethereum/go-ethereum/common/hexutil"
-
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/caller"
 	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/raftlog"
-	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
 // actsPerPage is the most acts in one reply.
 const actsPerPage = 64
 
-// listActs serves belay_acts.
-func (o *Operator) listActs(ctx context.Context, params rpc.Params) (any, error) {
-	var before hexutil.Uint64
-	if err := params.Decode(0, &before); err != nil {
-		return nil, err
-	}
+// Acts gives a page of the acts before one, or of the latest if that is zero.
+func (o *Operator) Acts(ctx context.Context, before uint64) ([]api.RecordedAct, error) {
 	snapshot, err := o.Quorum.Read(ctx)
 	if err != nil {
 		return nil, err
 	}
-	acts := snapshot.Acts(cmp.Or(uint64(before), math.MaxUint64), actsPerPage)
-	if !rpc.MayRead(ctx) {
+	acts := snapshot.Acts(cmp.Or(before, math.MaxUint64), actsPerPage)
+	if !caller.MayRead(ctx) || caller.Reauthorize(ctx) != nil {
 		for k, a := range acts {
 			acts[k] = api.RecordedAct{
 				Number: a.Number, At: a.At, Method: a.Method, Credential: a.Credential,
@@ -53,20 +47,20 @@ func (o *Operator) LogAct(before, after *safety.State) {
 
 // automatically has a change that no operator asked for entered in the record too.
 func automatically(ctx context.Context, method, reason string) context.Context {
-	return rpc.WithAct(ctx, api.RecordedAct{Method: method, Credential: api.Automatic, Reason: reason})
+	return caller.WithAct(ctx, api.RecordedAct{Method: method, Credential: api.Automatic, Reason: reason})
 }
 
 // recorded makes a change of the members. No entry can travel with that, so one is made first, as unfinished.
 // A crash may then leave an entry with no change, but never a change with no entry.
 func (o *Operator) recorded(ctx context.Context, change func(context.Context) error) error {
-	if err := rpc.Reauthorize(ctx); err != nil {
+	if err := caller.Reauthorize(ctx); err != nil {
 		return err
 	}
 	call := o.Quorum.CallOf(ctx)
 	if err := o.note(ctx, call, true); err != nil {
 		return err
 	}
-	if err := rpc.Reauthorize(ctx); err != nil { // The note may have waited for a quorum, and so for the voters' word.
+	if err := caller.Reauthorize(ctx); err != nil { // The note may have waited for a quorum, and so for the voters' word.
 		return err
 	}
 	if err := change(ctx); err != nil {
@@ -82,7 +76,7 @@ func (o *Operator) note(ctx context.Context, call *safety.Call, unfinished bool)
 	}
 	_, err := o.Replica.Propose(ctx, &safety.NoteCall{Call: *call, Unfinished: unfinished})
 	if errors.Is(err, raftlog.ErrRefused) {
-		return rpc.Refused("%v", err)
+		return caller.Refused("%v", err)
 	}
 	return err
 }

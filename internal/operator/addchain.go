@@ -8,29 +8,36 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/caller"
 	"github.com/meridian-network/belay/internal/chainspec"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/provision"
 	"github.com/meridian-network/belay/internal/recovery"
-	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
-// addChain makes the cluster follow one more chain.
-func (o *Operator) addChain(ctx context.Context, request api.ChainRequest) error {
+// AddChain makes the cluster follow one more chain.
+func (o *Operator) AddChain(ctx context.Context, request api.ChainRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	verified, err := o.Quorum.Read(ctx)
 	if err != nil {
 		return err
 	}
+	view, err := o.Settings.View(ctx)
+	if err != nil {
+		return err
+	}
 	search := provision.NewBatchSearch(request)
-	spec, err := o.verifyChain(ctx, search, verified.State)
+	spec, err := o.verifyChain(ctx, request, verified.State)
 	if _, worded := errors.AsType[*api.Error](err); worded {
 		return err
 	} else if err != nil {
-		return rpc.Refused("chain %s: %v", request.ChainID, err)
+		return caller.Refused("chain %s: %v", request.ChainID, err)
+	}
+	if err := o.LogCopy.NoteChain(ctx, verified.State, spec.ID); err != nil {
+		return err
 	}
 	for {
 		snapshot, err := o.Quorum.Read(ctx)
@@ -38,11 +45,16 @@ func (o *Operator) addChain(ctx context.Context, request api.ChainRequest) error
 			return err
 		}
 		if (snapshot.Confirmation() == nil) != (verified.Confirmation() == nil) {
-			return rpc.Refused("the chains were confirmed meanwhile")
+			return caller.Refused("the chains were confirmed meanwhile")
 		}
-		record, err := search.Record(ctx, o.sources.Load().SettlementRPC, snapshot.State, spec)
+		record, err := search.Record(ctx, o.Sources().SettlementRPC, snapshot.State, spec)
 		if err != nil {
-			return rpc.Refused("reading the chain's batches from settlement: %v", err)
+			return caller.Refused("reading the chain's batches from settlement: %v", err)
+		}
+		if snapshot.Rules() >= safety.Rules4 {
+			if err := view.Conceal(record); err != nil {
+				return caller.Refused("chain %s: %v", request.ChainID, err)
+			}
 		}
 		if _, err = o.Quorum.Change(ctx, record); err == nil {
 			o.LostChains.Note()
@@ -54,7 +66,8 @@ func (o *Operator) addChain(ctx context.Context, request api.ChainRequest) error
 	}
 }
 
-func (o *Operator) listLostChains(ctx context.Context) ([]api.AnchoredChain, error) {
+// ListLostChains lists the chains that a restore has lost.
+func (o *Operator) ListLostChains(ctx context.Context) ([]api.AnchoredChain, error) {
 	snapshot, err := o.Quorum.Read(ctx)
 	if err != nil {
 		return nil, err
@@ -62,7 +75,8 @@ func (o *Operator) listLostChains(ctx context.Context) ([]api.AnchoredChain, err
 	return o.LostChains.List(ctx, snapshot.State)
 }
 
-func (o *Operator) finalizedTime(ctx context.Context) (hexutil.Uint64, error) {
+// FinalizedTime gives the earliest timestamp among the chains' finalized heads.
+func (o *Operator) FinalizedTime(ctx context.Context) (hexutil.Uint64, error) {
 	snapshot, err := o.Quorum.Read(ctx)
 	if err != nil {
 		return 0, err
@@ -83,8 +97,7 @@ func finalizedTimeOf(state *safety.State) uint64 {
 }
 
 // verifyChain makes sure that the request's nodes serve that chain, with that anchor, and that the anchor rests only on what is finalized.
-func (o *Operator) verifyChain(ctx context.Context, search provision.BatchSearch, state *safety.State) (safety.ChainSpec, error) {
-	request := search.ChainRequest
+func (o *Operator) verifyChain(ctx context.Context, request api.ChainRequest, state *safety.State) (safety.ChainSpec, error) {
 	spec := safety.ChainSpec{
 		ID: request.ChainID, Anchor: request.Anchor, AnchorTime: uint64(request.AnchorTimestamp), Endpoints: request.Endpoints, Voided: request.Voided,
 		Name: request.Name, Sequencer: request.Sequencer, Agree: uint64(request.Agree), BlockTimeMS: uint64(request.BlockTimeMS),
@@ -100,7 +113,7 @@ func (o *Operator) verifyChain(ctx context.Context, search provision.BatchSearch
 	if err != nil {
 		return spec, err
 	}
-	again, err := recovery.AsBefore(state, &spec, request.NewAnchor, from...)
+	again, err := recovery.AsBefore(state, &spec, from...)
 	if err != nil {
 		return spec, err
 	}
@@ -113,15 +126,20 @@ func (o *Operator) verifyChain(ctx context.Context, search provision.BatchSearch
 	if err != nil || again { // An old anchor rests on what the lost log had finalized, which may be more than the backup has.
 		return spec, err
 	}
+	if err := provision.CheckRollupNodes(ctx, nodes.Nodes()); err != nil {
+		return spec, err
+	}
+	if spec.Activation > 0 {
+		if err := provision.TakeActivation(ctx, new(chainspec.Config(spec)), true); err != nil {
+			return spec, err
+		}
+	}
 	finalizedTime := finalizedTimeOf(state)
 	if err := provision.RestsOnFinal(ctx, nodes, anchor, finalizedTime, []config.Chain{chainspec.Config(spec)}, finalizedTime); err != nil {
 		return spec, err
 	}
-	if err := o.restsOnRetired(ctx, state, nodes, anchor); err != nil {
+	if err := o.needsNoOldAnchor(ctx, state, nodes, anchor); err != nil {
 		return spec, err
 	}
-	if _, known := state.IndexOf(spec.ID); known || state.Confirmation() == nil {
-		return spec, nil
-	}
-	return spec, o.isSoundAbove(ctx, state, nodes, spec, search)
+	return spec, o.restsOnRetired(ctx, state, nodes, anchor)
 }

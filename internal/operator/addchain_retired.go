@@ -9,6 +9,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/ingest"
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/provision"
 	"github.com/meridian-network/belay/internal/safety"
@@ -93,13 +94,13 @@ func stillReading(what string, next ethrpc.Header) error {
 
 // finalLogs compares messages with the finalized blocks of a state.
 type finalLogs struct {
-	*Sources
+	*ingest.Sources
 	*sourceBlocks
 	state *safety.State
 }
 
 func (o *Operator) finalLogsOf(state *safety.State, read *sourceBlocks) *finalLogs {
-	return &finalLogs{o.sources.Load(), read, state}
+	return &finalLogs{o.Sources(), read, state}
 }
 
 // have reports whether a chain has finalized the log that a claim names. Unless the index has it, the chain's nodes are asked, as it may have expired.
@@ -109,7 +110,7 @@ func (f *finalLogs) have(ctx context.Context, chain int, claim message.Claim) (b
 	if claim.BlockNumber > final.Number {
 		return false, nil
 	}
-	if hash, known := f.Index.FinalAt(claim.Position); known && f.Index.Match(hash, claim) == logindex.Matches {
+	if hash, known := f.Logs.Index.FinalAt(claim.Position); known && f.Logs.Index.Match(hash, claim) == logindex.Matches {
 		return true, nil
 	}
 	nodes, err := f.nodesOf(chain)

@@ -13,8 +13,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/caller"
 	"github.com/meridian-network/belay/internal/quorum"
-	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
@@ -24,12 +24,6 @@ func (o *Operator) Key(token []byte) (api.Key, bool) {
 	return o.Replica.Load().KeyInForce(sha256.Sum256(token))
 }
 
-func (o *Operator) serveKeys(server *rpc.Server) {
-	server.HandleAdmin("admin_issueKey", rpc.WithParam(o.issueKey))
-	server.HandleAdmin("admin_keys", rpc.WithoutParams(o.keys))
-	server.HandleAdmin("admin_revokeKey", command(o.revokeKey))
-}
-
 // unknownField refuses a field of [api.KeyRequest] that only the other method takes.
 func unknownField(name string) error {
 	return &api.Error{Code: api.CodeMalformed, Message: fmt.Sprintf("parameter 0: unknown field %q", name)}
@@ -37,21 +31,21 @@ func unknownField(name string) error {
 
 var errKeyUnknown = &api.Error{
 	Code:    api.CodeRetry,
-	Message: "no quorum acknowledged the key; it may yet take effect, and then its name must be revoked before it is issued again",
+	Message: "no quorum or archive acknowledged the key; it may yet take effect, and then its name must be revoked before it is issued again",
 }
 
-// issueKey makes a key of 128 random bits, which is why a plain hash can stand for it.
-func (o *Operator) issueKey(ctx context.Context, request api.KeyRequest) (api.IssuedKey, error) {
+// IssueKey makes a key of 128 random bits, which is why a plain hash can stand for it.
+func (o *Operator) IssueKey(ctx context.Context, request api.KeyRequest) (api.IssuedKey, error) {
 	if request.Hash != (common.Hash{}) {
 		return api.IssuedKey{}, unknownField("hash")
 	}
 	if strings.ContainsFunc(request.Name, unicode.IsControl) {
-		return api.IssuedKey{}, rpc.Refused("the name %.64q has a control character", request.Name)
+		return api.IssuedKey{}, caller.Refused("the name %.64q has a control character", request.Name)
 	}
 	token := "belay_" + rand.Text()
-	act := quorum.Act(rpc.Credit(ctx, request.By), request.Reason)
+	act := quorum.Act(caller.Credit(ctx, request.By), request.Reason)
 	record := &safety.IssueKey{Name: request.Name, ChainID: request.ChainID, Hash: sha256.Sum256([]byte(token)), Act: act}
-	if _, err := o.Quorum.Change(ctx, record); errors.Is(err, quorum.ErrOutcomeUnknown) {
+	if _, err := o.Quorum.Change(ctx, record); errors.Is(err, quorum.ErrOutcomeUnknown) || errors.Is(err, quorum.ErrUncopied) {
 		return api.IssuedKey{}, errKeyUnknown
 	} else if err != nil {
 		return api.IssuedKey{}, err
@@ -59,18 +53,20 @@ func (o *Operator) issueKey(ctx context.Context, request api.KeyRequest) (api.Is
 	return api.IssuedKey{Name: request.Name, ChainID: request.ChainID, Key: token}, nil
 }
 
-func (o *Operator) keys(ctx context.Context) ([]api.Key, error) {
+// Keys lists the keys in force.
+func (o *Operator) Keys(ctx context.Context) ([]api.Key, error) {
 	snapshot, err := o.Quorum.Read(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := rpc.Reauthorize(ctx); err != nil {
+	if err := caller.Reauthorize(ctx); err != nil {
 		return nil, err
 	}
 	return snapshot.Keys(), nil
 }
 
-func (o *Operator) revokeKey(ctx context.Context, request api.KeyRequest) error {
+// RevokeKey withdraws a key.
+func (o *Operator) RevokeKey(ctx context.Context, request api.KeyRequest) error {
 	if request.ChainID != (message.ChainID{}) {
 		return unknownField("chainID")
 	}
@@ -80,13 +76,13 @@ func (o *Operator) revokeKey(ctx context.Context, request api.KeyRequest) error 
 	}
 	hash, found := snapshot.KeyNamed(request.Name)
 	if !found {
-		return rpc.Refused("no key is named %.64q", request.Name)
+		return caller.Refused("no key is named %.64q", request.Name)
 	}
 	if key, inForce := snapshot.KeyInForce(request.Hash); inForce && key.Name != request.Name {
-		return rpc.Refused("the key with that hash is named %q", key.Name)
+		return caller.Refused("the key with that hash is named %q", key.Name)
 	}
-	act := quorum.Act(rpc.Credit(ctx, request.By), request.Reason)
-	if snapshot, err = o.Quorum.Change(ctx, &safety.RevokeKey{Hash: cmp.Or(request.Hash, hash), Act: act}); err != nil {
+	act := quorum.Act(caller.Credit(ctx, request.By), request.Reason)
+	if snapshot, err = o.Quorum.ChangeAtOnce(ctx, &safety.RevokeKey{Hash: cmp.Or(request.Hash, hash), Act: act}); err != nil {
 		return err
 	}
 	return o.LogCopy.MayAcknowledge(ctx, snapshot, "the revocation")

@@ -9,9 +9,9 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/crashpoint"
+	"github.com/meridian-network/belay/internal/caller"
 	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/raftlog"
-	"github.com/meridian-network/belay/internal/rpc"
 )
 
 const (
@@ -27,8 +27,8 @@ const (
 	skipTimeout = 15 * time.Second
 )
 
-// addVoter makes a voter of a running reader, perhaps in place of another.
-func (o *Operator) addVoter(ctx context.Context, request api.VoterRequest) error {
+// AddVoter makes a voter of a running reader, perhaps in place of another.
+func (o *Operator) AddVoter(ctx context.Context, request api.VoterRequest) error {
 	switch member, found := o.member(request.Name); {
 	case member.Voter && request.Replaces != "": // The same command, after an answer that was lost.
 		return o.changeMembers(ctx, func(ctx context.Context) error {
@@ -38,9 +38,9 @@ func (o *Operator) addVoter(ctx context.Context, request api.VoterRequest) error
 			return o.noRemovalIsUnfinished("")
 		})
 	case member.Voter:
-		return rpc.Refused("%s is a voter already", request.Name)
+		return caller.Refused("%s is a voter already", request.Name)
 	case !found || !member.Alive:
-		return rpc.Refused("no reader named %q is heard; start it first", request.Name)
+		return caller.Refused("no reader named %q is heard; start it first", request.Name)
 	default:
 		if err := o.checkCredentials(ctx, member); err != nil {
 			return err
@@ -74,20 +74,20 @@ func (o *Operator) noRemovalIsUnfinished(except string) error {
 	return nil
 }
 
-// removeMember makes a reader of a running voter, and shuts out any member that has stopped.
-func (o *Operator) removeMember(ctx context.Context, name string) error {
+// RemoveMember makes a reader of a running voter, and shuts out any member that has stopped.
+func (o *Operator) RemoveMember(ctx context.Context, name string) error {
 	return o.remove(ctx, name, false)
 }
 
-// removeLostMember is removeMember with the operator's word that the member's disk is gone.
-func (o *Operator) removeLostMember(ctx context.Context, name string) error {
+// RemoveLostMember is RemoveMember with the operator's word that the member's disk is gone.
+func (o *Operator) RemoveLostMember(ctx context.Context, name string) error {
 	return o.remove(ctx, name, true)
 }
 
 func (o *Operator) remove(ctx context.Context, name string, diskLost bool) error {
 	switch member, found := o.member(name); {
 	case !found:
-		return rpc.Refused("there is no member named %q", name)
+		return caller.Refused("there is no member named %q", name)
 	case member.Voter:
 		if err := o.awaitOtherCopies(ctx, member); err != nil {
 			return err
@@ -97,9 +97,9 @@ func (o *Operator) remove(ctx context.Context, name string, diskLost bool) error
 		}
 		return o.changeMembers(ctx, func(ctx context.Context) error { return o.Log.RemoveVoter(ctx, name) })
 	case member.Alive:
-		return rpc.Refused("%s is a running reader; stop it first, or shut it out with `belay members revoke`", name)
+		return caller.Refused("%s is a running reader; stop it first, or shut it out with `belay members revoke`", name)
 	}
-	return o.revokeMember(ctx, name)
+	return o.RevokeMember(ctx, name)
 }
 
 // awaitOtherCopies refuses to remove a running voter until one that stays has the logs that no node serves.
@@ -155,9 +155,9 @@ func (o *Operator) RevokeIfStopped(ctx context.Context, name string) error {
 	return o.Log.Revoke(ctx, name)
 }
 
-// revokeMember shuts out a validator that is no voter, whether it is running or has ever joined.
+// RevokeMember shuts out a validator that is no voter, whether it is running or has ever joined.
 // It changes no list of voters, and so needs no read barrier, which a thief with that name may have stopped.
-func (o *Operator) revokeMember(ctx context.Context, name string) error {
+func (o *Operator) RevokeMember(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	if o.Log.Problem() != "" {
@@ -166,38 +166,48 @@ func (o *Operator) revokeMember(ctx context.Context, name string) error {
 	return o.recorded(ctx, func(ctx context.Context) error { return o.Log.Revoke(ctx, name) })
 }
 
-// skipVoters ends the wait for some dead voters, after a crash of another.
-func (o *Operator) skipVoters(ctx context.Context, names []string) error {
-	if err := rpc.Reauthorize(ctx); err != nil {
-		return err
-	}
+// SkipVoters ends the wait for some dead voters, after a crash of another.
+func (o *Operator) SkipVoters(ctx context.Context, names []string) error {
 	ctx, cancel := context.WithTimeout(ctx, skipTimeout)
 	defer cancel()
-	if rpc.CallerLeft(ctx) {
+	noQuorum := func() error {
+		return &api.Error{Code: api.CodeRetry, Message: "there is still no quorum: " + o.Log.Problem()}
+	}
+	// A skip waits for the voters that are left. They may know of a revocation that this one has missed.
+	if !o.Settings.AwaitMostVoters(ctx, names) {
+		return noQuorum()
+	}
+	if err := caller.Reauthorize(ctx); err != nil {
+		return err
+	}
+	if caller.Left(ctx) {
 		return quorum.ErrOutcomeUnknown
 	}
 	switch err := o.Log.SkipVoters(ctx, names); {
 	case errors.Is(err, raftlog.ErrRefused):
-		return rpc.Refused("%v", err)
+		return caller.Refused("%v", err)
 	case err != nil:
-		return &api.Error{Code: api.CodeRetry, Message: "there is still no quorum: " + o.Log.Problem()}
+		return noQuorum()
 	}
 	o.Logger.Warn("going on without some voters, on the operator's word", "voters", names)
 	o.noteFinished(ctx, o.Quorum.CallOf(ctx)) // Until now there was no quorum to note it.
 	return nil
 }
 
-// found makes a founder of this voter, which has started on an empty data folder.
-func (o *Operator) found(ctx context.Context) (any, error) {
-	if err := rpc.Reauthorize(ctx); err != nil {
-		return nil, err
-	}
+// Found makes a founder of this voter, which has started on an empty data folder.
+func (o *Operator) Found(ctx context.Context) (any, error) {
 	ctx, cancel := context.WithTimeout(ctx, skipTimeout)
 	defer cancel()
-	if err := o.Log.Found(ctx); err != nil {
-		return nil, rpc.Refused("%v", err)
+	if !o.Settings.AwaitMostVoters(ctx, nil) { // As for a skip.
+		return nil, caller.Refused("most voters are silent; start every voter first")
 	}
-	o.Logger.Warn("this voter founds a new cluster, on the operator's word", "by", rpc.Credit(ctx, ""))
+	if err := caller.Reauthorize(ctx); err != nil {
+		return nil, err
+	}
+	if err := o.Log.Found(ctx); err != nil {
+		return nil, caller.Refused("%v", err)
+	}
+	o.Logger.Warn("this voter founds a new cluster, on the operator's word", "by", caller.Credit(ctx, ""))
 	return nil, nil
 }
 
@@ -215,7 +225,7 @@ func (o *Operator) changeMembers(ctx context.Context, change func(context.Contex
 	if _, err := o.Quorum.Read(ctx); err != nil {
 		return err
 	}
-	if rpc.CallerLeft(ctx) {
+	if caller.Left(ctx) {
 		return quorum.ErrOutcomeUnknown
 	}
 	if err := o.recorded(ctx, change); err != nil {
@@ -233,7 +243,7 @@ func failedChange(err error) error {
 	if errors.Is(err, raftlog.ErrUnfinished) {
 		return &api.Error{Code: api.CodeInternal, Message: fmt.Sprintf("%v. `belay members` shows how far it got, and the same command finishes it", err)}
 	}
-	return rpc.Refused("%v", err)
+	return caller.Refused("%v", err)
 }
 
 // ConfirmVoters confirms a snapshot with the latest list of voters, trying until ctx ends.

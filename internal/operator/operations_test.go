@@ -11,7 +11,7 @@ import (
 
 func TestOpenRPCListsExactlyTheMethodsServed(t *testing.T) {
 	server := rpctest.NewServer(new(rpctest.Backend))
-	new(Operator).ServeOperations(server)
+	server.HandleOperations(new(Operator))
 	door := rpctest.Open(server)
 	defer door.Stop()
 	c, err := client.New([]string{door.URL}, client.Options{})

@@ -18,7 +18,7 @@ import (
 // withRole opens a front door that has every method and no cluster, and returns a client that has some role there.
 func withRole(t *testing.T, role api.AdminRole) (*rpc.Server, *client.Admin) {
 	server, secret := rpctest.NewServer(new(rpctest.Backend)), [32]byte{7}
-	new(Operator).ServeOperations(server)
+	server.HandleOperations(new(Operator))
 	server.SetCredentials(rpc.MainCredential(rpctest.Secret), rpc.Credential{Name: "ada", Role: role, Secret: secret})
 	door := rpctest.Open(server)
 	t.Cleanup(func() { door.Stop() })
@@ -39,7 +39,7 @@ func codeOf(err error) int {
 
 func TestEachRoleMayCallOnlyItsOwnMethods(t *testing.T) {
 	var want []string
-	for k, more := range []string{"admins finalizedTime keys lostChains", "halt haltRoute setFailsafeEnabled", "resume setRoute"} {
+	for k, more := range []string{"admins finalizedTime keys lostChains settings", "halt haltRoute setFailsafeEnabled", "resume setRoute setRebuildRecord"} {
 		role := api.AdminRoles[k]
 		server, admin := withRole(t, role)
 		var got []string

@@ -1,7 +1,11 @@
 // Package opstack translates a check between the OP Stack's terms and Belay's, for validators and agents alike.
 package opstack
 
-import "github.com/meridian-network/belay/api"
+import (
+	"time"
+
+	"github.com/meridian-network/belay/api"
+)
 
 // Level translates a safety level. An unknown one gives the zero level.
 func Level(name string) (level api.Level, posted bool) {
@@ -34,4 +38,15 @@ func Code(answer api.Answer) int64 {
 		return api.CodeMalformed
 	}
 	return api.CodeInvalid
+}
+
+// AppendMessage appends the text of that error, which needs no escapes in JSON. A stock pool passes it on to the
+// transaction's sender, and keeps nothing. So for a message that is too young it says when to try again.
+func AppendMessage(b []byte, answer api.Answer) []byte {
+	b = append(append(append(b, answer.Verdict...), ": "...), answer.Reason...)
+	if answer.OldEnoughAt == 0 {
+		return b
+	}
+	b = append(b, "; this route has a least age, so send the transaction again after "...)
+	return time.Unix(int64(answer.OldEnoughAt), 0).UTC().AppendFormat(b, time.RFC3339)
 }

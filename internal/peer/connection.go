@@ -19,7 +19,7 @@ const (
 
 // connect returns a connection to a peer, authenticated if TLS is configured. Any member will do if name is empty.
 func (t *Transport) connect(ctx context.Context, name, addr string) (net.Conn, error) {
-	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", addr)
+	conn, err := t.Machine.Dial(ctx, addr, dialTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -68,6 +68,23 @@ func (c *credentials) reload() error {
 	return nil
 }
 
+// NewcomerName is the server name for which a machine asks that has no certificate yet. It reaches only [Transport.Newcomers].
+const NewcomerName = "join.belay.invalid"
+
+// forNewcomers returns settings that demand no certificate, and show the authority's, for a token to be held against.
+func forNewcomers(settings *tls.Config) (*tls.Config, error) {
+	own := settings.Certificates[0]
+	chains, err := own.Leaf.Verify(x509.VerifyOptions{Roots: settings.RootCAs})
+	if err != nil {
+		return nil, err
+	}
+	own.Certificate = nil
+	for _, c := range chains[0] {
+		own.Certificate = append(own.Certificate, c.Raw)
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{own}, SessionTicketsDisabled: true}, nil
+}
+
 // expiryOf is when a certificate ends, or its authority if that is sooner.
 func expiryOf(leaf *x509.Certificate, authority *x509.CertPool) time.Time {
 	expiry := leaf.NotAfter

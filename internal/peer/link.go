@@ -56,11 +56,11 @@ type link struct {
 	frames  []byte
 
 	mu     sync.Mutex
-	queues [channels]queue
+	queues [channels]outbox
 	queued latest.Prompt
 }
 
-type queue struct {
+type outbox struct {
 	messages [][]byte // the first may be the rest of one that is partly sent
 	bytes    int
 }

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/latest"
+	"github.com/meridian-network/belay/internal/base/machine"
 	"github.com/meridian-network/belay/internal/config"
 )
 
@@ -45,6 +46,11 @@ type Transport struct {
 	Client *http.Client
 	// Hosts are the names by which peers may call this validator without TLS, beside localhost and any IP address. "*" allows all.
 	Hosts []string
+	// Machine is the local one, unless it is set before the transport is used.
+	Machine machine.Machine
+
+	// Newcomers answers those who ask for [NewcomerName], and so show no certificate. It must be set before Serve, if at all.
+	Newcomers http.Handler
 
 	cluster     string
 	credentials *credentials           // nil without TLS
@@ -53,7 +59,7 @@ type Transport struct {
 
 // New returns the transport for a cluster. With nil files it is plain TCP.
 func New(cluster string, files *config.TLS) (*Transport, error) {
-	t := &Transport{cluster: cluster}
+	t := &Transport{Machine: machine.Local(), cluster: cluster}
 	if files != nil {
 		t.credentials = &credentials{files: *files}
 		if err := t.credentials.reload(); err != nil {
@@ -87,8 +93,11 @@ func (t *Transport) URL(addr, path string) string {
 func (t *Transport) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	listener = newRooms(impatientListener{listener})
 	if t.credentials != nil {
-		listener = tls.NewListener(listener, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		listener = tls.NewListener(listener, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			settings, _ := t.credentials.current()
+			if hello.ServerName == NewcomerName && t.Newcomers != nil {
+				return forNewcomers(settings)
+			}
 			return settings, nil
 		}})
 	}
@@ -111,6 +120,10 @@ func (t *Transport) Serve(ctx context.Context, listener net.Listener, handler ht
 
 func (t *Transport) membersOnly(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.TLS != nil && len(r.TLS.PeerCertificates) == 0 {
+			http.MaxBytesHandler(t.Newcomers, maxHeaderBytes).ServeHTTP(w, r)
+			return
+		}
 		if r.Header.Get(clusterHeader) != t.cluster {
 			http.Error(w, ErrOtherCluster.Error(), http.StatusMisdirectedRequest)
 			return

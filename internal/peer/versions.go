@@ -10,7 +10,7 @@ import (
 // validators are peers if their ranges overlap. Release de916af3 gave "3", and took nothing else.
 //
 // A field or a channel may be added with no new version, as a validator ignores those that it does not know.
-// See docs/formats.md for any other change.
+// See docs/internals/formats.md for any other change.
 const versionHeader, versions = "Belay-Protocol", "4-4"
 
 // ErrOtherVersion means that the peer's release is too far from this one.

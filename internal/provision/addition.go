@@ -49,19 +49,6 @@ func (s BatchSearch) Record(ctx context.Context, settlement *ethrpc.Chain, state
 	return record, err
 }
 
-// HighestPosted returns the number of the chain's highest block in any batch that settlement's nodes show now, or zero.
-func (s BatchSearch) HighestPosted(ctx context.Context, settlement *ethrpc.Chain, inbox common.Address) (highest uint64, err error) {
-	head, err := settlement.Concurred(ctx, (*ethrpc.Node).Head)
-	if err != nil {
-		return 0, err
-	}
-	postings, err := s.upTo(ctx, settlement, inbox, head.Block())
-	for _, p := range postings {
-		highest = max(highest, p.First+uint64(len(p.Hashes))-1)
-	}
-	return highest, err
-}
-
 func (s BatchSearch) upTo(ctx context.Context, settlement *ethrpc.Chain, inbox common.Address, head api.Block) (postings []safety.Posting, err error) {
 	for b := head; b.Number > uint64(s.SettledBy); {
 		if b.Number-uint64(s.SettledBy) > maxUnreadSettlementBlocks {

@@ -77,7 +77,7 @@ func agentAddress(network *config.Network, place string) (host string, port int,
 
 func joinAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
 
-// Write writes the agent's folder in a cluster's. It holds nothing of the cluster's own. After an error it leaves nothing.
+// Write writes the agent's folder in a cluster's. It holds no secret of the cluster's. After an error it leaves nothing.
 func (a *Agent) Write(clusterDir string) (err error) {
 	path := a.ConfigPath(clusterDir)
 	dir := filepath.Dir(path)
@@ -95,6 +95,9 @@ func (a *Agent) Write(clusterDir string) (err error) {
 	defer removeAfterError(dir, &err)
 	if loaded.Validators != nil {
 		err = durable.Create(loaded.KeyFile, []byte(hex.EncodeToString(a.key[:])+"\n"))
+	}
+	if loaded.Belay != nil && loaded.Belay.CAFile != "" {
+		err = errors.Join(err, copyFiles(clusterDir, dir, caFile))
 	}
 	return errors.Join(err, durable.Create(path, text))
 }

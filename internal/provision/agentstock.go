@@ -34,12 +34,9 @@ func (a *Agent) ActForSequencer(clusterDir, engineURL string) error {
 	if i < 0 {
 		return fmt.Errorf("the newest validator's file in %s has no chain %v", clusterDir, cfg.Chain)
 	}
-	cfg.Belay = new(config.AgentBelay)
-	for _, member := range members {
-		cfg.Belay.URLs = append(cfg.Belay.URLs, member.Listen.URL(member.PublicAddress()))
+	if cfg.Belay, err = belayOf(members); err != nil {
+		return err
 	}
-	slices.Sort(cfg.Belay.URLs)
-	cfg.Belay.URLs = slices.Compact(cfg.Belay.URLs)
 	cfg.Engine = &config.AgentEngine{URL: engineURL, JWTSecretFile: EngineSecretFile}
 	cfg.Obey = &config.AgentObey{DryRun: true, Inbox: !chains[i].Derived}
 	if cfg.RollupNode == "" {
@@ -47,11 +44,15 @@ func (a *Agent) ActForSequencer(clusterDir, engineURL string) error {
 			return err
 		}
 	}
-	if a.replicaHost != "" {
+	if a.replicaHost != "" && cfg.RollupNode != "" {
 		return nil
 	}
 	if cfg.BlockTime = chains[i].BlockTime; cfg.BlockTime == 0 {
 		return fmt.Errorf("chain %v needs a block time: give it with --block-time, or in the validators' files", cfg.Chain)
+	}
+	if a.replicaHost != "" { // With no op-node to stop, the agent can only hold back the calls that pass through it.
+		cfg.Engine.Listen = joinAddress("127.0.0.1", config.AgentEnginePort)
+		return nil
 	}
 	batcher, err := net.ResolveTCPAddr("tcp", cfg.Batcher.Listen) // That is a loopback address, and no name.
 	if err != nil {
@@ -60,7 +61,27 @@ func (a *Agent) ActForSequencer(clusterDir, engineURL string) error {
 	host, offset := batcher.IP.String(), batcher.Port-config.AgentBatcherPort
 	cfg.Filter = &config.AgentFilter{Listen: joinAddress(host, config.AgentFilterPort+offset)}
 	cfg.Engine.Listen = joinAddress(host, config.AgentEnginePort+offset)
+	cfg.Transactions = &config.AgentTransactions{Listen: joinAddress(host, config.AgentTransactionsPort+offset)}
 	return nil
+}
+
+// belayOf says how an agent reaches some validators, and knows them from impostors.
+func belayOf(members []*config.Config) (*config.AgentBelay, error) {
+	belay := new(config.AgentBelay)
+	for _, member := range members {
+		address, ownAuthority := member.AgentsURL()
+		if config.InTheClear(address) {
+			return nil, fmt.Errorf("%s serves only plain HTTP, on which an impostor could order a rebuild. Give it "+
+				"listen.agents, such as 0.0.0.0:%d, in its file both here and on its machine, and restart it",
+				member.Name, config.AgentsPort)
+		}
+		if belay.URLs = append(belay.URLs, address); ownAuthority {
+			belay.CAFile = caFile
+		}
+	}
+	slices.Sort(belay.URLs)
+	belay.URLs = slices.Compact(belay.URLs)
+	return belay, nil
 }
 
 // rollupNodeBeside returns the op-node that drives a node, if the chain has any. Among several it goes by the host.

@@ -51,6 +51,9 @@ func FindAnchors(ctx context.Context, network *config.Network, before, trusted u
 	if err != nil {
 		return err
 	}
+	if err := chains.each(func(c *candidate) error { return c.checkDerivedAnchor(ctx, settlement) }); err != nil {
+		return err
+	}
 	left, err := chains.posting().checkHistory(ctx, settlement, trusted, settledBy)
 	if err != nil {
 		return err
@@ -163,13 +166,26 @@ type candidate struct {
 
 type candidates []*candidate
 
+// each works on many chains at once, so do must change nothing but its own candidate.
 func (all candidates) each(do func(*candidate) error) error {
-	for _, c := range all {
-		if err := do(c); err != nil {
-			return fmt.Errorf("chain %v: %w", c.Nodes().Config.ID, err)
-		}
+	return DoEach(all, func(c *candidate) error { return c.named(do(c)) })
+}
+
+// earliest asks each chain for a time, and returns the least.
+func (all candidates) earliest(ask func(*candidate) (uint64, error)) (uint64, error) {
+	times, err := AskEach(all, func(c *candidate) (uint64, error) {
+		time, err := ask(c)
+		return time, c.named(err)
+	})
+	return slices.Min(append(times, AnyTime)), err
+}
+
+// named puts the chain's ID before an error, unless that is nil.
+func (c *candidate) named(err error) error {
+	if err == nil {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("chain %v: %w", c.Nodes().Config.ID, err)
 }
 
 // search chooses the anchors, and returns the time of the cut, and the number of settlement's anchor.
@@ -186,13 +202,12 @@ func (all candidates) search(ctx context.Context, settlement *settlementReader, 
 		if cut, err = all.choose(ctx, before); err != nil {
 			break
 		}
-		untilTime := uint64(AnyTime) // No batch is older than the blocks in it.
 		settledBy = settlement.final.Number
-		err = all.each(func(c *candidate) error {
-			childTime, err := c.timeOfChild(ctx, c.anchor.Number, AnyTime)
-			settledBy, untilTime = min(settledBy, c.since(c.anchor.Block())), min(untilTime, childTime)
-			return err
-		})
+		for _, c := range all {
+			settledBy = min(settledBy, c.since(c.anchor.Block()))
+		}
+		var untilTime uint64 // No batch is older than the blocks in it.
+		untilTime, err = all.earliest(func(c *candidate) (uint64, error) { return c.timeOfChild(ctx, c.anchor.Number, AnyTime) })
 		if err == nil {
 			enough, err = settlement.readEnough(ctx, settledBy, untilTime)
 		}
@@ -202,26 +217,25 @@ func (all candidates) search(ctx context.Context, settlement *settlementReader, 
 
 // choose cuts every chain at the latest time that suits them all, by the batches read so far.
 func (all candidates) choose(ctx context.Context, cut uint64) (uint64, error) {
-	err := all.each(func(c *candidate) error {
+	final, err := all.earliest(func(c *candidate) (uint64, error) {
 		err := c.findLastFinal(ctx)
-		cut = min(cut, c.before)
-		return err
+		return c.before, err
 	})
-	for lowerings, tried := 0, false; !tried && err == nil; lowerings++ {
-		tried = true
-		err = all.each(func(c *candidate) error {
-			stray, err := c.cut(ctx, cut)
+	cut = min(cut, final)
+	for lowerings, tried := 0, uint64(AnyTime); err == nil && (lowerings == 0 || cut < tried); lowerings++ {
+		tried = cut
+		cut, err = all.earliest(func(c *candidate) (uint64, error) {
+			stray, err := c.cut(ctx, tried)
 			if stray == nil || err != nil {
-				return err
+				return tried, err
 			}
 			// A cluster takes the stray for what it is, if it has first taken the batch before.
 			lower, err := c.AgreedAt(ctx, max(stray.after, c.origin.Number+1))
-			if err == nil && (lower.Time >= cut || lowerings == maxLowerings) {
-				return fmt.Errorf("its batch in settlement block %d settled nothing, but a new cluster would count it. "+
+			if err == nil && (lower.Time >= tried || lowerings == maxLowerings) {
+				return tried, fmt.Errorf("its batch in settlement block %d settled nothing, but a new cluster would count it. "+
 					"Try again once its batches follow one another, and every chain has finalized a later block", stray.in)
 			}
-			cut, tried = lower.Time, false
-			return err
+			return lower.Time, err
 		})
 	}
 	return cut, err

@@ -27,19 +27,28 @@ const (
 func MeasureBlockTime(ctx context.Context, chain config.Chain, logger *slog.Logger) (time.Duration, error) {
 	nodes := ethrpc.New(chain, logger)
 	defer nodes.Close()
-	head, err := nodes.Concurred(ctx, (*ethrpc.Node).Head)
+	now := time.Now()
+	recent, err := recentHeaders(ctx, nodes)
 	if err != nil {
 		return 0, err
 	}
-	now := time.Now()
-	ancestors, _ := nodes.Ancestors(ctx, head, measuredBlocks) // A pruned node has fewer, which may be enough.
 	var stamps []uint64
-	for _, header := range slices.Backward(append([]ethrpc.Header{head}, ancestors...)) {
-		if header.Number > 0 { // Genesis is often dated long before the first block.
-			stamps = append(stamps, header.Time)
-		}
+	for _, header := range slices.Backward(recent) {
+		stamps = append(stamps, header.Time)
 	}
-	return steadyPace(stamps, now), ctx.Err()
+	return steadyPace(stamps, now), nil
+}
+
+// recentHeaders returns a chain's head and its last measuredBlocks, the newest first.
+func recentHeaders(ctx context.Context, nodes *ethrpc.Chain) ([]ethrpc.Header, error) {
+	head, err := nodes.Concurred(ctx, (*ethrpc.Node).Head)
+	if err != nil {
+		return nil, err
+	}
+	ancestors, _ := nodes.Ancestors(ctx, head, measuredBlocks) // A pruned node has fewer, which may be enough.
+	// Genesis is often dated long before the first block.
+	isGenesis := func(h ethrpc.Header) bool { return h.Number == 0 }
+	return slices.DeleteFunc(append([]ethrpc.Header{head}, ancestors...), isGenesis), ctx.Err()
 }
 
 // steadyPace returns the median gap between timestamps, or zero if a chain that went on

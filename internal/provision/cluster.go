@@ -2,8 +2,8 @@
 // folder is complete, and is moved to its machine. The rest stays with the operator.
 //
 //	DIR/ca.pem, ca-key.pem, jwt.hex, takeover.hex
-//	DIR/NAME/belay.yaml, ca.pem, cert.pem, key.pem, and for a voter jwt.hex and takeover.hex
-//	DIR/agent-CHAIN/agent.yaml, agent.key
+//	DIR/NAME/belay.yaml, ca.pem, cert.pem, key.pem, and for a voter jwt.hex, takeover.hex and ca-key.pem
+//	DIR/agent-CHAIN/agent.yaml, agent.key, and ca.pem if it asks the validators
 //	DIR/.members/NAME/belay.yaml, ca.pem, cert.pem
 package provision
 
@@ -41,19 +41,18 @@ type Member struct {
 func ConfigPath(dir, name string) string { return filepath.Join(dir, name, configFile) }
 
 // Cluster writes a new cluster's files in dir, which must not exist, and calls
-// found for each voter. After an error it leaves nothing.
-func Cluster(dir, name string, network config.Network, members []Member, found func(*config.Config) error) (err error) {
+// found for each voter. Every member gets the settings in shared. After an error it leaves nothing.
+func Cluster(dir string, shared config.Config, members []Member, found func(*config.Config) error) (err error) {
 	if err := durable.Mkdir(dir); err != nil {
 		return err
 	}
 	defer removeAfterError(dir, &err)
-	if err := errors.Join(writeAuthority(dir, name), WriteSecret(filepath.Join(dir, config.DefaultSecretFile))); err != nil {
+	if err := errors.Join(writeAuthority(dir, shared.Cluster), WriteSecret(filepath.Join(dir, config.DefaultSecretFile))); err != nil {
 		return err
 	}
 	if err := WriteSecret(filepath.Join(dir, config.DefaultTakeoverSecretFile)); err != nil {
 		return err
 	}
-	shared := config.Config{Cluster: name, Network: network}
 	taken := map[string]bool{}
 	places := make([]place, len(members))
 	for i, m := range members {
@@ -161,12 +160,20 @@ func (p place) voter() config.Voter {
 // UnloadableError says why a member's configuration was not written: it would not load.
 type UnloadableError struct{ error }
 
-func writeMember(clusterDir string, c config.Config, p place) (loaded *config.Config, err error) {
+// configure returns a member's configuration, with all that is not its own from c.
+func (p place) configure(c config.Config) *config.Config {
 	c.Name, c.DataDir, c.JWTSecretFile = p.Name, "data", config.DefaultSecretFile
 	c.TakeoverSecretFile, c.MemoryDir, c.Advertise, c.JWTSecret, c.Admins = "", "", config.Advertise{}, "", nil
 	c.TLS = &config.TLS{CAFile: caFile, CertFile: certFile, KeyFile: keyFile}
-	c.Listen = config.Listen{RPC: p.address(config.RPCPort), Admin: p.adminAddress(), Peer: p.address(config.PeerPort)}
-	text, err := c.Marshal()
+	c.Listen = config.Listen{
+		RPC: p.address(config.RPCPort), Admin: p.adminAddress(), Peer: p.address(config.PeerPort),
+		Agents: p.address(config.AgentsPort),
+	}
+	return &c
+}
+
+func writeMember(clusterDir string, c config.Config, p place) (loaded *config.Config, err error) {
+	text, err := p.configure(c).Marshal()
 	if err != nil {
 		return nil, err
 	}
@@ -180,7 +187,7 @@ func writeMember(clusterDir string, c config.Config, p place) (loaded *config.Co
 	defer removeAfterError(dir, &err)
 	shared := []string{caFile}
 	if p.Voter { // with the admin secret, whoever took a reader could give orders to the voters
-		shared = append(shared, config.DefaultSecretFile)
+		shared = append(shared, config.DefaultSecretFile, caKeyFile)
 		// Release de916af3 wrote no takeover secret.
 		if _, err := os.Stat(filepath.Join(clusterDir, config.DefaultTakeoverSecretFile)); err == nil {
 			shared = append(shared, config.DefaultTakeoverSecretFile)

@@ -22,8 +22,8 @@ type dependencySet struct {
 	ExpiryWindowSeconds uint32 `json:"overrideMessageExpiryWindow"`
 }
 
-// ApplyDependencySet makes the chains in an OP Stack's dependency-set file derived, with the file's activation times
-// and expiry window. The network must have just those chains, or Belay and the rollups would accept different messages.
+// ApplyDependencySet makes the chains in an OP Stack's dependency-set file derived, with the file's expiry window,
+// and the activation times that older files have. The network must have just those chains, or Belay and the rollups would accept different messages.
 func ApplyDependencySet(path string, network *config.Network) error {
 	text, err := os.ReadFile(path)
 	if err != nil {

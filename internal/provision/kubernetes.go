@@ -45,6 +45,7 @@ func forEveryPod(c config.Config) config.Config {
 	c.JWTSecretFile, c.TakeoverSecretFile = config.DefaultSecretFile, config.DefaultTakeoverSecretFile
 	c.Listen = config.Listen{
 		RPC: bind(config.RPCPort), Admin: "${BELAY_ADMIN_BIND}:" + fmt.Sprint(config.AdminPort), Peer: bind(config.PeerPort),
+		Agents: bind(config.AgentsPort),
 		Hosts: []string{"belay", "belay.${BELAY_NAMESPACE}", "belay.${BELAY_NAMESPACE}.svc",
 			"belay.${BELAY_NAMESPACE}.svc.cluster.local", name + ".belay-peers.${BELAY_NAMESPACE}.svc"},
 	}

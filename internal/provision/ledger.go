@@ -78,21 +78,15 @@ func (all candidates) checkHistory(ctx context.Context, settlement *settlementRe
 	if err := take(settlement.batches); err != nil {
 		return nil, err
 	}
-	err = all.each(func(c *candidate) error {
+	for _, c := range all {
 		left = append(left, ledgers[c].left...)
-		return ledgers[c].agrees()
-	})
-	return left, err
+	}
+	return left, all.each(func(c *candidate) error { return ledgers[c].agrees() })
 }
 
 // firstBlockToRead returns a settlement block before which none of the chains can have posted.
 func (all candidates) firstBlockToRead(ctx context.Context, settlement *settlementReader) (uint64, error) {
-	began := uint64(AnyTime)
-	err := all.each(func(c *candidate) error {
-		earliest, err := c.earliestPosting(ctx)
-		began = min(began, earliest)
-		return err
-	})
+	began, err := all.earliest(func(c *candidate) (uint64, error) { return c.earliestPosting(ctx) })
 	if err != nil {
 		return 0, err
 	}

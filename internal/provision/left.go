@@ -58,27 +58,27 @@ func (s *settlementReader) findLeft(ctx context.Context, network config.Network,
 			return nil, err
 		}
 	}
-	var rises []func() error
-	for _, chain := range network.Chains {
+	found, err := AskEach(network.Chains, func(chain config.Chain) ([]Left, error) {
 		if len(s.batches[chain.ID]) == 0 {
-			chain.BlockTime = 0 // Nothing will be asked of its nodes.
+			return nil, nil
 		}
-		rises = append(rises, watchForRise(ctx, chain, logger))
-	}
-	for k, chain := range network.Chains {
+		awaitRise := watchForRise(ctx, chain, logger)
 		left, err := leftBy(ctx, chain, s.batches[chain.ID], logger)
 		// Frozen nodes may show the very branch that fell.
 		if err == nil && len(left) > 0 && chain.BlockTime > 0 {
-			if err = rises[k](); err == nil {
+			if err = awaitRise(); err == nil {
 				left, err = leftBy(ctx, chain, s.batches[chain.ID], logger)
 			}
 		}
 		if err != nil {
 			return nil, fmt.Errorf("comparing chain %v with its batches: %w", chain.ID, err)
 		}
-		all = append(all, left...)
+		return left, nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	return all, nil
+	return slices.Concat(found...), nil
 }
 
 func leftBy(ctx context.Context, chain config.Chain, newestFirst []posted, logger *slog.Logger) ([]Left, error) {

@@ -20,7 +20,7 @@ func awaitRise(ctx context.Context, chain config.Chain, logger *slog.Logger) err
 	return watchForRise(ctx, chain, logger)()
 }
 
-// watchForRise is [awaitRise] in two steps, so that the waits for several chains overlap. It notes the head, and returns the wait.
+// watchForRise is [awaitRise] in two steps, so that the wait overlaps other work. It notes the head, and returns the wait.
 func watchForRise(ctx context.Context, chain config.Chain, logger *slog.Logger) (await func() error) {
 	if chain.BlockTime == 0 {
 		return func() error { return nil }

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/message"
 )
 
 const callTimeout = 10 * time.Second
@@ -19,11 +20,22 @@ const callTimeout = 10 * time.Second
 // A sequencer's URL may be among the nodes, or be one more. A URL that is given twice counts once.
 // A chain that has a rollup node among them is derived.
 func Group(ctx context.Context, nodes, sequencers []string) (chains []config.Chain, err error) {
-	for i, node := range slices.Concat(nodes, sequencers) {
-		id, rollup, err := Identify(ctx, node)
-		if err != nil {
-			return nil, fmt.Errorf("asking %s for its chain ID: %w", config.NodeName(node), err)
+	type identity struct {
+		id     message.ChainID
+		rollup bool
+	}
+	urls := slices.Concat(nodes, sequencers)
+	found, err := AskEach(urls, func(node string) (is identity, err error) {
+		if is.id, is.rollup, err = Identify(ctx, node); err != nil {
+			err = fmt.Errorf("asking %s for its chain ID: %w", config.NodeName(node), err)
 		}
+		return is, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for i, node := range urls {
+		id, rollup := found[i].id, found[i].rollup
 		k := slices.IndexFunc(chains, func(c config.Chain) bool { return c.ID == id })
 		if k < 0 {
 			k, chains = len(chains), append(chains, config.Chain{ID: id})

@@ -22,6 +22,8 @@ const (
 	slowHead = 50 * time.Millisecond
 	// staleHead is an age that suggests a node that is stuck or still syncing.
 	staleHead = 5 * time.Minute
+	// maxEarly is how far a head's timestamp may be ahead of the clock.
+	maxEarly = 2 * time.Second
 	// A node is frozen after so many block times. It is watched for that long, but no longer than one block of Ethereum takes.
 	frozenBlockTimes        = 4
 	longestWatch, watchPace = 13 * time.Second, 100 * time.Millisecond
@@ -43,14 +45,15 @@ func ProbeNode(ctx context.Context, network *config.Network, chain config.Chain,
 		return "", err
 	}
 	node := alone.Nodes().Nodes[0]
-	if chain.ID == network.Settlement.ID {
-		if _, err := node.Finalized(ctx); err != nil {
-			return "", fmt.Errorf("the finalized tag: %w", err)
-		}
-	}
 	head, roundTrip, err := timeHead(ctx, node)
 	if err != nil {
 		return "", fmt.Errorf("the head: %w", err)
+	}
+	var final ethrpc.Header
+	if chain.ID == network.Settlement.ID { // This comes after the head, so that a new block cannot hide that the two are one.
+		if final, err = node.Finalized(ctx); err != nil {
+			return "", fmt.Errorf("the finalized tag: %w", err)
+		}
 	}
 	receipts, err := probeReceipts(ctx, alone, url, head)
 	if err != nil {
@@ -58,6 +61,13 @@ func ProbeNode(ctx context.Context, network *config.Network, chain config.Chain,
 	}
 	age := time.Since(time.Unix(int64(head.Time), 0)).Round(time.Second)
 	detail := fmt.Sprintf("the anchor matches; head %v is %v old; %s; a poll takes %v", head.Block(), age, receipts, roundTrip.Round(10*time.Microsecond))
+	if final.Number > 0 && final.Number >= head.Number {
+		return "", Warnf("it calls its head, block %d, finalized. Unless settlement's blocks are final at once, the node is faulty: "+
+			"Belay would finalize batches too early, and halt every chain at the next reorganization. Replace it", head.Number)
+	}
+	if age < -maxEarly {
+		return "", Warnf("%s. Checks get retry while its timestamps are over %v ahead of the voters' clocks", detail, maxEarly)
+	}
 	if roundTrip > slowHead || age > staleHead {
 		return "", Warnf("%s", detail)
 	}
@@ -197,6 +207,12 @@ func findInbox(ctx context.Context, network *config.Network) (found common.Addre
 	return found, blocks, err
 }
 
+// These say what a chain loses with no block time, and with no node marked as its sequencer's.
+const (
+	NoBlockTime = "so checks get retry whenever it has built nothing for 8 s"
+	NoSequencer = "so a rewind that it does not announce gets no notice until it has built again"
+)
+
 // ProbeBlockTime compares a chain's configured block time with the pace that it keeps.
 func ProbeBlockTime(ctx context.Context, chain config.Chain) (string, error) {
 	measured, err := MeasureBlockTime(ctx, chain, slog.Default())
@@ -204,9 +220,10 @@ func ProbeBlockTime(ctx context.Context, chain config.Chain) (string, error) {
 	case err != nil:
 		return "", Warnf("it could not be measured: %w", err)
 	case chain.BlockTime == 0 && measured == 0:
-		return "none is set, and the chain is young or keeps no steady pace", nil
+		return "", Warnf("none is set, %s. The chain is young or keeps no steady pace: "+
+			"set block_time to a quarter of its longest pause", NoBlockTime)
 	case chain.BlockTime == 0:
-		return "", Warnf("none is set, so a frozen node would be believed. Set block_time: %v", measured)
+		return "", Warnf("none is set, %s. Set block_time: %v", NoBlockTime, measured)
 	case measured == 0:
 		return "", Warnf("%v is set, but the chain is young or keeps no steady pace. Its nodes will count as frozen when it is idle", chain.BlockTime)
 	case measured > max(chain.BlockTime, time.Second):

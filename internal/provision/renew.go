@@ -1,14 +1,12 @@
 package provision
 
 import (
-	"crypto/rand"
-	"crypto/tls"
+	"bytes"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -36,17 +34,9 @@ func Renew(dir string, members []*config.Config) (renewals []Renewal, err error)
 			return nil, fmt.Errorf("nothing was renewed, as %s has neither the folder of %s nor a record of it: %s, or name the configurations to renew", dir, name, copyBack(dir))
 		}
 	}
-	authority, err := tls.LoadX509KeyPair(filepath.Join(dir, caFile), filepath.Join(dir, caKeyFile))
+	authority, err := authorityIn(dir)
 	if err != nil {
 		return nil, fmt.Errorf("%w; give the folder that `belay init` made", err)
-	}
-	if authority.Leaf.NotAfter.Before(time.Now().AddDate(memberYears, 0, 0)) {
-		if authority.Leaf, err = extend(authority.Leaf, authorityYears, authority); err == nil {
-			err = replaceCertificate(filepath.Join(dir, caFile), authority.Leaf)
-		}
-		if err != nil {
-			return nil, err
-		}
 	}
 	for _, member := range members {
 		renewal, err := renewMember(member, authority)
@@ -68,7 +58,7 @@ func unknownVoter(members []*config.Config) string {
 	return ""
 }
 
-func renewMember(member *config.Config, authority tls.Certificate) (r Renewal, err error) {
+func renewMember(member *config.Config, authority *Authority) (r Renewal, err error) {
 	if member.TLS == nil {
 		return r, errors.New("its configuration has no tls section")
 	}
@@ -76,33 +66,95 @@ func renewMember(member *config.Config, authority tls.Certificate) (r Renewal, e
 	if err != nil {
 		return r, err
 	}
-	// Whoever holds a member's folder must not be able to have another's name, or an authority's powers, signed.
-	if err := old.CheckSignatureFrom(authority.Leaf); err != nil || old.IsCA || old.Subject.CommonName != member.Name {
+	// Whoever holds a member's folder must not be able to have another's name signed.
+	if !authority.issued(old) || old.Subject.CommonName != member.Name {
 		return r, fmt.Errorf("%s is not a certificate that this authority gave it", member.TLS.CertFile)
 	}
-	fresh, err := extend(old, memberYears, authority)
+	renewed, err := authority.Renew(old)
 	if err != nil {
 		return r, err
 	}
-	r = Renewal{Name: member.Name, Expires: fresh.NotAfter, Files: []string{member.TLS.CertFile}}
-	if known, err := readCertificate(member.TLS.CAFile); err != nil || !known.Equal(authority.Leaf) {
-		if err := replaceCertificate(member.TLS.CAFile, authority.Leaf); err != nil {
+	fresh, changed, err := renewed.write(*member.TLS)
+	if err != nil {
+		return r, err
+	}
+	return Renewal{Name: member.Name, Expires: fresh.NotAfter, Files: changed}, nil
+}
+
+// Renewed is a member's new certificate, and its authority's, in DER.
+type Renewed struct{ Member, Authority []byte }
+
+// issued reports whether a certificate is a member's, and this authority's work.
+func (a *Authority) issued(c *x509.Certificate) bool {
+	return c.CheckSignatureFrom(a.pair.Leaf) == nil && !c.IsCA
+}
+
+// Renew returns a member's certificate with later dates. If the authority's own would end first, it renews that in its file too.
+func (a *Authority) Renew(old *x509.Certificate) (r Renewed, err error) {
+	if !a.issued(old) {
+		return r, errors.New("another authority gave that certificate")
+	}
+	if a.pair.Leaf.NotAfter.Before(time.Now().AddDate(memberYears, 0, 0)) {
+		der, err := a.extend(a.pair.Leaf, authorityYears)
+		if err == nil {
+			a.pair.Leaf, err = x509.ParseCertificate(der)
+		}
+		if err == nil {
+			err = replaceCertificate(a.certPath, a.pair.Leaf)
+		}
+		if err != nil {
 			return r, err
 		}
-		r.Files = append(r.Files, member.TLS.CAFile)
 	}
-	return r, replaceCertificate(member.TLS.CertFile, fresh)
+	der, err := a.extend(old, memberYears)
+	return Renewed{der, a.pair.Leaf.Raw}, err
 }
 
 // extend returns a certificate that is like another, but lasts some years from now.
-func extend(old *x509.Certificate, years int, authority tls.Certificate) (*x509.Certificate, error) {
+func (a *Authority) extend(old *x509.Certificate, years int) ([]byte, error) {
 	template, dates := *old, certificate("", years)
 	template.SerialNumber, template.NotBefore, template.NotAfter = nil, dates.NotBefore, dates.NotAfter
-	der, err := x509.CreateCertificate(rand.Reader, &template, authority.Leaf, old.PublicKey, authority.PrivateKey)
-	if err != nil {
-		return nil, err
+	return a.sign(&template, old.PublicKey)
+}
+
+// Install puts what a peer has sent in a member's files, if it only extends their dates, and is in force by this machine's clock.
+func (r Renewed) Install(files config.TLS) error {
+	old, oldErr := readCertificate(files.CertFile)
+	known, knownErr := readCertificate(files.CAFile)
+	fresh, freshErr := x509.ParseCertificate(r.Member)
+	authority, authorityErr := x509.ParseCertificate(r.Authority)
+	if err := errors.Join(oldErr, knownErr, freshErr, authorityErr); err != nil {
+		return err
 	}
-	return x509.ParseCertificate(der)
+	extends := func(c, old *x509.Certificate) bool {
+		sameHolder := bytes.Equal(c.RawSubjectPublicKeyInfo, old.RawSubjectPublicKeyInfo) && bytes.Equal(c.RawSubject, old.RawSubject)
+		return sameHolder && c.CheckSignatureFrom(known) == nil && c.NotBefore.Before(time.Now())
+	}
+	if !extends(fresh, old) || !extends(authority, known) || fresh.NotAfter.Before(old.NotAfter) {
+		return errors.New("what it sent does not extend this validator's certificate; compare their clocks")
+	}
+	if authority.NotAfter.Before(known.NotAfter) { // Another voter has renewed it already.
+		r.Authority = known.Raw
+	}
+	_, _, err := r.write(files)
+	return err
+}
+
+// write returns the member's certificate, and the files that have changed.
+func (r Renewed) write(files config.TLS) (fresh *x509.Certificate, changed []string, err error) {
+	fresh, freshErr := x509.ParseCertificate(r.Member)
+	authority, authorityErr := x509.ParseCertificate(r.Authority)
+	if err := errors.Join(freshErr, authorityErr); err != nil {
+		return nil, nil, err
+	}
+	changed = []string{files.CertFile}
+	if known, err := readCertificate(files.CAFile); err != nil || !known.Equal(authority) {
+		if err := replaceCertificate(files.CAFile, authority); err != nil {
+			return nil, nil, err
+		}
+		changed = append(changed, files.CAFile)
+	}
+	return fresh, changed, replaceCertificate(files.CertFile, fresh)
 }
 
 func readCertificate(path string) (*x509.Certificate, error) {

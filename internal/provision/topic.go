@@ -11,25 +11,26 @@ import (
 	"github.com/meridian-network/belay/internal/ethrpc"
 )
 
-// HasLog reports whether a search finds a log in a block, or in its ancestors that are above some number.
-func HasLog(
+// LatestLog returns the highest block in which a search finds a log: top, or an ancestor that is above some number.
+// It returns 0 if there is none.
+func LatestLog(
 	ctx context.Context, nodes *ethrpc.Chain, top ethrpc.Header, above uint64, search *ethrpc.LogSearch,
-) (bool, error) {
+) (uint64, error) {
 	if top.Number <= above {
-		return false, nil
+		return 0, nil
 	}
-	var found atomic.Bool
+	var found atomic.Uint64
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(readsAtOnce)
 	err := walkBack(ctx, nodes, top, top.Number-above-1, func(header ethrpc.Header) (bool, error) {
 		reads.Go(func() error {
 			_, logs, err := nodes.BatchesAndLogs(ctx, header, common.Address{}, nil, search)
-			if len(logs) > 0 {
-				found.Store(true)
+			for was := found.Load(); len(logs) > 0 && was < header.Number; was = found.Load() {
+				found.CompareAndSwap(was, header.Number)
 			}
 			return err
 		})
-		return found.Load(), nil
+		return found.Load() > 0, nil
 	})
 	err = errors.Join(reads.Wait(), err)
 	return found.Load(), err

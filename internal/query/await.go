@@ -8,9 +8,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/admit"
 	"github.com/meridian-network/belay/internal/base/sleep"
-	"github.com/meridian-network/belay/internal/rpc"
-	"github.com/meridian-network/belay/internal/rpc/admit"
+	"github.com/meridian-network/belay/internal/caller"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
@@ -31,7 +31,7 @@ func (e *Explainer) Transaction(
 	ctx context.Context, chain message.ChainID, hash common.Hash, asked api.TransactionOptions,
 ) (api.TransactionReport, error) {
 	waiters := &e.keyedWaiters
-	if rpc.Keyless(ctx) {
+	if caller.Keyless(ctx) {
 		waiters = &e.publicWaiters
 	}
 	defer waiters.Add(-1)

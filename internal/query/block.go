@@ -10,7 +10,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
-	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/logindex/fill"
 	"github.com/meridian-network/belay/internal/lookup"
 	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/safety"
@@ -35,7 +35,7 @@ func (e *Explainer) Block(ctx context.Context, chain message.ChainID, number *ui
 	if err != nil {
 		return api.BlockReport{}, err
 	}
-	chains := e.sources.Load().Chains()
+	chains := e.Sources().Chains()
 	if i >= len(chains) {
 		return api.BlockReport{}, quorum.ErrNoQuorum
 	}
@@ -77,9 +77,9 @@ func (e *Explainer) settlementBlock(ctx context.Context, pick func(*safety.State
 	case err != nil:
 		return api.BlockReport{}, err
 	case report.Standing == api.Unknown:
-		return olderSettlementBlock(ctx, e.sources.Load().Settlement, finalized, report)
+		return olderSettlementBlock(ctx, e.Sources().SettlementRPC, finalized, report)
 	}
-	addHeader(ctx, &report, e.sources.Load().Settlement)
+	addHeader(ctx, &report, e.Sources().SettlementRPC)
 	return report, nil
 }
 
@@ -224,7 +224,7 @@ func (q *inquiry) explainFinal(c safety.Chain, number uint64, asked *common.Hash
 	first := message.Position{ChainID: c.ID(), BlockNumber: number}
 	hash, known := q.Logs.Index.FinalAt(first)
 	if !known {
-		q.Logs.Filler.WantFinal(first, logindex.Public)
+		q.Logs.Filler.WantFinal(first, fill.Public)
 		return api.BlockReport{}, &api.Error{Code: api.CodeRetry, Message: "that old block is being fetched"}
 	}
 	report := api.BlockReport{ChainID: c.ID(), Block: api.Block{Number: number, Hash: *cmp.Or(asked, &hash)}, Standing: api.Unknown}

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/admit"
+	"github.com/meridian-network/belay/internal/caller"
 	"github.com/meridian-network/belay/internal/quorum"
-	"github.com/meridian-network/belay/internal/rpc"
-	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
@@ -24,14 +24,14 @@ func (e *Explainer) Exposure(ctx context.Context, chain message.ChainID, number 
 	}
 	falls, ok := snapshot.Exposure(i, number)
 	if c := snapshot.Chain(i); !ok {
-		return api.Exposure{}, rpc.Refused("block %d cannot be rolled back: chain %s is final up to %d, and live up to %d",
+		return api.Exposure{}, caller.Refused("block %d cannot be rolled back: chain %s is final up to %d, and live up to %d",
 			number, chain, c.Height(api.Finalized), c.Height(api.LocalUnsafe))
 	}
 	return api.Exposure{Chains: falls}, nil
 }
 
-// Exposures reports what each chain's rollback or silence would cost the others now, the costliest first.
-func (e *Explainer) Exposures(ctx context.Context) ([]api.ChainExposure, error) {
+// knowingPosted returns a confirmed state in which it is known which blocks of every chain are posted.
+func (e *Explainer) knowingPosted(ctx context.Context) (*safety.State, error) {
 	var state *safety.State
 	var postedStand bool
 	if !e.inquire(ctx, func(q *inquiry) { state, postedStand = q.State, q.SettlementStands() }) {
@@ -45,6 +45,15 @@ func (e *Explainer) Exposures(ctx context.Context) ([]api.ChainExposure, error) 
 	if !postedStand {
 		return nil, errSettlementUnconfirmed
 	}
+	return state, nil
+}
+
+// Exposures reports what each chain's rollback or silence would cost the others now, the costliest first.
+func (e *Explainer) Exposures(ctx context.Context) ([]api.ChainExposure, error) {
+	state, err := e.knowingPosted(ctx)
+	if err != nil {
+		return nil, err
+	}
 	all := []api.ChainExposure{}
 	for exposure := range state.Exposures() {
 		all = append(all, exposure)
@@ -52,6 +61,27 @@ func (e *Explainer) Exposures(ctx context.Context) ([]api.ChainExposure, error) 
 	}
 	slices.SortStableFunc(all, func(a, b api.ChainExposure) int {
 		return cmp.Or(cmp.Compare(b.Messages, a.Messages), cmp.Compare(b.Blocks, a.Blocks))
+	})
+	return all, nil
+}
+
+// Threats reports whose rollback would reach a chain now, the shallowest first.
+func (e *Explainer) Threats(ctx context.Context, chain message.ChainID) ([]api.Threat, error) {
+	state, err := e.knowingPosted(ctx)
+	if err != nil {
+		return nil, err
+	}
+	index, err := quorum.IndexOf(state, chain)
+	if err != nil {
+		return nil, err
+	}
+	all := []api.Threat{}
+	for threat := range state.Threats(index) {
+		all = append(all, threat)
+		admit.TurnOf(ctx).Yield()
+	}
+	slices.SortStableFunc(all, func(a, b api.Threat) int {
+		return cmp.Or(cmp.Compare(a.Depth, b.Depth), cmp.Compare(b.Messages, a.Messages))
 	})
 	return all, nil
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/caller"
 	"github.com/meridian-network/belay/internal/quorum"
-	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
@@ -61,7 +61,7 @@ func (e *Explainer) Head(
 		return api.BlockReport{}, e.Quorum.ErrUnconfirmed()
 	}
 	if err == nil && report.Timestamp == 0 {
-		addHeader(ctx, &report, e.sources.Load().Chains()[i].RPC)
+		addHeader(ctx, &report, e.Sources().Chains()[i].RPC)
 	}
 	return report, err
 }
@@ -77,7 +77,7 @@ func (q *inquiry) explainHead(i int, level api.Level) (api.BlockReport, error) {
 
 func (e *Explainer) settlementHead(ctx context.Context, level api.Level) (api.BlockReport, error) {
 	if level != api.LocalUnsafe && level != api.Finalized {
-		return api.BlockReport{}, rpc.Refused("settlement has only the heads %v and %v", api.LocalUnsafe, api.Finalized)
+		return api.BlockReport{}, caller.Refused("settlement has only the heads %v and %v", api.LocalUnsafe, api.Finalized)
 	}
 	return e.settlementBlock(ctx, func(state *safety.State) api.Block {
 		head, finalized, _ := state.SettlementHeads()

@@ -7,9 +7,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/admit"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/lookup"
-	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
@@ -66,7 +66,7 @@ func (e *Explainer) finalInPlaceOf(ctx context.Context, c safety.Chain, anchor a
 	}
 	turn, finalized := admit.TurnOf(ctx), c.At(c.Height(api.Finalized)).Block
 	lowestLacked, reached := finalized.Number, finalized.Number
-	for number, hash := range e.sources.Load().Index.Finals(c.ID(), finalized.Number) {
+	for number, hash := range e.Sources().Logs.Index.Finals(c.ID(), finalized.Number) {
 		switch {
 		case number == 0:
 		case hash == (common.Hash{}):

@@ -6,13 +6,11 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/meridian-network/belay/internal/caller"
 	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/cluster"
-	"github.com/meridian-network/belay/internal/ethrpc"
-	"github.com/meridian-network/belay/internal/ingest/digest"
-	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/ingest"
 	"github.com/meridian-network/belay/internal/quorum"
-	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/transfers"
 	"github.com/meridian-network/belay/message"
 )
@@ -24,30 +22,19 @@ type Explainer struct {
 	Quorum     *quorum.Access
 	Checker    *check.Checker
 	Transfers  *transfers.Record
+	Sources    ingest.Current
 
-	sources atomic.Pointer[Sources]
 	// These count the questions about transactions that are under way.
 	publicWaiters, keyedWaiters atomic.Int64
 	tallies                     tallies
 }
-
-// Sources is what an [Explainer] needs of the chains.
-type Sources struct {
-	Settlement *ethrpc.Chain
-	Index      *logindex.Index
-	// Chains returns the chains followed so far, by index.
-	Chains func() []digest.Chain
-}
-
-// Follow is called once the validator follows the chains, before a read of the quorum can succeed.
-func (e *Explainer) Follow(sources *Sources) { e.sources.Store(sources) }
 
 // inquiry has the same evidence as a check.
 type inquiry struct{ *check.Evidence }
 
 // inquire reports false if a quorum has not confirmed the state that explain was last given.
 func (e *Explainer) inquire(ctx context.Context, explain func(*inquiry)) bool {
-	return e.inquireAs(ctx, rpc.Keyless(ctx), explain)
+	return e.inquireAs(ctx, caller.Keyless(ctx), explain)
 }
 
 func (e *Explainer) inquireAs(ctx context.Context, keyless bool, explain func(*inquiry)) bool {

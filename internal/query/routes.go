@@ -11,8 +11,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/admit"
 	"github.com/meridian-network/belay/internal/quorum"
-	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
@@ -70,20 +70,15 @@ func (e *Explainer) Routes(ctx context.Context, only *api.Route) ([]api.RouteSta
 
 // RoutesIn is [Explainer.Routes], for a state that need not be confirmed.
 func (e *Explainer) RoutesIn(ctx context.Context, state *safety.State, only *api.Route) []api.RouteStatus {
-	exposed, set := e.exposed(ctx, state), map[api.Route]api.RouteStatus{}
-	for _, status := range state.RouteSettings() {
-		set[status.Route] = status
-	}
+	exposed, set := e.exposed(ctx, state), state.RouteSettings()
 	describe := func(route api.Route) api.RouteStatus {
 		status, everSet := set[route]
 		if !everSet {
-			status.Changes = hexutil.Uint64(state.NoticeBase())
+			status = state.UnsetRoute(route)
 		}
-		status.Route, status.MinLevel, status.Exposed = route, api.LocalUnsafe, hexutil.Uint64(exposed[route])
+		status.Exposed = hexutil.Uint64(exposed[route])
 		for _, wider := range including(route) {
-			if setting := set[wider].Setting; setting != nil {
-				status.MinLevel = max(status.MinLevel, setting.MinLevel)
-			}
+			status.MinLevel, status.MinAge = max(status.MinLevel, set[wider].MinLevel), max(status.MinAge, set[wider].MinAge)
 		}
 		return status
 	}
@@ -92,7 +87,7 @@ func (e *Explainer) RoutesIn(ctx context.Context, state *safety.State, only *api
 	}
 	listed := map[api.Route]api.RouteStatus{}
 	for route, status := range set {
-		if status.Setting != nil {
+		if status.IsSet() {
 			listed[route] = describe(route)
 		}
 	}

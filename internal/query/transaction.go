@@ -12,12 +12,12 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/admit"
 	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/caller"
 	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/quorum"
-	"github.com/meridian-network/belay/internal/rpc"
-	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/transfers"
 	"github.com/meridian-network/belay/internal/verdict"
@@ -52,7 +52,7 @@ func lookupError(chain message.ChainID, err error) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, ethrpc.ErrOversize):
-		return rpc.Refused("that block of chain %s is too large to read", chain)
+		return caller.Refused("that block of chain %s is too large to read", chain)
 	case errors.Is(err, ethrpc.ErrRationed):
 		return &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("the nodes of chain %s have had their ration of lookups; ask again in a second", chain)}
 	}
@@ -61,7 +61,7 @@ func lookupError(chain message.ChainID, err error) error {
 
 // nodesOf returns the reader of a chain that a snapshot knows.
 func (e *Explainer) nodesOf(i int) (*ethrpc.Chain, error) {
-	if chains := e.sources.Load().Chains(); i < len(chains) {
+	if chains := e.Sources().Chains(); i < len(chains) {
 		return chains[i].RPC, nil
 	}
 	return nil, quorum.ErrNoQuorum

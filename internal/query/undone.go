@@ -10,9 +10,9 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/caller"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/ethrpc"
-	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/transfers"
 )
 
@@ -31,7 +31,7 @@ func (e *Explainer) Undone(ctx context.Context, number uint64, cursor *api.Undon
 	}
 	notices, kept := NoticesAfter(snapshot, number-1)
 	if number == 0 || !kept || len(notices) == 0 {
-		return page, rpc.Refused("notice %d is not among those that are kept, which `belay notices` lists", number)
+		return page, caller.Refused("notice %d is not among those that are kept, which `belay notices` lists", number)
 	}
 	var collecting bool
 	awaitRecord(ctx, func() bool {
@@ -90,7 +90,7 @@ func (e *Explainer) listUndone(ctx context.Context, snapshot *cluster.Snapshot, 
 		return f.ChainID == at.ChainID && f.FirstReplaced.Number <= at.Block.Number && at.Block.Number <= f.LastReplaced.Number
 	})
 	if k < 0 {
-		return listed, nil, rpc.Refused("the cursor is not of that notice")
+		return listed, nil, caller.Refused("the cursor is not of that notice")
 	}
 	hashes, parent, err := e.transactionsOf(ctx, snapshot, at.ChainBlock)
 	if errors.Is(err, ethrpc.ErrNotFound) {

@@ -4,13 +4,13 @@ import (
 	"context"
 	"time"
 
-	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/caller"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
 // CallOf returns the entry for the record of acts that a context's change is to get, as of now. It is nil for none.
 func (a *Access) CallOf(ctx context.Context) *safety.Call {
-	act, found := rpc.ActOf(ctx)
+	act, found := caller.ActOf(ctx)
 	if !found {
 		return nil
 	}

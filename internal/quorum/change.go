@@ -11,15 +11,17 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/crashpoint"
+	"github.com/meridian-network/belay/internal/caller"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/raftlog"
-	"github.com/meridian-network/belay/internal/rpc"
-	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
 // ChangeTimeout bounds an operator's change, which may have to outlast an election.
 const ChangeTimeout = 5 * time.Second
+
+// copyTimeout bounds its wait for the archive. It outlasts the 5 s after which a store that hangs counts as down.
+const copyTimeout = 10 * time.Second
 
 // ErrOutcomeUnknown is the answer to a change that may have been made.
 var ErrOutcomeUnknown = &api.Error{Code: api.CodeRetry, Message: "no quorum acknowledged the change; it may yet take effect, and is safe to repeat"}
@@ -36,8 +38,25 @@ func Act(by, reason string) safety.Act {
 	return safety.Act{By: cmp.Or(by, "admin"), Reason: reason, UnixMilli: uint64(time.Now().UnixMilli())}
 }
 
-// Change makes an operator's change, and returns a confirmed snapshot that holds it.
+// ErrUncopied is the answer to a change that has been made, and that a restore could still lose.
+var ErrUncopied = &api.Error{Code: api.CodeRetry, Message: "the change is in force, but the archive lacks it"}
+
+// Change makes an operator's change, and returns a confirmed snapshot that holds it, once the archive does too.
 func (a *Access) Change(ctx context.Context, record safety.Record) (*cluster.Snapshot, error) {
+	snapshot, err := a.ChangeAtOnce(ctx, record)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	if a.AwaitCopy(ctx, snapshot) != nil {
+		return nil, ErrUncopied
+	}
+	return snapshot, nil
+}
+
+// ChangeAtOnce is [Access.Change] without the wait for the archive.
+func (a *Access) ChangeAtOnce(ctx context.Context, record safety.Record) (*cluster.Snapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, ChangeTimeout)
 	defer cancel()
 	snapshot, err := a.Read(ctx)
@@ -47,13 +66,12 @@ func (a *Access) Change(ctx context.Context, record safety.Record) (*cluster.Sna
 	if _, err := snapshot.Apply(record); errors.Is(err, safety.ErrNoNews) {
 		return snapshot, nil
 	} else if err != nil {
-		return nil, rpc.Refused("%v", err)
+		return nil, caller.Refused("%v", err)
 	}
 	if err := a.Propose(ctx, record); err != nil {
 		return nil, err
 	}
 	crashpoint.Reach("mid-halt")
-	a.AwaitCopy(ctx)
 	if snapshot, err = a.Read(ctx); err != nil {
 		return nil, ErrOutcomeUnknown
 	}
@@ -69,26 +87,17 @@ func (a *Access) Change(ctx context.Context, record safety.Record) (*cluster.Sna
 func (a *Access) Propose(ctx context.Context, record safety.Record) error {
 	ctx, cancel := context.WithTimeout(ctx, ChangeTimeout)
 	defer cancel()
-	if err := rpc.Reauthorize(ctx); err != nil {
+	if err := caller.Reauthorize(ctx); err != nil {
 		return err
 	}
 	// A request may have lain here through a pause. Its sender has then given up, and may since have done the opposite elsewhere.
-	if rpc.CallerLeft(ctx) {
+	if caller.Left(ctx) {
 		return ErrOutcomeUnknown
 	}
 	if _, err := a.Replica.ProposeAs(ctx, record, a.CallOf(ctx)); errors.Is(err, raftlog.ErrRefused) {
-		return rpc.Refused("%v", err)
+		return caller.Refused("%v", err)
 	} else if err != nil {
 		return ErrOutcomeUnknown
 	}
 	return nil
-}
-
-// AwaitCopy gives the archive a moment to take a notice, a halt or a resume, before it is told.
-// No check waits for that, and no gate.
-func (a *Access) AwaitCopy(ctx context.Context) {
-	if a.LogCopy.Pending() {
-		defer admit.Pause(ctx).Resume()
-		a.LogCopy.Await(ctx)
-	}
 }

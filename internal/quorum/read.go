@@ -8,10 +8,9 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/admit"
 	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/cluster"
-	"github.com/meridian-network/belay/internal/logcopy"
-	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
@@ -21,8 +20,8 @@ type Access struct {
 	Replica   *cluster.Replica
 	Confirmer *cluster.Confirmer
 	Health    *cluster.Health
-	// LogCopy is nil without an archive.
-	LogCopy *logcopy.Writer
+	// AwaitCopy waits until the archive has a snapshot's acts, unless there is none or it is down.
+	AwaitCopy func(context.Context, *cluster.Snapshot) error
 	// Ready reports whether the validator follows the chains. Until then every read fails.
 	Ready func() bool
 }

@@ -24,26 +24,36 @@ func (c Config) remember(memory protocol.Memory) {
 	}
 }
 
-// The voters may have changed since a backup, or an old disk. So the latest are noted too, for a restore or a recovery to look for.
+// The voters may have changed since a backup, or an old disk. So the latest are noted too, for a bootstrap, a restore or a recovery to look for.
 
 func (c Config) recallVoters() protocol.Membership {
 	return notes.Recall[protocol.Membership](c.notes().Voters())
 }
 
-// noteVoters may fail, as [Config.remember] then does, which warns of it.
-func (c Config) noteVoters(m protocol.Membership) { _ = c.notes().Voters().Replace(m) }
-
-// isNews reports whether a membership is neither one that is known, nor an earlier one.
-func isNews(m, known protocol.Membership) bool {
-	if m.History.Name == known.History.Name {
-		return m.Version > known.Version
+// trustedVoters is the note as a bootstrap may rely on it. One that cannot be replaced may have missed a restore.
+func (c Config) trustedVoters() (m protocol.Membership) {
+	if c.notes().CheckMemory() == nil {
+		m = c.recallVoters()
 	}
-	return !known.History.Follows(m.History)
+	return m
+}
+
+// noteVoters may fail, as [Config.remember] then does, which warns of it. No note is left that excuses a present voter.
+func (c Config) noteVoters(m protocol.Membership) (noted bool) {
+	note := c.notes().Voters()
+	if note.Replace(m) == nil {
+		return true
+	}
+	old := c.recallVoters()
+	if slices.ContainsFunc(m.Voters, func(v config.Voter) bool { return old.MayVote(v.Name) != nil }) {
+		note.Remove()
+	}
+	return false
 }
 
 // knownVoters returns the voters that a folder knows of, and any later ones that were noted.
 func (c Config) knownVoters(folder *store.Folder) []config.Voter {
-	if noted := c.recallVoters(); isNews(noted, folder.State.Membership) || !isNews(folder.State.Membership, noted) { // The same voters may have moved.
+	if noted := c.recallVoters(); noted.IsNewsTo(folder.State.Membership) || !folder.State.Membership.IsNewsTo(noted) { // The same voters may have moved.
 		return slices.Concat(folder.State.Membership.Voters, noted.Voters)
 	}
 	return folder.State.Membership.Voters

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/meridian-network/belay/internal/base/machine"
 	"github.com/meridian-network/belay/internal/config"
 )
 
@@ -20,7 +21,7 @@ import (
 const probeTimeout = time.Second
 
 func dial(ctx context.Context, address string) (net.Conn, error) {
-	return (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", address)
+	return machine.Of(ctx).Dial(ctx, address, probeTimeout)
 }
 
 // probe tells the engine if nothing listens at an address.

@@ -19,8 +19,12 @@ const savedPath = "/log/saved"
 type Start struct {
 	// Log is nil at a founding.
 	Log *Copy
+	// IsReturn says that only this voter is about to go on, as the member that it was. The other fields are then unset.
+	IsReturn bool
 	// Restored says that an operator has made the log, and no cluster has yet served from it.
 	Restored bool
+	// Skips says that a voter takes no part, on the operator's word.
+	Skips bool
 	// Erased has the voters' logs of other histories.
 	Erased []Saved
 	Counts []Count
@@ -37,7 +41,7 @@ type Saved struct {
 type Verdict = protocol.Verdict
 
 func (l *Log) review(r *protocol.Review) {
-	start := Start{Restored: r.Restored, Counts: r.Counts, Marks: r.Marks}
+	start := Start{IsReturn: r.IsReturn, Skips: r.Skips, Restored: r.Restored, Counts: r.Counts, Marks: r.Marks}
 	if r.Log != nil {
 		start.Log = copyOf(l.cfg.Cluster, r.Log)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/meridian-network/belay/internal/base/machine"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
@@ -102,14 +103,16 @@ func mostVote(voters []config.Voter, answers map[string]protocol.Status) bool {
 }
 
 // IsNoVoter reports whether a serving cluster, asked through the configured voters, says that a name is none of its voters.
-func IsNoVoter(ctx context.Context, cfg Config, name string) bool {
+// isSpared says that it was removed, and that no start waits for it.
+func IsNoVoter(ctx context.Context, cfg Config, name string) (isNone, isSpared bool) {
 	answers, _, _ := askAll(ctx, cfg, addressesOf(cfg.Voters)) // Without an answer nothing is known.
 	for _, s := range answers {
 		if s.Led() && s.Votes && !s.Membership.HasVoter(name) {
-			return true
+			return true, cfg.spares(s.Membership, cfg.Voters, name)
 		}
 	}
-	return false
+	noted := cfg.recallVoters()
+	return noted.MayVote(name) != nil, cfg.spares(noted, cfg.Voters, name)
 }
 
 func askAll(ctx context.Context, cfg Config, addresses map[string]string) (answers map[string]protocol.Status, failures map[string]error, err error) {
@@ -117,6 +120,7 @@ func askAll(ctx context.Context, cfg Config, addresses map[string]string) (answe
 	if err != nil {
 		return nil, nil, err
 	}
+	transport.Machine = machine.Of(ctx)
 	defer transport.Client.CloseIdleConnections()
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()

@@ -6,28 +6,29 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/meridian-network/belay/internal/caller"
 	"github.com/meridian-network/belay/internal/quorum"
-	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
 // A lost halt is covered by the restore's own. A lost revocation is not: that key could undo blocks as soon as the
 // cluster is confirmed. Any saved log may lack one, even the archive's copy, as the store may have been down.
 
-// MayKeepKeys refuses a confirmation while keys are in force, unless just those keys have one of some codes.
-func MayKeepKeys(state *safety.State, codes []string) error {
+// MayKeepKeys refuses a confirmation while keys are in force, or settings that may have been changed since, unless just
+// those have one of some codes.
+func MayKeepKeys(state *safety.State, settings, codes []string) error {
 	var keys loss
 	for _, key := range state.Keys() {
 		if key.Revoked == nil {
 			keys = append(keys, fmt.Sprintf("%q, issued at %s", key.Name, stamp(key.Issued.At)))
 		}
 	}
-	if len(keys) == 0 || slices.Contains(codes, keys.code()) {
+	if keys = append(keys, settings...); len(keys) == 0 || slices.Contains(codes, keys.code()) {
 		return nil
 	}
-	return rpc.Refused("a key that was revoked after the saved log would work again, and these are in force: %v. "+
-		"Revoke any such key again with `belay keys revoke`. To keep all of these, add --give-up %s",
-		strings.Join(keys, "; "), keys.code())
+	return caller.Refused("a key, a credential or a node that was removed after the saved log would work again, and these "+
+		"are in force: %v. Remove any such again, with `belay keys revoke`, `belay admins remove` or `belay nodes`. "+
+		"To keep all of these, add --give-up %s", strings.Join(keys, "; "), keys.code())
 }
 
 // revokeAgain ends each key that a lost state had revoked.

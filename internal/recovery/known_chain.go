@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
@@ -26,6 +27,11 @@ type terms struct {
 
 func termsOf(spec safety.ChainSpec) terms { return terms{spec.Derived, spec.Activation} }
 
+// allow reports whether a chain would be judged as it was. A derived one's activation is its rollup nodes' to say.
+func (t terms) allow(spec safety.ChainSpec) bool {
+	return t.Derived == spec.Derived && (t.Derived || t.Activation == spec.Activation)
+}
+
 func (t terms) String() string {
 	kind := "not derived"
 	if t.Derived {
@@ -43,6 +49,16 @@ func anchored(spec safety.ChainSpec) knownChain {
 	}}
 }
 
+// config returns the chain with no nodes.
+func (c knownChain) config() config.Chain {
+	anchor := config.Anchor{Number: c.Anchor.Number, Hash: c.Anchor.Hash, Timestamp: uint64(c.AnchorTimestamp)}
+	chain := config.Chain{ID: c.ChainID, Anchor: anchor, Voided: c.Voided}
+	if c.Terms != nil {
+		chain.Derived, chain.Activation = c.Terms.Derived, c.Terms.Activation
+	}
+	return chain
+}
+
 func sameAnchor(a, b knownChain) bool {
 	return a.ChainID == b.ChainID && a.Anchor == b.Anchor && a.AnchorTimestamp == b.AnchorTimestamp
 }
@@ -53,7 +69,7 @@ func (c knownChain) isOf(other knownChain) bool { return c.ChainID == other.Chai
 
 // allows reports whether a chain would be as it is known to have been.
 func (c knownChain) allows(spec safety.ChainSpec) bool {
-	return sameAnchor(c, anchored(spec)) && (c.Terms == nil || *c.Terms == termsOf(spec))
+	return sameAnchor(c, anchored(spec)) && (c.Terms == nil || c.Terms.allow(spec))
 }
 
 func findKnown(chains []knownChain, id message.ChainID) (_ knownChain, found bool) {

@@ -38,8 +38,8 @@ func haltForLoss(ctx context.Context, access *quorum.Access, name, reason string
 	return err
 }
 
-// HaltOnLoss halts for each copy in the store that proves to hold what the log lacks.
-func (c *LogCopy) HaltOnLoss(ctx context.Context, access *quorum.Access) {
+// haltOnLoss halts for each copy in the store that proves to hold what the log lacks.
+func (c *LogCopy) haltOnLoss(ctx context.Context, access *quorum.Access) {
 	for done := 0; c.Writer != nil; {
 		lost, err := c.Writer.Lost.Await(ctx, func(names []string) bool { return len(names) > done })
 		if err != nil {
@@ -55,8 +55,8 @@ func (c *LogCopy) HaltOnLoss(ctx context.Context, access *quorum.Access) {
 	}
 }
 
-// ReviewDisplaced does the same for each log that this voter has replaced as it rejoined, until ctx ends.
-func (c *LogCopy) ReviewDisplaced(ctx context.Context, access *quorum.Access) {
+// keepReviewingDisplaced does the same for each log that this voter has replaced as it rejoined, until ctx ends.
+func (c *LogCopy) keepReviewingDisplaced(ctx context.Context, access *quorum.Access) {
 	for {
 		backups, changed := c.agreed.Displaced()
 		for _, backup := range backups {

@@ -16,7 +16,7 @@ import (
 )
 
 // A validator or a command looks at all that it has stored before it changes any of it, and stops at a later format.
-// The agreed log checks its own files. See docs/formats.md.
+// The agreed log checks its own files. See docs/internals/formats.md.
 
 const archiveCheckTimeout, archiveCheckPace = 30 * time.Second, 5 * time.Second
 

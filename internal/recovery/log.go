@@ -1,8 +1,10 @@
 package recovery
 
 import (
+	"crypto/ed25519"
 	"errors"
 
+	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/logcopy"
 	"github.com/meridian-network/belay/internal/raftlog"
@@ -13,7 +15,7 @@ import (
 func LogConfig(cfg *config.Config) raftlog.Config {
 	logCfg := raftlog.Config{
 		Cluster: cfg.Cluster, Name: cfg.Name, Dir: cfg.LogDir(), ConfigFile: cfg.MemoryPath(), Peer: cfg.PeerAddress(),
-		Voters: cfg.Voters, TLS: cfg.TLS, ElectionTimeout: cfg.Tuning.ElectionTimeout,
+		Voters: cfg.Voters, TLS: cfg.TLS, ElectionTimeout: cfg.Tuning.ElectionTimeout, IsArchived: cfg.Archive != nil,
 	}
 	logCfg.CheckFormat = func(held raftlog.Contents) error {
 		return errors.Join(safety.CheckFormat(held.Checkpoint, held.Records), checkFiles(cfg))
@@ -21,22 +23,37 @@ func LogConfig(cfg *config.Config) raftlog.Config {
 	return logCfg
 }
 
-// OpenLog opens the agreed log and, if there is an archive, prepares its copy there.
-func OpenLog(cfg raftlog.Config, archive *config.Archive) (_ *raftlog.Log, _ *LogCopy, err error) {
-	c := &LogCopy{name: cfg.Name, logger: cfg.Logger}
+// LogOptions are what a validator gives its log, beside the [raftlog.Config].
+type LogOptions struct {
+	// Archive is nil if there is none. Signer is [TakeoverSecret.Key].
+	Archive *config.Archive
+	Signer  ed25519.PrivateKey
+	// Observer is the replica's.
+	Observer cluster.Observer
+	// Digests returns nil until the validator follows the chains.
+	Digests func() *LostDigests
+	// Peers is called only once the validator runs.
+	Peers func() cluster.Asker
+}
+
+// OpenLog opens the agreed log, with the replica that applies it. If there is an archive, it prepares the copy there.
+func OpenLog(cfg raftlog.Config, o LogOptions) (_ *raftlog.Log, _ *cluster.Replica, _ *LogCopy, err error) {
+	c := &LogCopy{name: cfg.Name, logger: cfg.Logger, signer: o.Signer, digests: o.Digests, peers: o.Peers}
 	cfg.Opening, cfg.Review = restarted, c.reviewStart
-	if archive == nil {
-		c.agreed, err = raftlog.Open(cfg)
-		return c.agreed, c, err
-	}
-	cfg.IsArchived = true
-	if c.store, err = logcopy.Open(archive, cfg.Cluster, judge); err != nil {
-		return nil, nil, err
+	if cfg.IsArchived = o.Archive != nil; cfg.IsArchived {
+		if c.store, err = logcopy.Open(o.Archive, cfg.Cluster, judge); err != nil {
+			return nil, nil, nil, err
+		}
 	}
 	if c.agreed, err = raftlog.Open(cfg); err != nil {
-		c.store.Close()
-		return nil, nil, err
+		if c.store != nil {
+			c.store.Close()
+		}
+		return nil, nil, nil, err
 	}
-	c.Writer = logcopy.NewWriter(c.store, c.agreed, c.copyOwner, cfg.Logger)
-	return c.agreed, c, nil
+	c.replica = cluster.NewReplica(c.agreed, cfg.Logger, o.Observer)
+	if c.store != nil {
+		c.Writer = logcopy.NewWriter(c.store, c.agreed, c.copyOwner, cfg.Logger)
+	}
+	return c.agreed, c.replica, c, nil
 }

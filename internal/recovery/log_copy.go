@@ -5,14 +5,16 @@ import (
 	"context"
 	"crypto/ed25519"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/admit"
 	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/logcopy"
+	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/raftlog"
-	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
@@ -20,23 +22,35 @@ import (
 type LogCopy struct {
 	// Writer is nil without an archive.
 	Writer *logcopy.Writer
-	// Replica must be set before Writer runs, and so must Signer, which is [Takeover.Key].
-	Replica *cluster.Replica
-	Signer  ed25519.PrivateKey
 
-	name   string
-	logger *slog.Logger
-	agreed *raftlog.Log
-	store  *logcopy.Store // nil without an archive
+	replica *cluster.Replica
+	signer  ed25519.PrivateKey
+	digests func() *LostDigests
+	peers   func() cluster.Asker
+	name    string
+	logger  *slog.Logger
+	agreed  *raftlog.Log
+	store   *logcopy.Store // nil without an archive
 	// news is the state that was last hurried to the store, which is before the replica shows it.
 	news latest.Value[*safety.State]
-	// awaited is for [LogCopy.MayAcknowledge].
+	// awaited is for [LogCopy.AwaitActs].
 	awaited latest.Value[actsAt]
+	// copiedNotice is the last notice that may be told.
+	copiedNotice latest.Value[uint64]
+}
+
+// Run copies the log, and halts if a copy shows that it has lost something, until ctx ends.
+func (c *LogCopy) Run(ctx context.Context, access *quorum.Access) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { c.Writer.Run(ctx) })
+	workers.Go(func() { c.haltOnLoss(ctx, access) })
+	workers.Go(func() { c.keepReviewingDisplaced(ctx, access) })
 }
 
 // copyOwner returns nil unless this validator is to copy the log.
 func (c *LogCopy) copyOwner() *logcopy.Owner {
-	snapshot := c.Replica.Load()
+	snapshot := c.replica.Load()
 	isCurrent := snapshot.Network() != nil && snapshot.Generation == c.agreed.Admission().Generation
 	if !isCurrent || !snapshot.HasVoter(c.name) || snapshot.Drill() {
 		return nil
@@ -46,7 +60,7 @@ func (c *LogCopy) copyOwner() *logcopy.Owner {
 		Provisional: snapshot.Provisional(),
 	}
 	if snapshot.Rules() >= safety.Rules3 { // Earlier releases read neither of these.
-		owner.Signer, owner.Summary = c.Signer, summaryOf(cmp.Or(c.news.Load(), snapshot.State))
+		owner.Signer, owner.Summary = c.signer, summaryOf(cmp.Or(c.news.Load(), snapshot.State))
 	}
 	return owner
 }
@@ -74,18 +88,26 @@ type actsSeen struct {
 	halts           int
 }
 
-// MayAcknowledge fails unless a restore would find a snapshot's acts in the archive, or that is down.
+// AwaitActs waits until a restore would find a snapshot's acts in the archive, or that is down.
 // A repeat waits for no more than the first call did, as a slow store never catches up with the log's end.
-func (c *LogCopy) MayAcknowledge(ctx context.Context, snapshot *cluster.Snapshot, what string) error {
+func (c *LogCopy) AwaitActs(ctx context.Context, snapshot *cluster.Snapshot) error {
+	if c.Writer == nil {
+		return nil
+	}
 	defer admit.Pause(ctx).Resume()
 	awaited, acts := c.awaited.Load(), actsSeen{snapshot.Generation, snapshot.LatestAct(), len(snapshot.Halts())}
 	if awaited.acts != acts {
 		awaited = actsAt{acts, snapshot.Index}
 		c.awaited.Store(awaited)
 	}
+	return c.awaitStored(ctx, awaited.index)
+}
+
+// MayAcknowledge is [LogCopy.AwaitActs] for an urgent act, whose caller soon learns that it is in force.
+func (c *LogCopy) MayAcknowledge(ctx context.Context, snapshot *cluster.Snapshot, what string) error {
 	ctx, cancel := context.WithTimeout(ctx, storedTimeout)
 	defer cancel()
-	if c.Writer.AwaitStored(ctx, awaited.index) != nil {
+	if c.AwaitActs(ctx, snapshot) != nil {
 		return &api.Error{Code: api.CodeRetry, Message: what + " is in force, but the archive lacks it; it is safe to repeat"}
 	}
 	return nil

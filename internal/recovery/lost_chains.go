@@ -15,19 +15,20 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/caller"
 	"github.com/meridian-network/belay/internal/chainspec"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/notes"
 	"github.com/meridian-network/belay/internal/raftlog"
-	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
 
-// A restore loses the chains that were added since its backup. Each must come back with the anchor that it had: from a lower one,
-// history that was trusted would be judged, and finalized blocks could fall with it. Nothing on settlement or on the chain says which
-// anchor that was. So every validator notes it beside its configuration, and if none that is running knows the anchor, no chain is added unless the operator insists.
+// A restore loses the chains that were added since its backup. Each must come back with the anchor that it had. From a
+// lower one, history that was trusted would be judged, and from a higher one an invalid block could be trusted. Nothing on
+// settlement or on the chain says which anchor that was. So every validator notes it beside its configuration, and only
+// such a note counts. A configuration is written by an operator, so it shows only that there may have been a chain.
 
 // LostChains keeps one validator's note of the added chains, and gathers those of its peers.
 type LostChains struct {
@@ -94,7 +95,7 @@ func (l *LostChains) Note() {
 		err = notes.Of(l.Config).Chains().Replace(note)
 	}
 	if err != nil {
-		l.Logger.Warn("cannot note the added chains beside the configuration; name them in it, or their anchors may be lost in a restore", "error", err)
+		l.Logger.Warn("cannot note the added chains beside the configuration; take a backup, as a restore of an older one could not add them again", "error", err)
 	}
 }
 
@@ -175,43 +176,27 @@ func silentMember(answers []Recollection, members []raftlog.Member) (name string
 	return "", false
 }
 
-// lostChains lists the chains that a restored cluster lacks, and that some validator's note or configuration has, while the operator can still add them in time.
-// Any note outranks any configuration, as only the notes are never written by an operator.
-func lostChains(state *safety.State, from ...Recollection) ([]knownChain, error) {
+// lostChains lists the chains that a restored cluster lacks, and that some validator's note has, until the confirmation.
+//
+// It fails if the notes give a chain two anchors, as when it was given up and added anew while one validator was down.
+// Nothing says which is the later: the new one may be higher or lower.
+func lostChains(state *safety.State, from ...Recollection) (all []knownChain, _ error) {
 	if state.Confirmation() == nil {
 		return nil, nil
 	}
+	names := map[message.ChainID]string{}
 	for _, r := range from {
 		if r.Trouble != "" {
 			return nil, errors.New(r.Trouble)
 		}
-	}
-	noted, err := anchorsIn(from, "its .memory.chains file", func(r Recollection) []knownChain {
-		return lackedBy(state, r.Note.of(state.Network()).Chains)
-	})
-	if err != nil {
-		return nil, err
-	}
-	configured, err := anchorsIn(from, "its configuration, and restart it", func(r Recollection) []knownChain {
-		return slices.DeleteFunc(lackedBy(state, r.Configured), func(c knownChain) bool {
-			_, outranked := findKnown(noted, c.ChainID)
-			return outranked
-		})
-	})
-	return append(noted, configured...), err
-}
-
-// anchorsIn merges one list of each validator's. It fails if they give a chain two anchors, as when it was given up and
-// added anew while one of them was down. Nothing says which is the later: the new one may be higher or lower.
-func anchorsIn(from []Recollection, where string, list func(Recollection) []knownChain) (all []knownChain, _ error) {
-	names := map[message.ChainID]string{}
-	for _, r := range from {
-		for _, chain := range list(r) {
+		for _, chain := range lackedBy(state, r.Note.of(state.Network()).Chains) {
 			if first, listed := findKnown(all, chain.ChainID); !listed {
 				all, names[chain.ChainID] = append(all, chain), r.Name
 			} else if !sameAnchor(first, chain) {
-				return nil, fmt.Errorf("chain %s has had two anchors: %s knows block %v, and %s block %v. From any but the last, finalized blocks could become invalid. "+
-					"At each validator that missed its last `belay chains add`, take the chain out of %s", chain.ChainID, names[chain.ChainID], first.Anchor, r.Name, chain.Anchor, where)
+				return nil, fmt.Errorf("chain %s has had two anchors: %s knows block %v, and %s block %v. "+
+					"From any but the last, finalized blocks could become invalid. At each validator that missed its last "+
+					"`belay chains add`, take the chain out of its .memory.chains file",
+					chain.ChainID, names[chain.ChainID], first.Anchor, r.Name, chain.Anchor)
 			} else if first.Terms == nil {
 				all[slices.IndexFunc(all, chain.isOf)].Terms = chain.Terms
 			}
@@ -246,7 +231,7 @@ func (l *LostChains) List(ctx context.Context, state *safety.State) ([]api.Ancho
 	}
 	lost, err := lostChains(state, from...)
 	if err != nil {
-		return nil, rpc.Refused("%v", err)
+		return nil, caller.Refused("%v", err)
 	}
 	anchors := []api.AnchoredChain{}
 	for _, chain := range lost {
@@ -256,28 +241,43 @@ func (l *LostChains) List(ctx context.Context, state *safety.State) ([]api.Ancho
 }
 
 // AsBefore reports whether a chain that a restored cluster has lost is being added with its old anchor, and then gives it its old voids too.
-// It fails for another anchor or other terms, and if the validator cannot tell.
-func AsBefore(state *safety.State, spec *safety.ChainSpec, newAnchor bool, from ...Recollection) (bool, error) {
-	if _, known := state.IndexOf(spec.ID); known || state.Confirmation() == nil {
+// It fails for another anchor or other terms, and for any chain with no note while that may be a lost one.
+func AsBefore(state *safety.State, spec *safety.ChainSpec, from ...Recollection) (bool, error) {
+	if _, known := state.IndexOf(spec.ID); known {
 		return false, nil
+	} else if state.Confirmation() == nil {
+		return false, mayAddAsNew(state)
 	}
 	lost, err := lostChains(state, from...)
 	old, found := findKnown(lost, spec.ID)
 	switch {
 	case err != nil:
 		return false, err
-	case !found && !newAnchor:
-		return false, errors.New(api.UnknownAnchor)
-	case found && !sameAnchor(old, anchored(*spec)):
+	case !found:
+		return false, errUnknownAnchor
+	case !sameAnchor(old, anchored(*spec)):
 		return false, fmt.Errorf("before the restore its anchor was block %d, with hash %v and timestamp %d. From any other, finalized blocks could become invalid",
 			old.Anchor.Number, old.Anchor.Hash, uint64(old.AnchorTimestamp))
-	case found && !old.allows(*spec):
+	case !old.allows(*spec):
 		return false, fmt.Errorf("before the restore it was %v, and now it would be %v. Finalized answers could change. "+
 			"Give it `derived` and `activation` as before", old.Terms, termsOf(*spec))
 	}
 	fresh := slices.DeleteFunc(slices.Clone(spec.Voided), func(hash common.Hash) bool { return slices.Contains(old.Voided, hash) })
 	spec.Voided = slices.Concat(old.Voided, fresh)
-	return found, nil
+	return true, nil
+}
+
+var errUnknownAnchor = errors.New(api.UnknownAnchor)
+
+func mayAddAsNew(state *safety.State) error {
+	behind, found := state.ChainBehindRestore()
+	if !found {
+		return nil
+	}
+	return fmt.Errorf("the restore may have lost it, and from a new anchor finalized answers could change. "+
+		"If the cluster had it, put a validator's *.memory.chains file that lists it back, run `belay recover`, and add it "+
+		"before you confirm. Otherwise wait until chain %s has finalized a block from after the confirmation, or is retired",
+		state.Chain(behind).ID())
 }
 
 // WithoutLostChains lets a validator start whose file names a lost chain. It takes a quorum to add the chain again.
@@ -298,10 +298,11 @@ func MayConfirm(state *safety.State, from []Recollection, stillAbandoned []messa
 		lost, err := lostChains(state, r)
 		if err != nil {
 			return err
-		} else if len(lost) == 0 {
+		}
+		if lost = append(lost, lackedBy(state, r.Configured)...); len(lost) == 0 {
 			continue
 		}
-		return fmt.Errorf("%s knows of chain %s, which the backup lacks, so every block that consumed from it would be invalid for ever. Add it with `belay chains add`. "+
+		return fmt.Errorf("%s knows of chain %s, which the backup lacks, so no block that consumed from it could be judged. Add it with `belay chains add`. "+
 			"To give it up instead, take just that chain out of that validator's configuration and of the .memory.chains file beside it, and restart it. "+
 			"Do not delete that file, as it may list more", r.Name, lost[0].ChainID)
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/logindex/fill"
 	"github.com/meridian-network/belay/internal/notes"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
@@ -49,7 +51,7 @@ type LostDigests struct {
 	Replica *cluster.Replica
 	Agreed  logindex.Digests
 	Index   *logindex.Index
-	Filler  *logindex.Filler
+	Filler  *fill.Filler
 
 	// notesSetAside has the notes read again.
 	notesSetAside atomic.Bool
@@ -137,8 +139,18 @@ func digestsNoteOf(state *safety.State, c safety.Chain) digestsNote {
 	return note
 }
 
-// KeepNoting keeps the notes in one folder up to date.
-func (l *LostDigests) KeepNoting(ctx context.Context, folder notes.Folder) {
+// Run keeps the notes, and offers what they have, until ctx ends.
+func (l *LostDigests) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { l.keepOffering(ctx) })
+	for _, folder := range l.Folders {
+		workers.Go(func() { l.keepNoting(ctx, folder) })
+	}
+}
+
+// keepNoting keeps the notes in one folder up to date.
+func (l *LostDigests) keepNoting(ctx context.Context, folder notes.Folder) {
 	written, writtenAt, warned := map[string]digestsNote{}, map[string]time.Time{}, false
 	heads := map[string]finalHeads{}
 	for ok := true; ok; ok = sleep.For(ctx, digestsPause) {
@@ -177,6 +189,10 @@ type formerNote struct {
 	notBefore time.Time
 }
 
+func newFormerNote(note digestsNote) *formerNote {
+	return &formerNote{digestsNote: note, reached: map[api.Block]api.Block{}}
+}
+
 // formerNotes reads the cluster's notes. It deletes those whose blocks have all expired, but for the ones that are still written.
 func (l *LostDigests) formerNotes(state *safety.State) (former []*formerNote) {
 	for _, folder := range l.Folders {
@@ -189,15 +205,15 @@ func (l *LostDigests) formerNotes(state *safety.State) (former []*formerNote) {
 					file.Remove() // It does no harm if it stays.
 				}
 			} else {
-				former = append(former, &formerNote{digestsNote: note, reached: map[api.Block]api.Block{}})
+				former = append(former, newFormerNote(note))
 			}
 		}
 	}
 	return former
 }
 
-// KeepOffering offers the cluster the digests that it has forgotten.
-func (l *LostDigests) KeepOffering(ctx context.Context) {
+// keepOffering offers the cluster the digests that it has forgotten.
+func (l *LostDigests) keepOffering(ctx context.Context) {
 	var former []*formerNote
 	for base, first := uint64(0), true; sleep.For(ctx, digestsPause); first = false {
 		state := l.Replica.Load().State
@@ -213,7 +229,7 @@ func (l *LostDigests) KeepOffering(ctx context.Context) {
 }
 
 // wanted returns the note's objects that are in the bucket and have no agreed digest, the lowest first.
-func (n *formerNote) wanted(filler *logindex.Filler, state *safety.State) (firsts []uint64) {
+func (n *formerNote) wanted(filler *fill.Filler, state *safety.State) (firsts []uint64) {
 	for first := range n.Digests {
 		if state.ArchivedDigest(n.Chain, first) != (common.Hash{}) {
 			delete(n.Digests, first) // It is not offered again once it has expired.
@@ -226,14 +242,14 @@ func (n *formerNote) wanted(filler *logindex.Filler, state *safety.State) (first
 }
 
 // ofThisHistory returns those of some objects that are below a block which has been shown to be final in this cluster too.
-func (n *formerNote) ofThisHistory(filler *logindex.Filler, state *safety.State, firsts []uint64) []uint64 {
+func (n *formerNote) ofThisHistory(filler *fill.Filler, state *safety.State, firsts []uint64) []uint64 {
 	if n.isFinal(filler, state, n.Final) {
 		return firsts
 	}
 	return slices.DeleteFunc(firsts, func(first uint64) bool { return !n.isFinal(filler, state, n.cover(first)) })
 }
 
-func (n *formerNote) isFinal(filler *logindex.Filler, state *safety.State, head api.Block) bool {
+func (n *formerNote) isFinal(filler *fill.Filler, state *safety.State, head api.Block) bool {
 	from, begun := n.reached[head]
 	if !begun {
 		i, known := state.IndexOf(n.Chain)
@@ -259,7 +275,7 @@ func (l *LostDigests) offerDigests(ctx context.Context, note *formerNote, firsts
 		} else if state.ArchivedDigest(note.Chain, first) != (common.Hash{}) {
 			continue
 		}
-		if !l.Filler.HasDigest(ctx, note.Chain, first, note.Digests[first]) {
+		if has, _ := l.Filler.HasDigest(ctx, note.Chain, first, note.Digests[first]); !has {
 			note.notBefore = time.Now().Add(slowDigestsPause)
 			continue
 		}

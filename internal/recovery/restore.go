@@ -21,6 +21,7 @@ import (
 	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/settings"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -34,15 +35,12 @@ type Restoration struct {
 	// By and Reason are for the record of acts.
 	By, Reason string
 	Logger     *slog.Logger
-	// Skipped lists chains that are not to be compared with their batches, as their nodes are down. Settlement stands for all.
+	// Skipped lists chains that are not to be compared with their batches, as their nodes are down.
 	Skipped []message.ChainID
 	// Drill is set for a rehearsal beside the real cluster, which it must not harm.
 	Drill bool
 	// ForgetSecrets has the cluster heed this voter's takeover secret, in place of the one that it had.
 	ForgetSecrets bool
-	// SameSecret is the operator's word that the cluster never had another takeover secret than this voter's.
-	// Only a saved log that names none needs it.
-	SameSecret bool
 	// Takeover, unless nil, is given the data of the transaction that stops the old voters, or nil if none can.
 	Takeover func(code hexutil.Bytes)
 	// Copy names the archive's copy of the log to go on from, or is [NoCopy]. If it is empty, the latest is taken.
@@ -54,6 +52,8 @@ type Restoration struct {
 	recovers bool
 	// sole is [safety.Restored.Sole]. It is known once the log has been chosen.
 	sole bool
+	// settings is known once they have been restored. Config then has the nodes in force.
+	settings settings.Restored
 }
 
 // FromBackup makes a backup the cluster's log, or a later copy from the archive.
@@ -78,6 +78,10 @@ func (r Restoration) PlanRecovery(ctx context.Context) (raftlog.Loss, error) {
 func (r *Restoration) amend(ctx context.Context, command, what string) raftlog.Amend {
 	return func(saved raftlog.Contents) (raftlog.Contents, error) {
 		state, err := stateOf(saved)
+		if err == nil && slices.Contains(r.Skipped, r.Config.Network.Settlement.ID) {
+			err = errors.New("nothing was changed, as settlement cannot be skipped: no cluster answers without it")
+		}
+		ofDrill := err == nil && state.Drill()
 		if err == nil {
 			state = state.WithLatestRules(uint64(time.Now().Unix()))
 			record := restoredRecord(state, quorum.Act(r.By, what+"; later halts and notices may be lost"))
@@ -90,13 +94,16 @@ func (r *Restoration) amend(ctx context.Context, command, what string) raftlog.A
 			state, err = state.WithAct(call)
 		}
 		if err == nil {
+			state, err = r.takeSettings(state)
+		}
+		if err == nil {
 			state, err = r.addLaterChains(ctx, state)
 		}
 		if err == nil {
 			state, err = r.voidWhatWasLeft(ctx, state)
 		}
 		if err == nil {
-			state, err = r.withTakeover(ctx, state)
+			state, err = r.withTakeover(ctx, state, ofDrill)
 		}
 		if err != nil {
 			return raftlog.Contents{}, err
@@ -127,25 +134,56 @@ func restoredRecord(state *safety.State, by safety.Act) *safety.Restored {
 // compares reports whether the chain with an index is compared with its batches.
 func (r Restoration) compares(state *safety.State, index int) bool {
 	c := state.Chain(index)
-	return !c.Retired() && !slices.Contains(r.Skipped, c.ID()) && !slices.Contains(r.Skipped, r.Config.Network.Settlement.ID)
+	return !c.Retired() && !slices.Contains(r.Skipped, c.ID())
 }
 
-// addLaterChains adds the configured chains that the saved log lacks. No validator would start with that configuration otherwise.
+// takeSettings restores the agreed settings, and goes on with the nodes that those give.
+func (r *Restoration) takeSettings(state *safety.State) (*safety.State, error) {
+	secret, err := ReadTakeoverSecret(r.Config)
+	if err != nil {
+		return nil, err
+	}
+	if err := chainspec.SameNetwork(WithoutLostChains(r.Config.Network, state), state.Network()); err != nil {
+		return nil, err
+	}
+	if state, r.settings, err = settings.Restore(r.Config, settings.KeysOf(secret.Key), state); err != nil {
+		return nil, err
+	}
+	if r.settings.Undecrypted {
+		r.Logger.Warn("the agreed nodes were encrypted under another takeover secret, so the nodes are again those in " +
+			"each validator's file; set them with `belay config apply` before you confirm")
+	}
+	r.Config = &r.settings.Config
+	noted, _ := recallChains(r.Config, state.Network()) // The confirmation says if it cannot be read.
+	for _, lost := range lackedBy(state, noted.Chains) {
+		chain, found := r.settings.Remembered(lost.config())
+		if found && r.Config.Network.Find(chain.ID) == nil {
+			r.Config.Network.Chains = append(r.Config.Network.Chains, chain)
+		}
+	}
+	return state, nil
+}
+
+// addLaterChains adds the configured chains that the saved log lacks, if this voter has noted their anchors.
 func (r Restoration) addLaterChains(ctx context.Context, state *safety.State) (*safety.State, error) {
 	for _, chain := range r.Config.Network.Chains {
 		if _, known := state.IndexOf(chain.ID); known {
 			continue
 		}
-		r.Logger.Info("adding a chain that the configuration names, and the saved log does not", "chain", chain.ID.String())
 		record, err := r.addition(ctx, state, chain)
+		if errors.Is(err, errUnknownAnchor) {
+			r.Logger.Warn("the saved log lacks a chain that the configuration names, and this voter has no note of its anchor; "+
+				"once the validators run, `belay chains add` asks the others", "chain", chain.ID.String())
+			continue
+		}
 		if err == nil {
 			state, err = state.Apply(record)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("adding chain %v, which `belay chains add` can do later if it is taken out of the configuration: %w\nIf its nodes are down, --skip %[1]v adds it without them", chain.ID, err)
+			return nil, fmt.Errorf("adding chain %v: %w\nIf its nodes are down, --skip %[1]v adds it without them", chain.ID, err)
 		}
 	}
-	return state, chainspec.SameNetwork(r.Config.Network, state.Network())
+	return state, chainspec.SameNetwork(WithoutLostChains(r.Config.Network, state), state.Network())
 }
 
 func (r Restoration) addition(ctx context.Context, state *safety.State, chain config.Chain) (*safety.AddChain, error) {
@@ -154,9 +192,10 @@ func (r Restoration) addition(ctx context.Context, state *safety.State, chain co
 		find = provision.SettledByUnasked
 	}
 	spec := chainspec.WithNodes(chain)
-	if _, err := AsBefore(state, &spec, false, recollect(r.Config)); err != nil {
+	if _, err := AsBefore(state, &spec, recollect(r.Config)); err != nil {
 		return nil, err
 	}
+	r.Logger.Info("adding a chain that this voter knows of, and the saved log does not", "chain", chain.ID.String())
 	settledBy, err := find(ctx, settlement, chain, r.Logger)
 	if err != nil {
 		return nil, err
@@ -164,17 +203,18 @@ func (r Restoration) addition(ctx context.Context, state *safety.State, chain co
 	nodes := ethrpc.New(settlement.Chain, r.Logger)
 	defer nodes.Close()
 	search := provision.NewBatchSearch(api.ChainRequest{ChainID: chain.ID, SettledBy: hexutil.Uint64(settledBy)})
-	return search.Record(ctx, nodes, state, spec)
+	record, err := search.Record(ctx, nodes, state, spec)
+	if err != nil {
+		return nil, err
+	}
+	return record, r.settings.Conceal(record)
 }
 
 // voidWhatWasLeft voids the posted blocks that fell in the history which the saved log lacks.
 func (r Restoration) voidWhatWasLeft(ctx context.Context, state *safety.State) (*safety.State, error) {
-	if slices.Contains(r.Skipped, r.Config.Network.Settlement.ID) {
-		return state, r.Approve(nil)
-	}
 	network := r.undecided(state)
 	if err := provision.AwaitSettlement(ctx, network, r.Logger); err != nil {
-		return nil, fmt.Errorf("%w\n--skip %v goes on without comparing any chain", err, network.Settlement.ID)
+		return nil, err
 	}
 	found, final, err := provision.FindLeftAndFinal(ctx, network, r.Logger)
 	if err != nil {

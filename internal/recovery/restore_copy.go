@@ -59,12 +59,12 @@ func (r *Restoration) latestCopy(ctx context.Context, own *raftlog.Copy, state *
 		return nil, err
 	}
 	defer store.Close()
-	ownKey, err := r.takeoverKey()
+	secret, err := ReadTakeoverSecret(r.Config)
 	if err != nil {
 		return nil, err
 	}
 	// An earlier release signed nothing, but its backups let a copy be forged just the same.
-	if key := cmp.Or(state.HeededKey(), safety.PublicKeyOf(ownKey)); key != (safety.PublicKey{}) {
+	if key := cmp.Or(state.HeededKey(), safety.PublicKeyOf(secret.Key)); key != (safety.PublicKey{}) {
 		store.Signer = key[:]
 	}
 	r.Logger.Info("looking in the archive for a later copy of the log")

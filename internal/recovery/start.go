@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -10,8 +11,9 @@ import (
 	"github.com/meridian-network/belay/internal/safety"
 )
 
-// A start of every voter asks a store that fails again and again, for storePatience. Silence is then no sign of a loss.
-const storePatience = 5 * time.Second
+// unconfirmedPatience is how long a restored cluster's start waits for the store. It may go on without, as it decides
+// nothing until its confirmation, and that waits for the store.
+const unconfirmedPatience = 5 * time.Second
 
 // reviewStart says whether the voters may go on from a log.
 func (c *LogCopy) reviewStart(ctx context.Context, start raftlog.Start) raftlog.Verdict {
@@ -21,13 +23,26 @@ func (c *LogCopy) reviewStart(ctx context.Context, start raftlog.Start) raftlog.
 			return raftlog.Verdict{Obstacle: fmt.Sprintf("the log of %s cannot be applied: %v", c.name, err)}
 		}
 	}
+	if start.IsReturn {
+		return c.reviewReturn(ctx, state, *start.Log)
+	}
 	if obstacle := c.wouldErase(state, start.Erased); obstacle != "" {
 		return raftlog.Verdict{Obstacle: obstacle}
 	}
 	var counts []raftlog.Count
 	sign := notedLoss(state, start)
 	if sign == "" {
-		sign, counts = c.storedLoss(ctx, state, start.Log)
+		sign, counts, err = c.storedLoss(ctx, state, start.Log)
+	}
+	if err != nil && state.Confirmation() == nil {
+		return raftlog.Verdict{Unfinished: true, Obstacle: fmt.Sprintf("waiting for the archive, which may hold a later log "+
+			"than the voters' disks: %v. If it is lost for good, make a new bucket, or take `archive` out of every file", err)}
+	}
+	if sign == "" && err == nil && start.Skips {
+		if err := c.noteSkip(ctx, state, start.Log); err != nil {
+			return raftlog.Verdict{Unfinished: true, Obstacle: fmt.Sprintf("waiting for the archive to take a write, "+
+				"as it must know of a skip before that takes effect: %v", err)}
+		}
 	}
 	if sign == "" {
 		return raftlog.Verdict{Counts: counts}
@@ -36,8 +51,36 @@ func (c *LogCopy) reviewStart(ctx context.Context, start raftlog.Start) raftlog.
 	if state.Network() == nil {
 		remedy = "restore a backup there. For a new cluster, delete every voter's memory files instead"
 	}
-	return raftlog.Verdict{Obstacle: fmt.Sprintf("every voter's log has gone back in time, as %s. Put a later data folder back "+
+	return raftlog.Verdict{Obstacle: fmt.Sprintf("every voter's log has gone back in time, as %s. If a restore on other machines "+
+		"has taken over, stop these voters, or make them its members. If not, put a later data folder back "+
 		"if there is one. Otherwise stop %s, and %s", sign, c.name, remedy)}
+}
+
+// noteSkip is for [LogCopy.reviewReturn] at another machine of one of these voters.
+func (c *LogCopy) noteSkip(ctx context.Context, state *safety.State, log *raftlog.Copy) error {
+	if c.store == nil || state.Drill() || log == nil {
+		return nil
+	}
+	return c.store.NoteSkip(ctx, log.History.Name)
+}
+
+// reviewReturn says whether this voter may run its member again, though it cannot hear most of the others.
+func (c *LogCopy) reviewReturn(ctx context.Context, state *safety.State, log raftlog.Copy) raftlog.Verdict {
+	log.Index = math.MaxUint64 // Its own history may well have gone on.
+	sign, _, err := c.storedLoss(ctx, state, &log)
+	var wasSkip bool
+	if sign == "" && err == nil && !state.Drill() {
+		wasSkip, err = c.store.HasSkip(ctx, log.History.Name)
+	}
+	switch {
+	case sign != "" || wasSkip:
+		return raftlog.Verdict{Obstacle: "by the archive, the cluster has begun again without this voter's disk. " +
+			"Start the other voters, and let this one reach them"}
+	case err != nil && state.Confirmation() == nil:
+		return raftlog.Verdict{Unfinished: true, Obstacle: fmt.Sprintf("waiting for the other voters, or for the archive, "+
+			"which would show if they had begun again without this voter's disk: %v", err)}
+	}
+	return raftlog.Verdict{}
 }
 
 // wouldErase says what to do about the voters whose logs hold what a state lacks, if there are any.
@@ -85,21 +128,26 @@ func notedLoss(state *safety.State, start raftlog.Start) string {
 }
 
 // storedLoss is [notedLoss] for the store. It also returns how far the store knows notices to have gone.
-func (c *LogCopy) storedLoss(ctx context.Context, state *safety.State, log *raftlog.Copy) (string, []raftlog.Count) {
-	if c.store == nil {
-		return "", nil
+// Snapshots of the voters' machines look just like the originals, so only the store can tell, and a start waits for it.
+func (c *LogCopy) storedLoss(ctx context.Context, state *safety.State, log *raftlog.Copy) (string, []raftlog.Count, error) {
+	if c.store == nil || state.Drill() {
+		return "", nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, storePatience)
-	defer cancel()
-	var later string
+	if state.Confirmation() != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, unconfirmedPatience)
+		defer cancel()
+	}
+	if err := c.store.Reach(ctx); err != nil {
+		return "", nil, err
+	}
 	counts, err := c.store.Counts(ctx)
-	if err == nil && state.Network() != nil && !state.Drill() {
-		later, err = c.store.Beyond(ctx, state.Network().Key, state.NoticeBase(), log)
+	if err != nil || state.Network() == nil {
+		return "", counts, err
 	}
+	later, err := c.store.Beyond(ctx, state.Network().Key, state.NoticeBase(), log)
 	if later != "" {
-		return "the archive has the later copy " + later, nil
-	} else if err != nil {
-		c.logger.Warn("starting without the archive's word on how far the log had gone", "error", err)
+		return "the archive has the later copy " + later, nil, nil
 	}
-	return "", counts
+	return "", counts, err
 }

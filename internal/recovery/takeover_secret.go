@@ -1,6 +1,9 @@
 package recovery
 
 import (
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,21 +17,43 @@ import (
 
 // A cluster heeds one takeover key for life, so that every backup of it names the key that its heirs heed too.
 // Admin secrets are handed to people and rotated, so that key comes from a secret of its own.
-// A folder that `belay init` did not give one uses its first admin secret, and keeps a copy of that.
+// Releases up to 12f1ce31 used the admin secret if there was no other. A cluster that they gave such a key keeps it.
 
-// TakeoverSecret returns a validator's takeover secret.
-func TakeoverSecret(cfg *config.Config, adminSecret [32]byte) ([32]byte, error) {
-	secret, err := config.ReadSecret(cfg.TakeoverSecretFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return adminSecret, nil
-	}
-	return secret, err
+// TakeoverSecret is a validator's.
+type TakeoverSecret struct {
+	// Key signs takeovers. It is nil if the validator has no secret at all, as a reader need not.
+	Key ed25519.PrivateKey
+	// IsAdminSecret is set if the validator has no other. No cluster begins to heed such a key.
+	IsAdminSecret bool
 }
 
-// KeepSecret makes that copy, once the cluster heeds it. A secret that was given in no file is put in none.
+// ReadTakeoverSecret returns the secret in a validator's file, or else its admin secret.
+func ReadTakeoverSecret(cfg *config.Config) (TakeoverSecret, error) {
+	admin, err := cfg.MainAdmin().ReadSecret()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return TakeoverSecret{}, err
+	}
+	secret, err := config.ReadSecret(cfg.TakeoverSecretFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		secret, err = admin, nil
+	}
+	return TakeoverSecret{takeoverKeyOf(secret), secret == admin}, err
+}
+
+func takeoverKeyOf(secret [32]byte) ed25519.PrivateKey {
+	if secret == [32]byte{} {
+		return nil
+	}
+	seed := hmac.New(sha256.New, secret[:])
+	seed.Write([]byte("belay takeover key"))
+	return ed25519.NewKeyFromSeed(seed.Sum(nil))
+}
+
+// KeepSecret copies the admin secret to the takeover secret's file, if the cluster heeds it.
+// A secret that was given in no file is put in none.
 func (t *Takeover) KeepSecret(cfg *config.Config) {
 	secret, err := cfg.MainAdmin().ReadSecret()
-	isHeeded := err == nil && safety.PublicKeyOf(TakeoverKeyOf(secret)) == t.Replica.Load().HeededKey()
+	isHeeded := err == nil && safety.PublicKeyOf(takeoverKeyOf(secret)) == t.Replica.Load().HeededKey()
 	if !isHeeded || cfg.JWTSecret != "" {
 		return
 	}
@@ -44,15 +69,20 @@ func (t *Takeover) KeepSecret(cfg *config.Config) {
 // SecretTroubles warns a voter at which a restore could make no takeover.
 func (t *Takeover) SecretTroubles() []api.Trouble {
 	snapshot := t.Replica.Load()
-	heeded := snapshot.HeededKey()
-	hasOther := heeded != safety.PublicKey{} && heeded != safety.PublicKeyOf(t.Key)
-	if !hasOther || !snapshot.HasVoter(t.Name) || snapshot.Drill() {
+	if !snapshot.HasVoter(t.Name) || snapshot.Drill() {
 		return nil
 	}
-	return []api.Trouble{{
-		Kind: api.TroubleTakeoverSecret, Warning: true, Name: t.Name,
-		Text: t.Name + " lacks the cluster's takeover secret, so a restore there could not stop the old voters.",
-		Advice: "Put another voter's takeover.hex in its takeover_secret_file, or else the admin secret " +
-			"that the cluster first had, and restart it.",
-	}}
+	trouble := api.Trouble{Kind: api.TroubleTakeoverSecret, Warning: true, Name: t.Name}
+	switch heeded := snapshot.HeededKey(); {
+	case heeded == safety.PublicKey{} && t.IsAdminSecret:
+		trouble.Text = "The cluster has no takeover secret, so a restore could not stop the old voters."
+		trouble.Advice = "Make one with `openssl rand -hex 32 > takeover.hex`, put it beside each voter's configuration, " +
+			"and restart the voters one at a time. Then take a new backup."
+	case heeded != safety.PublicKey{} && heeded != safety.PublicKeyOf(t.Key):
+		trouble.Text = t.Name + " lacks the cluster's takeover secret, so a restore there could not stop the old voters."
+		trouble.Advice = "Put another voter's takeover.hex in its takeover_secret_file, and restart it."
+	default:
+		return nil
+	}
+	return []api.Trouble{trouble}
 }

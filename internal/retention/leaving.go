@@ -13,14 +13,14 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
-	"github.com/meridian-network/belay/internal/logindex"
-	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/caller"
+	"github.com/meridian-network/belay/internal/logindex/fill"
 )
 
 const (
-	// SharePath gives a voter's worst [logindex.Share]. Its query has the address of the voter that is to leave.
+	// SharePath gives a voter's worst [fill.Share]. Its query has the address of the voter that is to leave.
 	SharePath = "/history/share"
-	// HoldingsPath gives a validator's [logindex.Holdings].
+	// HoldingsPath gives a validator's [fill.Holdings].
 	HoldingsPath     = "/history/holdings"
 	maxHoldingsBytes = 32 << 20
 	// Those that stay are asked at holdingsPause, for holdingsWait, whether they have what the leaving voter had.
@@ -29,11 +29,11 @@ const (
 
 // ServeShare answers a peer at [SharePath].
 func (k *Keeper) ServeShare(w http.ResponseWriter, r *http.Request) {
-	share := logindex.ShareUnasked
-	if f := k.sources.Load(); f != nil {
-		share = logindex.ShareHeld
+	share := fill.ShareUnasked
+	if f := k.Sources(); f != nil {
+		share = fill.ShareHeld
 		for _, spec := range k.Replica.Load().Network().Chains {
-			share = max(share, f.Filler.ShareOf(spec.ID, r.URL.Query().Get("leaving")))
+			share = max(share, f.Logs.Filler.ShareOf(spec.ID, r.URL.Query().Get("leaving")))
 		}
 	}
 	_ = json.NewEncoder(w).Encode(share) // The asker notices a short body.
@@ -41,8 +41,8 @@ func (k *Keeper) ServeShare(w http.ResponseWriter, r *http.Request) {
 
 // ServeHoldings answers a peer at [HoldingsPath].
 func (k *Keeper) ServeHoldings(w http.ResponseWriter, _ *http.Request) {
-	if f := k.sources.Load(); f != nil && len(f.Chains()) >= len(k.Replica.Load().Network().Chains) {
-		if holdings, err := f.Filler.Holdings(); err == nil {
+	if f := k.Sources(); f != nil && len(f.Chains()) >= len(k.Replica.Load().Network().Chains) {
+		if holdings, err := f.Logs.Filler.Holdings(); err == nil {
 			_ = json.NewEncoder(w).Encode(holdings) // The asker notices a short body.
 			return
 		}
@@ -58,7 +58,7 @@ func (k *Keeper) ServeHoldings(w http.ResponseWriter, _ *http.Request) {
 func (k *Keeper) CheckLeaving(ctx context.Context, leaving api.Member, staying []api.Member) error {
 	var cause, copying string
 	for _, m := range staying {
-		share := logindex.ShareHeld
+		share := fill.ShareHeld
 		if m.Voter && m.Alive {
 			if err := k.ask(ctx, m, SharePath+"?leaving="+url.QueryEscape(leaving.Peer), &share); err != nil {
 				return err
@@ -67,11 +67,11 @@ func (k *Keeper) CheckLeaving(ctx context.Context, leaving api.Member, staying [
 		switch {
 		case !m.Alive:
 			cause = m.Name + " is not running"
-		case share == logindex.ShareRefused:
-			cause = fmt.Sprintf("the disk of %s is low, failing or at its index_budget_mb, and takes no more logs", m.Name)
-		case share == logindex.ShareUnasked && leaving.Alive:
+		case share == fill.ShareRefused:
+			cause = fmt.Sprintf("the disk of %s is low or failing, or has left some of its share to the archive", m.Name)
+		case share == fill.ShareUnasked && leaving.Alive:
 			return stillCopying(m.Name)
-		case share != logindex.ShareHeld:
+		case share != fill.ShareHeld:
 			copying = m.Name
 		}
 	}
@@ -82,19 +82,19 @@ func (k *Keeper) CheckLeaving(ctx context.Context, leaving api.Member, staying [
 	case err != nil || block == "":
 		return err
 	case !leaving.Alive:
-		return rpc.Refused("%s is stopped and may have the last copy of the logs of %s, and %s; start it, or wait until "+
+		return caller.Refused("%s is stopped and may have the last copy of the logs of %s, and %s; start it, or wait until "+
 			"the others have filled their history. If its disk is gone for good, give --disk-lost",
 			leaving.Name, block, cmp.Or(cause, copying+" lacks its share of the logs"))
 	case cause == "":
 		return stillCopying(copying)
 	default:
-		return rpc.Refused("%s may have the last copy of the logs of %s, and %s; mend that, "+
+		return caller.Refused("%s may have the last copy of the logs of %s, and %s; mend that, "+
 			"or replace %[1]s with a reader that has room and has filled its history", leaving.Name, block, cause)
 	}
 }
 
 func stillCopying(name string) error {
-	return rpc.Refused("%s is still copying its share of the logs from its peers; try again soon", name)
+	return caller.Refused("%s is still copying its share of the logs from its peers; try again soon", name)
 }
 
 // lastCopyOn names a block that only the leaving voter may have, or is empty.
@@ -102,7 +102,7 @@ func stillCopying(name string) error {
 // One that is filling its history may always be ahead of the others. So those that are copying get a while to reach
 // where it was. What it reads meanwhile, the nodes still serve.
 func (k *Keeper) lastCopyOn(ctx context.Context, leaving api.Member, staying []api.Member, copying bool) (string, error) {
-	var taken logindex.Holdings
+	var taken fill.Holdings
 	if leaving.Alive {
 		if err := k.ask(ctx, leaving, HoldingsPath, &taken); err != nil {
 			return "", err
@@ -123,13 +123,13 @@ func (k *Keeper) lastCopyOn(ctx context.Context, leaving api.Member, staying []a
 }
 
 // holdingsOf returns what the running ones of some members have together.
-func (k *Keeper) holdingsOf(ctx context.Context, members []api.Member) (logindex.Holdings, error) {
-	all := logindex.Holdings{}
+func (k *Keeper) holdingsOf(ctx context.Context, members []api.Member) (fill.Holdings, error) {
+	all := fill.Holdings{}
 	for _, m := range members {
 		if !m.Alive {
 			continue
 		}
-		var holdings logindex.Holdings
+		var holdings fill.Holdings
 		if err := k.ask(ctx, m, HoldingsPath, &holdings); err != nil {
 			return nil, err
 		}
@@ -171,5 +171,5 @@ func (k *Keeper) get(ctx context.Context, member api.Member, path string) (*http
 }
 
 func didNotSay(member api.Member, err error) error {
-	return rpc.Refused("%s did not say whether it has copied every chain's logs; try again: %v", member.Name, err)
+	return caller.Refused("%s did not say whether it has copied every chain's logs; try again: %v", member.Name, err)
 }

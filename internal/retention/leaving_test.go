@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/logindex/fill"
 	"github.com/meridian-network/belay/internal/peer"
 )
 
@@ -20,7 +20,7 @@ func TestAVoterThatIsDownDoesNotCountAsHoldingItsShare(t *testing.T) {
 	}
 	holding := func(name string, blocks int) api.Member {
 		mux := http.NewServeMux()
-		mux.HandleFunc(SharePath, func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprint(w, logindex.ShareHeld) })
+		mux.HandleFunc(SharePath, func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprint(w, fill.ShareHeld) })
 		mux.HandleFunc(HoldingsPath, func(w http.ResponseWriter, _ *http.Request) {
 			_, _ = fmt.Fprintf(w, `{"0x1":{"Held":[{"End":%d}],"Unexpired":{"End":20}}}`, blocks)
 		})
@@ -47,7 +47,7 @@ func TestARunningVoterMayLeaveWhileTheHistoryIsBeingFilled(t *testing.T) {
 		t.Fatal(err)
 	}
 	var filled atomic.Int64
-	filling := func(share logindex.Share, lead int64) api.Member {
+	filling := func(share fill.Share, lead int64) api.Member {
 		mux := http.NewServeMux()
 		mux.HandleFunc(SharePath, func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprint(w, share) })
 		mux.HandleFunc(HoldingsPath, func(w http.ResponseWriter, _ *http.Request) {
@@ -60,13 +60,13 @@ func TestARunningVoterMayLeaveWhileTheHistoryIsBeingFilled(t *testing.T) {
 	k := new(Keeper)
 	k.Transport = transport
 	for name, c := range map[string]struct {
-		share   logindex.Share
+		share   fill.Share
 		lead    int64
 		refused bool
 	}{
-		"a little ahead":    {logindex.ShareAwaited, 25, false},
-		"far ahead":         {logindex.ShareAwaited, 5000, true},
-		"with a dead chain": {logindex.ShareUnasked, 0, true},
+		"a little ahead":    {fill.ShareAwaited, 25, false},
+		"far ahead":         {fill.ShareAwaited, 5000, true},
+		"with a dead chain": {fill.ShareUnasked, 0, true},
 	} {
 		err := k.CheckLeaving(t.Context(), filling(c.share, c.lead), []api.Member{filling(c.share, 0)})
 		if (err != nil) != c.refused || (c.refused && !strings.Contains(err.Error(), "still copying")) {

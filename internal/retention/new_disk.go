@@ -11,9 +11,9 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
-	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/caller"
+	"github.com/meridian-network/belay/internal/logindex/fill"
 	"github.com/meridian-network/belay/internal/raftlog"
-	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
 )
@@ -27,13 +27,13 @@ func (k *Keeper) mayHaveOnlyCopies(chain safety.ChainSpec) bool {
 }
 
 // stillCopying says, if it is so, that this validator lacks logs which only its peers have. None of their disks may be replaced meanwhile.
-func (k *Keeper) stillCopying(lacks func(*logindex.Filler, message.ChainID) bool) string {
-	f := k.sources.Load()
+func (k *Keeper) stillCopying(lacks func(*fill.Filler, message.ChainID) bool) string {
+	f := k.Sources()
 	if f == nil {
 		return "it has yet to open its log index"
 	}
 	for _, spec := range k.Replica.Load().Network().Chains {
-		if lacks(f.Filler, spec.ID) {
+		if lacks(f.Logs.Filler, spec.ID) {
 			return fmt.Sprintf("it is still copying the logs of chain %s from its peers, which may have the only copies", spec.ID)
 		}
 	}
@@ -47,10 +47,10 @@ const peersHeardWithin = time.Second
 // not count: every validator would lack that at the same time.
 func (k *Keeper) NotReady() string {
 	state, lacks := k.Replica.Load(), k.lacksAtStart()
-	why := k.stillCopying(func(f *logindex.Filler, chain message.ChainID) bool {
+	why := k.stillCopying(func(f *fill.Filler, chain message.ChainID) bool {
 		then := k.readyWith.Load()
 		isIt := func(spec safety.ChainSpec) bool { return spec.ID == chain }
-		return (then == nil || slices.ContainsFunc(then.Chains, isIt)) && lacks(f, chain)
+		return lacks(f, chain) && (then == nil || slices.ContainsFunc(then.Chains, isIt))
 	})
 	if why == "" {
 		k.readyWith.CompareAndSwap(nil, state.Network())
@@ -59,11 +59,11 @@ func (k *Keeper) NotReady() string {
 }
 
 // lacksAtStart returns the test of whether a new disk is not yet ready. Only one that has nobody to copy from need not wait.
-func (k *Keeper) lacksAtStart() func(*logindex.Filler, message.ChainID) bool {
-	if f := k.sources.Load(); f != nil && expectsPeer(k.Name, k.Log.Members(), time.Since(f.Opened)) {
-		return (*logindex.Filler).Uncopied
+func (k *Keeper) lacksAtStart() func(*fill.Filler, message.ChainID) bool {
+	if f := k.Sources(); f != nil && expectsPeer(k.Name, k.Log.Members(), time.Since(f.Opened)) {
+		return (*fill.Filler).Uncopied
 	}
-	return (*logindex.Filler).Copying
+	return (*fill.Filler).Copying
 }
 
 // expectsPeer reports whether a validator that has a quorum may have a running peer, though it hears none. Unless it is the only voter, it must have.
@@ -91,7 +91,7 @@ func (k *Keeper) ServeCopying(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
-	_, _ = io.WriteString(w, k.stillCopying((*logindex.Filler).Lacking)) // The asker notices a short body.
+	_, _ = io.WriteString(w, k.stillCopying((*fill.Filler).Lacking)) // The asker notices a short body.
 }
 
 // CheckCopied refuses a new voter that lacks logs which cannot be fetched again. A voter that it replaces, now or in a second step, will take its copy away.
@@ -111,7 +111,7 @@ func (k *Keeper) CheckCopied(ctx context.Context, member api.Member) error {
 	}
 	defer response.Body.Close()
 	if problem, err := io.ReadAll(io.LimitReader(response.Body, 1<<10)); err != nil || len(problem) > 0 {
-		return rpc.Refused("%s is not ready: %s; try again soon", member.Name, problem)
+		return caller.Refused("%s is not ready: %s; try again soon", member.Name, problem)
 	}
 	return nil
 }

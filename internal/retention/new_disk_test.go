@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/ingest"
 	"github.com/meridian-network/belay/internal/raftlog"
 )
 
@@ -37,7 +38,7 @@ func TestAReaderThatIsBehindTheAskerDoesNotSayWhatItHasCopied(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel() // so that it does not wait for the index
-	k := &Keeper{Replica: cluster.NewReplica(nil, nil, nil)}
+	k := &Keeper{Replica: cluster.NewReplica(nil, nil, nil), Sources: func() *ingest.Sources { return nil }}
 	for index, behind := range map[string]bool{"0": false, "1": true} {
 		reply := httptest.NewRecorder()
 		k.ServeCopying(reply, httptest.NewRequestWithContext(ctx, http.MethodGet, CopyingPath+"?"+index, nil))

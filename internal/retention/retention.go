@@ -11,8 +11,9 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/cluster"
-	"github.com/meridian-network/belay/internal/ingest/digest"
+	"github.com/meridian-network/belay/internal/ingest"
 	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/logindex/fill"
 	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/raftlog"
@@ -29,30 +30,18 @@ type Keeper struct {
 	Replica   *cluster.Replica
 	Quorum    *quorum.Access
 	Transport *peer.Transport
+	Sources   ingest.Current
 
-	sources atomic.Pointer[Sources]
 	// readyWith has the chains that there were when the validator was first ready.
 	readyWith atomic.Pointer[safety.Network]
 }
 
-// Sources is what a [Keeper] needs of the chains.
-type Sources struct {
-	Filler *logindex.Filler
-	// Opened is when the log index was.
-	Opened time.Time
-	// Chains returns the chains followed so far, by index.
-	Chains func() []digest.Chain
-}
-
-// Follow is called once the validator follows the chains.
-func (k *Keeper) Follow(sources *Sources) { k.sources.Store(sources) }
-
 // Unserved reports whether a chain's nodes may never serve its blocks again: it is abandoned, or none that answers
 // has its finalized head, as when they have lost their disks.
 func (k *Keeper) Unserved(chain message.ChainID) bool {
-	f, snapshot := k.sources.Load(), k.Replica.Load()
+	f, snapshot := k.Sources(), k.Replica.Load()
 	i, known := snapshot.IndexOf(chain)
-	if f == nil || (known && (i >= len(f.Chains()) || !f.Filler.KnowsFinal(chain))) {
+	if f == nil || (known && (i >= len(f.Chains()) || !f.Logs.Filler.KnowsFinal(chain))) {
 		return true // Its nodes have yet to be asked.
 	}
 	return known && (snapshot.Chain(i).Abandoned() || withFinalHead(f.Chains()[i].Watcher.Nodes(), snapshot.Chain(i)) == 0)
@@ -113,7 +102,7 @@ func (k *Keeper) Fallen(chain message.ChainID) iter.Seq[api.Block] {
 
 // SetFinal tells the filler from where to work back. It goes by snapshots and not by
 // records, as a checkpoint raises finality with no record to observe.
-func SetFinal(filler *logindex.Filler, state *safety.State) {
+func SetFinal(filler *fill.Filler, state *safety.State) {
 	type head struct {
 		chain message.ChainID
 		safety.Block
@@ -133,7 +122,7 @@ func SetFinal(filler *logindex.Filler, state *safety.State) {
 }
 
 // noteRetired lets the history of retired chains expire.
-func noteRetired(filler *logindex.Filler, state *safety.State) {
+func noteRetired(filler *fill.Filler, state *safety.State) {
 	for i := range state.Network().Chains {
 		if c := state.Chain(i); c.Retired() {
 			filler.Retire(c.ID())

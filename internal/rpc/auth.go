@@ -65,27 +65,25 @@ type tokenClaims struct {
 }
 
 // authenticate checks a request's JWT, and says who sent it.
-func (s *Server) authenticate(r *http.Request) (caller, error) {
+func (s *Server) authenticate(r *http.Request) (sender, error) {
 	token, found := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 	if !found {
-		return caller{}, errors.New("the admin listener needs a JWT as a bearer token")
+		return sender{}, errors.New("the admin listener needs a JWT as a bearer token")
 	}
 	credential, claims, err := s.verify(token)
 	if err != nil {
 		s.noteWrongCredential("admin", "address", r.RemoteAddr)
-		return caller{}, err
+		return sender{}, err
 	}
 	s.metrics.adminRequests.WithLabelValues(credential.Name).Inc()
-	proven := &proof{Credential: credential, address: r.RemoteAddr, signedAt: claims.IssuedAt.Time, arrivedAt: time.Now()}
-	return caller{admin: cmp.Or(claims.Caller, r.RemoteAddr, "admin"), proof: proven}, nil
+	proven := &proof{Credential: credential, address: r.RemoteAddr}
+	return sender{admin: cmp.Or(claims.Caller, r.RemoteAddr, "admin"), proof: proven}, nil
 }
 
 // proof is what the admin listener knows for itself of one HTTP request, or of one WebSocket.
 type proof struct {
 	Credential
 	address string
-	// signedAt is the time in its token, by the caller's clock. arrivedAt is by this one.
-	signedAt, arrivedAt time.Time
 	// failsafes has, by its number, when each halt that it began as the failsafe was acknowledged.
 	failsafes sync.Map
 }

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/meridian-network/belay/internal/admit"
 	"github.com/meridian-network/belay/internal/check"
-	"github.com/meridian-network/belay/internal/rpc/admit"
 )
 
 // clientOf says who a caller is to a [check.Queue], given its account and key.
@@ -22,10 +22,14 @@ func (s *Server) clientOf(account *admit.Account, key *keyholder) check.Client {
 // check gets the answer to each of the exchange's checks. One that gave a wait is held until its answer
 // is definite, or its wait is up. On a stream, each answer is sent as soon as it is known.
 func (x *exchange) check(ctx context.Context, began time.Time) {
+	if x.isSingle() {
+		x.calls[0].answer, x.calls[0].open = x.checkSingle(began), false
+		return
+	}
 	x.queue.Open(x.server.backend, x.server.clientOf(x.account, x.key))
 	defer x.queue.Close()
 	x.queue.Keeps(x.bytes)
-	x.queue.Submit(&x.checks)
+	x.queue.Submit(x.checks)
 	undecided := len(x.checks.Questions)
 	for open := undecided; open > 0; {
 		before := undecided

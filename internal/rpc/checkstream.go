@@ -13,8 +13,8 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/api/checkstream"
+	"github.com/meridian-network/belay/internal/admit"
 	"github.com/meridian-network/belay/internal/check"
-	"github.com/meridian-network/belay/internal/rpc/admit"
 )
 
 const (
@@ -24,8 +24,10 @@ const (
 	headerBytes = 32
 	// freeResultBytes of a stream's buffers count as part of its connection.
 	freeResultBytes = 16 << 10
-	// decodedBytesPerByte bounds what a byte of a frame takes while it is decoded.
-	decodedBytesPerByte = 8
+	// decodedBytesPerByte bounds what a byte of a frame takes while it is decoded, beside its batch.
+	decodedBytesPerByte = 6
+	// rejectedBytes covers a malformed check's result, in a list that may be half empty, and in a frame.
+	rejectedBytes = 512
 )
 
 var errNoLevel = malformed("a check needs a known minimum level")
@@ -83,15 +85,15 @@ func (c *session) serveChecks() {
 var errAccountChanged = errors.New("the stream's key has come into force, or has been revoked")
 
 func (s *checkStream) readFrame() error {
-	kind, body, err := s.conn.Reader(s.ctx)
+	kind, body, err := s.conn.Reader(unwatched)
 	if err != nil {
 		return err
 	}
 	if kind != websocket.MessageBinary {
 		return checkstream.ErrBadFrame
 	}
-	slow := time.AfterFunc(s.server.transferTimeout, s.end)
-	defer slow.Stop()
+	s.slowRead.Reset(s.server.transferTimeout)
+	defer s.slowRead.Stop()
 	opening, rest, err := s.readOpening(body)
 	if err != nil {
 		return err
@@ -118,7 +120,7 @@ func (s *checkStream) readFrame() error {
 	if err := x.readFrame(opening, rest); err != nil {
 		return err
 	}
-	slow.Stop()
+	s.slowRead.Stop()
 	return s.handle(x)
 }
 
@@ -162,23 +164,25 @@ func (s *checkStream) handle(x *exchange) error {
 func (s *checkStream) take(x *exchange, frame *checkstream.Reader) error {
 	header, began := frame.Header(), time.Now()
 	x.turn = admit.Hold(s.ctx)
-	if x.refused || !x.cover(decodedBytesPerByte*len(x.body)+header.Count*responseBytes) {
+	var batch *check.Batch
+	if !x.refused && x.cover(decodedBytesPerByte*len(x.body)+header.Count*rejectedBytes) {
+		batch = check.NewBatch(x.account, header.Count, frame.MostMessages())
+	}
+	if batch == nil {
 		s.refuse(s.ctx, header.Span)
 		return nil
 	}
-	if err := x.decodeFrame(frame, header); err != nil {
-		return err
+	rejected, err := x.decodeFrame(frame, header, batch)
+	if err != nil || len(batch.Questions) == 0 {
+		batch.Free()
+		batch = nil
 	}
-	var batch *check.Batch
-	if len(x.checks.Questions) > 0 {
-		if batch = x.copyChecks(header.FirstID); batch == nil {
-			s.refuse(s.ctx, header.Span)
-			return nil
-		}
+	if err != nil {
+		return err
 	}
 	var urgent checkstream.ResultWriter
 	s.pending.Lock()
-	s.rejected = x.appendRejected(s.rejected, header.Span)
+	s.rejected = append(s.rejected, rejected...)
 	if batch == nil || len(s.rejected) > maxRejected {
 		s.moveRejected(&urgent)
 	}
@@ -203,61 +207,42 @@ func (s *checkStream) moveRejected(to *checkstream.ResultWriter) {
 	s.rejected = nil
 }
 
-// decodeFrame makes a call of each check, by the same rules as JSON's.
-func (x *exchange) decodeFrame(frame *checkstream.Reader, header checkstream.Header) error {
+// decodeFrame reads a frame's checks into a batch, by the same rules as JSON's. It returns the results of the malformed ones.
+func (x *exchange) decodeFrame(
+	frame *checkstream.Reader, header checkstream.Header, into *check.Batch,
+) (rejected []checkstream.Result, err error) {
 	giveBack := check.OnceUnsure
 	if header.GiveBack {
 		giveBack = check.IfUnsure
 	}
+	x.checks = into
+	defer func() { x.checks = &x.own }()
 	asked := api.Check{AccessList: x.entries}
-	for range header.Count {
+	for k := range header.Count {
 		frame.Check(&asked)
 		if asked.MinLevel < api.LocalUnsafe || asked.MinLevel > api.Finalized {
-			x.calls = append(x.calls, call{err: errNoLevel})
+			rejected = append(rejected, checkstream.Result{ID: header.ID(k), Error: errNoLevel})
 			continue
 		}
-		firstClaim := len(x.checks.Claims)
+		firstClaim := len(into.Claims)
 		for i := range asked.Messages {
-			x.addMessage(asked.Messages[i])
+			x.addMessage(&asked.Messages[i])
 			x.yieldAfter(i + 1)
 		}
 		x.entries = asked.AccessList
-		x.addCheck(nil, belayCheck, check.Question{
-			Executing: asked.Executing, MinLevel: asked.MinLevel, Wait: check.WaitOf(uint64(asked.WaitMS)), GiveBack: giveBack,
-		}, firstClaim)
-		x.yieldAfter(len(x.calls))
-	}
-	if err := frame.End(); err != nil {
-		return err
-	}
-	x.completeClaims()
-	return nil
-}
-
-// copyChecks returns the exchange's questions in a batch that outlives it, or nil if the account lacks the memory.
-func (x *exchange) copyChecks(firstID uint64) *check.Batch {
-	b := check.NewBatch(x.account, len(x.checks.Questions), len(x.checks.Claims))
-	if b == nil {
-		return nil
-	}
-	b.Questions, b.Claims = append(b.Questions, x.checks.Questions...), append(b.Claims, x.checks.Claims...)
-	shareOutClaims(b)
-	for i := range b.Questions {
-		b.Questions[i].ID += firstID
-	}
-	return b
-}
-
-func (x *exchange) appendRejected(results []checkstream.Result, frame checkstream.Span) []checkstream.Result {
-	for i := range x.calls {
-		switch c := &x.calls[i]; {
-		case c.err != nil:
-			results = append(results, checkstream.Result{ID: frame.ID(i), Error: c.err})
-		case c.malformed:
-			results = append(results, checkstream.Result{ID: frame.ID(i), Answer: malformedAnswer})
+		q := check.Question{
+			ID: header.ID(k), Executing: asked.Executing, MinLevel: asked.MinLevel,
+			Wait: check.WaitOf(uint64(asked.WaitMS)), GiveBack: giveBack,
 		}
+		if !x.addQuestion(belayCheck, &q, firstClaim) {
+			rejected = append(rejected, checkstream.Result{ID: q.ID, Answer: malformedAnswer})
+		}
+		x.yieldAfter(k + 1)
 	}
-	return results
+	if err = frame.End(); err == nil {
+		x.completeClaims(x.turn)
+	}
+	return rejected, err
 }
 
 // writeResults decides checks and sends their results, until the session ends or there is no memory for them.

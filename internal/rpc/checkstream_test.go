@@ -16,8 +16,8 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/api/checkstream"
+	"github.com/meridian-network/belay/internal/admit"
 	"github.com/meridian-network/belay/internal/rpc"
-	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/rpc/rpctest"
 	"github.com/meridian-network/belay/message"
 )

@@ -35,7 +35,11 @@ func (p Params) Decode(required int, targets ...any) error {
 }
 
 func (p Params) decodeStrictly(value []byte, target any) error {
-	if _, raw := target.(*json.RawMessage); raw || value[0] != '{' {
+	if raw, isRaw := target.(*json.RawMessage); isRaw {
+		*raw = value // It has been checked, and is a copy.
+		return nil
+	}
+	if value[0] != '{' {
 		err := json.Unmarshal(value, target)
 		if mayBeName := isChain(target) && value[0] == '"'; err == nil || !mayBeName {
 			return err
@@ -226,6 +230,6 @@ func (x *exchange) decodeCheck(id []byte, dialect dialect, params Params) error 
 	for _, entry := range asked.AccessList {
 		x.entries = append(x.entries, common.Hash(entry))
 	}
-	x.addCheck(id, dialect, q, firstClaim)
+	x.addCheck(id, dialect, &q, firstClaim)
 	return nil
 }

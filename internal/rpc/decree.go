@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/caller"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -70,6 +71,6 @@ func sign(ctx context.Context, by *string, reason string) error {
 	if len(*by)+len(reason) > maxHaltText {
 		return errHaltText
 	}
-	*by = Credit(ctx, *by)
+	*by = caller.Credit(ctx, *by)
 	return nil
 }

@@ -41,7 +41,7 @@ func TestOpenRPCDescribesEachTranscribedCall(t *testing.T) {
 	}
 
 	tried := map[string]bool{}
-	for _, name := range []string{"belay", "check", "opstack"} {
+	for _, name := range []string{"belay", "blocks", "check", "opstack", "rebuild"} {
 		lines := strings.Split(transcripts(t)["testdata/"+name+".txt"], "\n")
 		for i, line := range lines {
 			var call struct {

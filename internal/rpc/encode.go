@@ -41,8 +41,7 @@ func appendAnswer(b, id []byte, dialect dialect, answer api.Answer) []byte {
 		return appendResult(b, id, null)
 	default:
 		b = strconv.AppendInt(append(appendOpening(b, id), `,"error":{"code":`...), opstack.Code(answer), 10)
-		b = append(append(b, `,"message":"`...), answer.Verdict...)
-		b = append(append(b, ": "...), answer.Reason...)
+		b = opstack.AppendMessage(append(b, `,"message":"`...), answer)
 	}
 	return append(b, `"}}`...)
 }

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api/checkstream"
+	"github.com/meridian-network/belay/internal/admit"
 	"github.com/meridian-network/belay/internal/check"
-	"github.com/meridian-network/belay/internal/rpc/admit"
 )
 
 // SetTransferTimeout shortens the time given to slow senders and readers.
@@ -41,9 +41,17 @@ func (s *Server) Room() int { return s.classes.room }
 // Sessions counts the open WebSockets.
 func (s *Server) Sessions() int64 { return s.sessions.Load() }
 
+// Singles counts the single checks of a key that are in its queue.
+func (s *Server) Singles(token string) int {
+	all := s.holderOf([]byte(token)).singles
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return len(all.submitted)
+}
+
 // Answer appends the reply to a public request's body, without any transport.
 func (s *Server) Answer(reply, body []byte) []byte {
-	x := s.newExchange(caller{})
+	x := s.newExchange(sender{})
 	defer x.release()
 	x.body = append(x.body, body...)
 	x.answer(context.Background())
@@ -59,22 +67,26 @@ type Parsed struct {
 
 // Scan reads a body by the shortcut, if that will have it.
 func Scan(body []byte) (Parsed, bool) {
-	x := exchange{body: bytes.Clone(body)}
+	x := emptyExchange()
+	x.body = bytes.Clone(body)
 	ok := x.scan()
 	return Parsed{x.batch, x.calls, x.checks.Questions}, ok
 }
 
 // Decode reads a body the long way.
 func (s *Server) Decode(body []byte) Parsed {
-	x := exchange{server: s, body: bytes.Clone(body)}
+	x := emptyExchange()
+	x.server, x.body = s, bytes.Clone(body)
 	x.decode()
 	return Parsed{x.batch, x.calls, x.checks.Questions}
 }
 
 // DecodeFrame returns the questions of a check stream's frame.
 func DecodeFrame(body []byte) ([]check.Question, error) {
-	var x exchange
+	var batch check.Batch
 	frame, _ := checkstream.Open(body)
-	err := x.decodeFrame(&frame, frame.Header())
-	return x.checks.Questions, err
+	header := frame.Header()
+	header.FirstID = 0 // as in a request
+	_, err := emptyExchange().decodeFrame(&frame, header, &batch)
+	return batch.Questions, err
 }

@@ -3,7 +3,6 @@ package rpc
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -15,7 +14,8 @@ import (
 	"github.com/valyala/fasthttp/fasthttpadaptor"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/rpc/admit"
+	"github.com/meridian-network/belay/internal/admit"
+	"github.com/meridian-network/belay/internal/caller"
 )
 
 const contentType = "application/json"
@@ -24,8 +24,9 @@ const contentType = "application/json"
 func (s *Server) publicHandler() fasthttp.RequestHandler {
 	pages := fasthttpadaptor.NewFastHTTPHandlerFunc(s.survivingPages)
 	return func(request *fasthttp.RequestCtx) {
-		header := &request.Request.Header
-		from := caller{token: tokenOf(header.Peek(fasthttp.HeaderAuthorization)), conn: admit.ConnOf(request.Conn())}
+		header, conn := &request.Request.Header, publicOf(request.Conn())
+		from := sender{token: tokenOf(header.Peek(fasthttp.HeaderAuthorization)), conn: conn.admitted}
+		conn.key = nil
 		from.conn.Forwarded(header.PeekAll(fasthttp.HeaderXForwardedFor))
 		root, origin := string(request.Path()) == "/", string(header.Peek(fasthttp.HeaderOrigin))
 		forbidden := s.sites.refuse(string(header.Host()), origin)
@@ -58,7 +59,7 @@ func (s *Server) publicHandler() fasthttp.RequestHandler {
 const noBody = -2
 
 // turnAway refuses a request, in its client's turn.
-func (s *Server) turnAway(request *fasthttp.RequestCtx, from caller, status int, why string) {
+func (s *Server) turnAway(request *fasthttp.RequestCtx, from sender, status int, why string) {
 	account, _ := s.accountOf(from)
 	from.conn.Serve(account)
 	request.Error(why, status)
@@ -67,7 +68,7 @@ func (s *Server) turnAway(request *fasthttp.RequestCtx, from caller, status int,
 
 // hangUp closes a refused request's connection, so that another request costs its sender another. A proxy's
 // would cost the sender nothing, and the proxy's other clients a handshake. So there the body is skipped instead.
-func hangUp(request *fasthttp.RequestCtx, from caller) {
+func hangUp(request *fasthttp.RequestCtx, from sender) {
 	if !from.conn.ViaProxy() {
 		request.SetConnectionClose()
 	} else if _, err := io.CopyN(io.Discard, bodyOf(request), maxBodyBytes); !errors.Is(err, io.EOF) {
@@ -79,7 +80,7 @@ func bodyOf(request *fasthttp.RequestCtx) io.Reader {
 	return cmp.Or[io.Reader](request.RequestBodyStream(), http.NoBody)
 }
 
-func (s *Server) serveCalls(request *fasthttp.RequestCtx, from caller) {
+func (s *Server) serveCalls(request *fasthttp.RequestCtx, from sender) {
 	length := request.Request.Header.ContentLength()
 	from.brief = length >= 0 && length <= smallBytes
 	x, ctx := s.newExchange(from), from.conn.Context()
@@ -94,6 +95,8 @@ func (s *Server) serveCalls(request *fasthttp.RequestCtx, from caller) {
 		hangUp(request, from)
 	} else if !x.answer(ctx) {
 		status = http.StatusServiceUnavailable
+	} else if x.isSingle() {
+		publicOf(request.Conn()).expect(x.key, request.Request.Header.Host())
 	}
 	request.SetStatusCode(status)
 	request.SetContentType(contentType)
@@ -104,7 +107,7 @@ func (s *Server) serveCalls(request *fasthttp.RequestCtx, from caller) {
 }
 
 // servePage holds the page in an exchange, so that a client which does not read it is charged for it.
-func (s *Server) servePage(request *fasthttp.RequestCtx, from caller, pages fasthttp.RequestHandler) {
+func (s *Server) servePage(request *fasthttp.RequestCtx, from sender, pages fasthttp.RequestHandler) {
 	x := s.newExchange(from)
 	if !x.refused && !request.IsOptions() { // A browser's question about its origin needs only the headers.
 		x.turn = admit.Hold(from.conn.Context())
@@ -200,7 +203,12 @@ func (s *Server) serveAdmin(w http.ResponseWriter, r *http.Request) {
 			http.Error(w, refusal.Message, http.StatusForbidden)
 			return
 		}
-		s.adminPages.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), exchangeKey{}, &exchange{server: s, caller: from})))
+		x := &exchange{server: s, caller: from, adminCallAt: time.Now()}
+		if err := x.Reauthorize(r.Context()); err != nil {
+			http.Error(w, err.Error(), http.StatusForbidden)
+			return
+		}
+		s.adminPages.ServeHTTP(w, r.WithContext(caller.With(r.Context(), x)))
 	}
 }
 

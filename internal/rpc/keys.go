@@ -9,15 +9,15 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/internal/admit"
 	"github.com/meridian-network/belay/internal/base/sleep"
-	"github.com/meridian-network/belay/internal/rpc/admit"
 )
 
 // revocationPace is how soon a revoked key's connections are closed. Its requests count as the public's at once.
 const revocationPace = 200 * time.Millisecond
 
-// caller says where a request came from.
-type caller struct {
+// sender says where a request came from.
+type sender struct {
 	// admin names whoever passed the admin listener's guard. It is empty on the public one.
 	admin string
 	// proof is nil on the public listener.
@@ -51,10 +51,11 @@ type keyholder struct {
 	// account has all that the key holds. aside only gives it turns, for work that may be long.
 	account, aside *admit.Account
 	revoke         context.CancelFunc
+	singles        *singles
 }
 
 // accountOf returns the account that a caller is served on now, and its key if that is in force.
-func (s *Server) accountOf(from caller) (*admit.Account, *keyholder) {
+func (s *Server) accountOf(from sender) (*admit.Account, *keyholder) {
 	if from.admin != "" || from.conn == nil {
 		return nil, nil
 	}
@@ -77,7 +78,12 @@ func (s *Server) holderOf(token []byte) *keyholder {
 	holder, known := s.keyholders.Load(hash)
 	if !known {
 		life, revoke := context.WithCancel(context.Background())
-		holder, _ = s.keyholders.LoadOrStore(hash, &keyholder{hash, bytes.Clone(token), s.classes.keyed.OpenUntil(life), s.classes.aside.Open(), revoke})
+		fresh := &keyholder{
+			hash: hash, token: bytes.Clone(token), revoke: revoke,
+			account: s.classes.keyed.OpenUntil(life), aside: s.classes.aside.Open(),
+		}
+		fresh.singles = s.newSingles(fresh)
+		holder, _ = s.keyholders.LoadOrStore(hash, fresh)
 	}
 	return holder.(*keyholder)
 }

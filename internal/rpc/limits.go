@@ -10,7 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/rpc/admit"
+	"github.com/meridian-network/belay/internal/admit"
+	"github.com/meridian-network/belay/internal/base/bulk"
 )
 
 const (
@@ -34,6 +35,8 @@ const (
 const (
 	// The parts of the cores that the public has, and that strangers have.
 	publicShare, strangersShare = 1.0 / 2, 1.0 / 4
+	// digestingLasts covers the reading and matching between two spells of hashing, which need the cores too.
+	digestingLasts = 100 * time.Millisecond
 	// keyShare is a key's slots for each core. With fewer, its calls queue while the cores have time, and queueing costs more than a check.
 	// asideShare is the same for its other work, whose turns may be long.
 	keyShare, asideShare = 2, 1.0 / 2
@@ -91,7 +94,10 @@ func (c *classes) init(limits Limits, registry prometheus.Registerer) {
 		admit.Memory: 2 * third, admit.Held: third, admit.Subscriptions: keyedSubscriptions, admit.Connections: int64(c.room),
 	}}, registry)
 	publicCores := cmp.Or(limits.PublicCores, cores*publicShare)
-	c.public = admit.NewClass("public", admit.Size{Cores: publicCores, Shared: true, YieldsTo: c.keyed, Holds: map[admit.Resource]int64{
+	// A sequencer needs its checks answered, and before that it needs the blocks that they name digested.
+	digesting := admit.Lately(bulk.Behind, digestingLasts)
+	urgent := func() bool { return digesting() || c.keyed.AtWork() }
+	c.public = admit.NewClass("public", admit.Size{Cores: publicCores, Shared: true, Yields: urgent, Holds: map[admit.Resource]int64{
 		admit.Memory: 2 * third, admit.Held: third, admit.Subscriptions: 2 * third / subscriptionBytes,
 	}}, registry)
 	c.aside = admit.NewClass("keyed-aside", admit.Size{Cores: cores * asideShare}, registry)
@@ -102,7 +108,8 @@ func (c *classes) init(limits Limits, registry prometheus.Registerer) {
 	c.adminStrangers = admit.NewClass("admin-strangers", newcomers, registry)
 	c.probes = admit.NewClass("probes", small, registry)
 	c.adminProbes = admit.NewClass("admin-probes", small, registry)
-	c.accepting = admit.NewClass("accepting", small, registry)
+	// The kernel's queue is served in order, so to rest with a crowd in it would keep every newcomer waiting.
+	c.accepting = admit.NewClass("accepting", admit.Size{Cores: max(1, small.Cores), Shared: true}, registry)
 }
 
 // Overloaded reports whether clients, with keys or without, have lately offered more than they may have done.
@@ -124,8 +131,8 @@ func (x *exchange) setAside(long bool) {
 
 // cover borrows the memory that the exchange holds, and some that it is about to.
 func (x *exchange) cover(more int) bool {
-	x.bytes = exchangeBytes + bytesOf(x.body) + bytesOf(x.reply) + bytesOf(x.calls) + x.checks.Bytes() +
-		x.queue.Bytes() + bytesOf(x.entries) + x.unhashed.bytes() + x.paramBytes
+	x.bytes = exchangeBytes + bytesOf(x.body) + bytesOf(x.reply) + bytesOf(x.calls) + x.own.Bytes() +
+		x.queue.Bytes() + x.questions.bytes() + x.paramBytes
 	return x.memory.Resize(max(x.bytes+more, leastExchangeBytes))
 }
 

@@ -38,7 +38,7 @@ methods:
             type: array
             items: { $ref: "#/components/schemas/ChainBlock" }
           routes:
-            description: The levels that an operator demands of messages to this chain.
+            description: The levels and ages that are demanded of messages to this chain.
             type: array
             items:
               type: object
@@ -46,6 +46,13 @@ methods:
                 from: { $ref: "#/components/schemas/ChainID" }
                 to: { $ref: "#/components/schemas/ChainID" }
                 minLevel: { $ref: "#/components/schemas/Level" }
+                minAge: { $ref: "#/components/schemas/Quantity" }
+  - name: belay_setRoute
+    summary: A chain demands a level or an age of the messages to it. It needs the key of the chain "to", and cannot lower what an operator has set.
+    paramStructure: by-position
+    params:
+      - { name: request, required: true, schema: { $ref: "#/components/schemas/RouteRequest" } }
+    result: { $ref: "#/components/contentDescriptors/nothing" }
   - name: belay_announceRewind
     summary: A sequencer names the blocks that it has dropped. It needs that chain's key as a bearer token, and is safe to repeat.
     paramStructure: by-position
@@ -90,6 +97,19 @@ methods:
               $ref: "#/components/schemas/Quantity"
     result: { $ref: "#/components/contentDescriptors/nothing" }
     errors: [{ code: -32012, message: the caller lacks the chain's key }]
+  - name: belay_rebuildRecord
+    summary: What a chain's agents have agreed about its latest rebuild.
+    paramStructure: by-position
+    params:
+      - $ref: "#/components/contentDescriptors/chainID"
+    result: { name: record, schema: { $ref: "#/components/schemas/RebuildRecord" } }
+  - name: belay_setRebuildRecord
+    summary: An agent changes that record. It needs that chain's key as a bearer token, and is refused if another change came first.
+    paramStructure: by-position
+    params:
+      - { name: change, required: true, schema: { $ref: "#/components/schemas/RebuildRecordChange" } }
+    result: { $ref: "#/components/contentDescriptors/nothing" }
+    errors: [{ code: -32012, message: the caller lacks the chain's key }]
   - name: belay_status
     summary: Each chain's head at each level. A head that cannot be vouched for is null.
     params: []
@@ -117,6 +137,29 @@ methods:
         required: true
         schema: { anyOf: [{ $ref: "#/components/schemas/Quantity" }, { $ref: "#/components/schemas/Hash" }, { $ref: "#/components/schemas/Level" }] }
     result: { name: report, schema: { $ref: "#/components/schemas/BlockReport" } }
+  - name: belay_blocks
+    summary: The next events of one chain's blocks at one level, 256 at most. With none, the cursor is the head.
+    paramStructure: by-position
+    params: [{ name: request, required: true, schema: { $ref: "#/components/schemas/BlocksRequest" } }]
+    result: { name: events, schema: { type: array, items: { $ref: "#/components/schemas/BlockEvent" } } }
+    errors: [{ code: -32010, message: the cursor cannot be placed }]
+  - name: belay_awaitBlocks
+    summary: Waits until any of some blocks has reached a level or has been undone, and lists those that have. It reads no node.
+    paramStructure: by-position
+    params:
+      - name: request
+        required: true
+        schema:
+          type: object
+          required: [chainID, minLevel, blocks]
+          properties:
+            chainID: { $ref: "#/components/schemas/ChainIDOrName" }
+            minLevel: { $ref: "#/components/schemas/Level" }
+            blocks: { type: array, minItems: 1, maxItems: 1024, items: { $ref: "#/components/schemas/Block" } }
+            wait:
+              description: How many milliseconds to wait for the first outcome. At most 3,000 count.
+              anyOf: [{ type: integer, minimum: 0 }, { $ref: "#/components/schemas/Quantity" }]
+    result: { name: outcomes, schema: { type: array, items: { $ref: "#/components/schemas/BlockOutcome" } } }
   - name: belay_transaction
     summary: The messages that a transaction sent or consumed, up to 100, each with its level or the notice that undid it.
     paramStructure: by-position
@@ -165,6 +208,23 @@ methods:
             dependentChains: { $ref: "#/components/schemas/Quantity" }
             dependentBlocks: { $ref: "#/components/schemas/Quantity" }
             dependentMessages: { $ref: "#/components/schemas/Quantity" }
+  - name: belay_threats
+    summary: The other chains on whose unposted blocks a chain depends, at any distance. The shallowest rollback that would reach it comes first.
+    paramStructure: by-position
+    params:
+      - $ref: "#/components/contentDescriptors/chainID"
+    result:
+      name: threats
+      schema:
+        type: array
+        items:
+          type: object
+          properties:
+            chainID: { $ref: "#/components/schemas/ChainID" }
+            depth: { $ref: "#/components/schemas/Quantity" }
+            age: { $ref: "#/components/schemas/Quantity" }
+            dependentBlocks: { $ref: "#/components/schemas/Quantity" }
+            dependentMessages: { $ref: "#/components/schemas/Quantity" }
   - name: belay_routes
     summary: Each route that has a setting, and each pair of chains with exposed messages, the most exposed first.
     paramStructure: by-position
@@ -184,37 +244,75 @@ methods:
             from: { $ref: "#/components/schemas/ChainID" }
             to: { $ref: "#/components/schemas/ChainID" }
             minLevel: { $ref: "#/components/schemas/Level" }
+            minAge: { $ref: "#/components/schemas/Quantity" }
             exposed: { $ref: "#/components/schemas/Quantity" }
             changes: { $ref: "#/components/schemas/Quantity" }
-            setting:
-              type: object
-              properties:
-                minLevel: { $ref: "#/components/schemas/Level" }
-                by: { type: string }
-                at: { type: string, format: date-time }
-                reason: { type: string }
+            setting: { $ref: "#/components/schemas/RouteSetting" }
+            ownChanges: { $ref: "#/components/schemas/Quantity" }
+            ownSetting: { $ref: "#/components/schemas/RouteSetting" }
   - name: belay_notices
     summary: Up to 64 notices after a cursor. Ask again until there are none.
     paramStructure: by-position
     params: [{ name: after, schema: { $ref: "#/components/schemas/Quantity" } }]
     result: { name: notices, schema: { type: array, items: { $ref: "#/components/schemas/Notice" } } }
     errors: [{ code: -32010, message: the notices after the cursor are no longer all kept }]
+  - name: belay_incident
+    summary: How a notice's cascade went, from its first doubt until the chains had rebuilt. All but the notices is one validator's own memory.
+    paramStructure: by-position
+    params: [{ name: notice, required: true, schema: { $ref: "#/components/schemas/Quantity" } }]
+    result:
+      name: incident
+      schema:
+        type: object
+        properties:
+          notices: { type: array, items: { $ref: "#/components/schemas/Notice" } }
+          validator: { type: string }
+          doubt:
+            type: object
+            properties:
+              at: { type: string, format: date-time }
+              sign: { enum: [nodes-left, recorded, unmatched] }
+          noticedAt: { type: string, format: date-time }
+          waits:
+            type: array
+            items:
+              type: object
+              properties:
+                kind: { type: string }
+                chainID: { $ref: "#/components/schemas/ChainID" }
+                text: { type: string }
+                since: { type: string, format: date-time }
+                until: { type: string, format: date-time }
+          rebuilds:
+            type: array
+            items:
+              type: object
+              properties:
+                chainID: { $ref: "#/components/schemas/ChainID" }
+                rebuildOn: { $ref: "#/components/schemas/Block" }
+                rebuiltAt: { type: string, format: date-time }
+                crossUnsafeAt: { type: string, format: date-time }
+          lost: { type: array, items: { enum: [doubt, waits, rebuilds] } }
   - name: belay_formerNotices
     summary: Up to 64 of the notices that are kept from before a restore, or another leap of the numbers. They are history, and no orders.
     paramStructure: by-position
     params: [{ name: after, schema: { $ref: "#/components/schemas/Quantity" } }]
     result: { name: notices, schema: { type: array, items: { $ref: "#/components/schemas/Notice" } } }
   - name: belay_subscribe
-    summary: Over a WebSocket, pushes each notice after a cursor, or a HeadsUpdate at each change, as a belay_subscription notification.
+    summary: Over a WebSocket, pushes each notice or BlockEvent after a cursor, or a HeadsUpdate at each change, as a belay_subscription notification.
     paramStructure: by-position
     params: &subscribeParams
-      - { name: topic, required: true, schema: { enum: [notices, heads] } }
+      - { name: topic, required: true, schema: { enum: [notices, heads, blocks] } }
       - name: afterOrChainID
-        description: For notices, the cursor, which is the latest notice by default. For heads, the one chain to list.
-        schema: { anyOf: [{ $ref: "#/components/schemas/Quantity" }, { $ref: "#/components/schemas/ChainIDOrName" }] }
+        description: For notices, the cursor, which is the latest notice by default. For heads, the one chain to list. For blocks, the request.
+        schema:
+          anyOf:
+            - $ref: "#/components/schemas/Quantity"
+            - $ref: "#/components/schemas/ChainIDOrName"
+            - $ref: "#/components/schemas/BlocksRequest"
       - { name: chainID, description: Leaves every other chain out of each notice., schema: { $ref: "#/components/schemas/ChainIDOrName" } }
     result: { name: subscription, schema: { type: string } }
-    errors: [{ code: -32010, message: the notices after the cursor are no longer all kept }]
+    errors: [{ code: -32010, message: the cursor cannot be served }]
   - name: belay_unsubscribe
     summary: Ends a subscription.
     paramStructure: by-position
@@ -225,7 +323,7 @@ methods:
     paramStructure: by-position
     params: *subscribeParams
     result: { name: subscription, schema: { type: string } }
-    errors: [{ code: -32010, message: the notices after the cursor are no longer all kept }]
+    errors: [{ code: -32010, message: the cursor cannot be served }]
   - name: eth_unsubscribe
     summary: Another name for belay_unsubscribe.
     paramStructure: by-position
@@ -296,22 +394,18 @@ methods:
             by: { type: string }
     result: { $ref: "#/components/contentDescriptors/nothing" }
   - name: admin_setRoute
-    summary: Has each check of a message on a route answered as if it had asked for at least a level. local-unsafe lifts the setting.
+    summary: Demands a level or an age of the messages on a route. A lift also ends what the destination has set for that route.
     tags: [{ name: admin }]
     paramStructure: by-position
     params:
-      - name: request
-        required: true
-        schema:
-          type: object
-          required: [minLevel]
-          properties:
-            from: { $ref: "#/components/schemas/ChainIDOrName" }
-            to: { $ref: "#/components/schemas/ChainIDOrName" }
-            minLevel: { $ref: "#/components/schemas/Level" }
-            reason: { type: string }
-            by: { type: string }
-            after: { $ref: "#/components/schemas/Quantity" }
+      - { name: request, required: true, schema: { $ref: "#/components/schemas/RouteRequest" } }
+    result: { $ref: "#/components/contentDescriptors/nothing" }
+  - name: admin_setRebuildRecord
+    summary: An operator changes the record of a chain's rebuild. It is refused if another change came first.
+    tags: [{ name: admin }]
+    paramStructure: by-position
+    params:
+      - { name: change, required: true, schema: { $ref: "#/components/schemas/RebuildRecordChange" } }
     result: { $ref: "#/components/contentDescriptors/nothing" }
   - name: admin_abandonChain
     summary: Counts a silent chain's unposted blocks as rolled back, and returns the number of the notice.
@@ -329,6 +423,7 @@ methods:
             by: { type: string }
             retire: { type: boolean, description: stop following the chain for good }
             force: { type: boolean, description: "abandon it even though it is heard, until it is readmitted" }
+            after: &afterNotice { $ref: "#/components/schemas/Quantity", description: "the latest notice that the caller knew of; the request is refused if the chain has been abandoned since" }
             dryRun: &dryRun { type: boolean, description: "change nothing, and return what would be undone" }
     result: &noticeOrExposure
       name: notice
@@ -347,6 +442,7 @@ methods:
             chainID: { $ref: "#/components/schemas/ChainIDOrName" }
             reason: { type: string }
             by: { type: string }
+            after: *afterNotice
     result: { $ref: "#/components/contentDescriptors/nothing" }
   - name: admin_voidBlock
     summary: Makes a block that is not finalized invalid, posted or not, and returns the number of the notice.
@@ -415,6 +511,31 @@ methods:
     paramStructure: by-position
     params: [{ $ref: "#/components/contentDescriptors/keyRequest" }]
     result: { $ref: "#/components/contentDescriptors/nothing" }
+  - name: admin_invite
+    summary: Makes a token with which one new machine joins. It works once, and only while this voter keeps running.
+    tags: [{ name: admin }]
+    paramStructure: by-position
+    params:
+      - name: request
+        required: true
+        schema:
+          type: object
+          required: [name, host]
+          properties:
+            name: { type: string }
+            host: { type: string, description: The address or the name at which the others will reach it. }
+            voter: { type: boolean, description: It becomes a voter once it runs. }
+            replaces: { type: string, description: The voter whose place it then takes. }
+            diskLost: { type: boolean }
+            seconds: { description: "How long the token lasts: an hour by default, and a day at most.", $ref: "#/components/schemas/Quantity" }
+      - { $ref: "#/components/contentDescriptors/attribution" }
+    result:
+      name: invitation
+      schema:
+        type: object
+        properties:
+          token: { type: string }
+          expires: { type: string, format: date-time }
   - name: admin_addVoter
     summary: Makes a voter of a running reader, after removing the voter that it replaces.
     tags: [{ name: admin }]
@@ -522,6 +643,42 @@ methods:
             anchor: { $ref: "#/components/schemas/Block" }
             anchorTimestamp: { $ref: "#/components/schemas/Quantity" }
             voided: { type: array, items: { $ref: "#/components/schemas/Hash" } }
+  - name: admin_settings
+    summary: The agreed settings as YAML, with a tag in place of each secret.
+    tags: [{ name: admin }]
+    params: []
+    result:
+      name: settings
+      schema:
+        type: object
+        required: [yaml]
+        properties:
+          yaml: { type: string }
+          differences: { type: array, items: { type: string }, description: "where the voters' files differ, in settings that no operator has set" }
+  - name: admin_applySettings
+    summary: Tests an edited copy of admin_settings, and puts it in force on every validator as one act. It refuses a copy that was got before a later change.
+    tags: [{ name: admin }]
+    paramStructure: by-position
+    params:
+      - name: change
+        required: true
+        schema:
+          type: object
+          required: [yaml]
+          properties:
+            yaml: { type: string }
+            dryRun: { type: boolean }
+            onlyChanges: { type: boolean, description: "each setting that is not edited goes on following the voters' files, if it does" }
+            by: { type: string }
+            reason: { type: string }
+    result:
+      name: outcome
+      schema:
+        type: object
+        required: [changes]
+        properties:
+          changes: { type: array, items: { type: string } }
+          warnings: { type: array, items: { type: string } }
   - name: admin_addChain
     summary: Follows one more chain. Its anchor must be earlier than admin_finalizedTime, or that of admin_lostChains, and all above it posted after the final settlement block settledBy.
     tags: [{ name: admin }]
@@ -546,7 +703,6 @@ methods:
             anchorTimestamp: { $ref: "#/components/schemas/Quantity" }
             settledBy: { $ref: "#/components/schemas/Quantity" }
             voided: { type: array, items: { $ref: "#/components/schemas/Hash" }, description: posted blocks that the chain has left }
-            newAnchor: { type: boolean, description: "after a restore, go ahead though the chain's old anchor is not known, if every block above this one is sound" }
       - { $ref: "#/components/contentDescriptors/attribution" }
     result: { $ref: "#/components/contentDescriptors/nothing" }
 
@@ -655,7 +811,7 @@ methods:
     params: []
     result: { name: enabled, schema: { type: boolean } }
   - name: admin_setFailsafeEnabled
-    summary: Begins a halt of all chains, or lifts every such halt if the call is seen to be later than each.
+    summary: Begins a halt of all chains, or lifts every such halt if the same WebSocket began them all.
     tags: [{ name: admin }, { name: op-stack }]
     paramStructure: by-position
     params: [{ name: enabled, required: true, schema: { type: boolean } }]
@@ -700,6 +856,38 @@ components:
       type: object
       propertyNames: { $ref: "#/components/schemas/Level" }
       additionalProperties: { $ref: "#/components/schemas/Block" }
+    BlocksRequest:
+      type: object
+      required: [chainID, minLevel, after]
+      properties:
+        chainID: { $ref: "#/components/schemas/ChainIDOrName" }
+        minLevel: { $ref: "#/components/schemas/Level" }
+        after: { $ref: "#/components/schemas/Block", description: The last block that the client has applied. }
+    BlockOutcome:
+      type: object
+      required: [block, status]
+      properties:
+        block: { $ref: "#/components/schemas/Block" }
+        status:
+          description: A live block has reached the level. A replaced one has a finalized rival. An unknown one is older than the expiry window.
+          enum: [live, rolled-back, invalid, replaced, unknown]
+        notice: { $ref: "#/components/schemas/Quantity" }
+    BlockEvent:
+      oneOf:
+        - type: object
+          description: Add this block, whose parent is the cursor.
+          required: [type, block, parentHash]
+          properties:
+            type: { const: apply }
+            block: { $ref: "#/components/schemas/Block" }
+            parentHash: { $ref: "#/components/schemas/Hash" }
+        - type: object
+          description: Drop every block above this one. The notice replaced them, or lowered their level.
+          required: [type, to, notice]
+          properties:
+            type: { const: undo }
+            to: { $ref: "#/components/schemas/Block" }
+            notice: { $ref: "#/components/schemas/Quantity" }
     HeadsUpdate:
       type: object
       properties:
@@ -754,7 +942,7 @@ components:
         notice: { $ref: "#/components/schemas/Quantity" }
         reason:
           enum: [malformed, unknown-chain, expired, before-source, not-activated, no-such-log, rolled-back, invalid-block,
-                 not-seen, below-level, halted, fetching, no-quorum, unconfirmed, not-indexed, overloaded]
+                 not-seen, below-level, too-young, halted, fetching, no-quorum, unconfirmed, not-indexed, overloaded]
     Exposure: { type: object, properties: { chains: { $ref: "#/components/schemas/Falls" } } }
     Falls:
       type: [array, "null"]
@@ -790,6 +978,62 @@ components:
         firstReplaced: { $ref: "#/components/schemas/Block" }
         rebuildOn: { $ref: "#/components/schemas/Block" }
         notice: { $ref: "#/components/schemas/Quantity" }
+    RebuildRecord:
+      type: object
+      required: [version]
+      properties:
+        version: { $ref: "#/components/schemas/Quantity" }
+        stage: { enum: [stopping, replacing, running, resuming, closed] }
+        firstReplaced: { $ref: "#/components/schemas/Block" }
+        rebuildOn: { $ref: "#/components/schemas/Block" }
+        replacement: { $ref: "#/components/schemas/Block" }
+        kept: { type: string, description: Why the block stays after all. }
+        oldHead: { $ref: "#/components/schemas/Quantity" }
+        agents: { type: array, items: { type: string } }
+        writer: { type: string }
+        sequencer: { type: string, description: The agent whose sequencer is to run. }
+        elected: { type: boolean, description: The conductors' leader takes that one's place. }
+        held: { type: boolean, description: No sequencer is to run. }
+        active: { type: string, description: The one agent whose sequencer may make blocks now. }
+        lastSealed: { $ref: "#/components/schemas/Block" }
+        batcher: { enum: [unknown, ran, stopped] }
+        batcherStops: { $ref: "#/components/schemas/Quantity" }
+        unposted: { type: boolean, description: No block is built on the first new one until that is posted. }
+        conductors: { type: boolean, description: The agents keep them paused. }
+        leftPaused: { type: array, items: { type: string } }
+    RouteRequest:
+      description: It gives minLevel, minAge or both, and keeps the one that it leaves out.
+      type: object
+      anyOf: [{ required: [minLevel] }, { required: [minAge] }]
+      properties:
+        from: { $ref: "#/components/schemas/ChainIDOrName" }
+        to: { $ref: "#/components/schemas/ChainIDOrName" }
+        minLevel:
+          description: Each check is answered as if it had asked for at least this. local-unsafe lifts it.
+          $ref: "#/components/schemas/Level"
+        minAge:
+          description: In seconds, up to a day. A message is too-young until this buries its block, and all that it depends on. 0x0 lifts it.
+          $ref: "#/components/schemas/Quantity"
+        reason: { type: string }
+        by: { type: string }
+        after: { $ref: "#/components/schemas/Quantity" }
+    RouteSetting:
+      type: object
+      properties:
+        minLevel: { $ref: "#/components/schemas/Level" }
+        minAge: { $ref: "#/components/schemas/Quantity" }
+        by: { type: string }
+        at: { type: string, format: date-time }
+        reason: { type: string }
+    RebuildRecordChange:
+      type: object
+      required: [chainID, after, record]
+      properties:
+        chainID: { $ref: "#/components/schemas/ChainIDOrName" }
+        after: { $ref: "#/components/schemas/Quantity" }
+        record: { $ref: "#/components/schemas/RebuildRecord" }
+        reason: { type: string }
+        by: { type: string }
     Halt:
       type: [object, "null"]
       properties:
@@ -815,6 +1059,7 @@ components:
           name: { type: string }
           sequencer: { type: boolean }
           state: { enum: [healthy, behind, frozen, unreachable, dissenting] }
+          cause: { enum: [false-data, unknown-header-field] }
           head: { $ref: "#/components/schemas/Block" }
           lagBlocks: { $ref: "#/components/schemas/Quantity" }
           replacement: { description: "While the chain owes a rebuild, the node's other block in the place of `firstReplaced`.", $ref: "#/components/schemas/Block" }
@@ -824,7 +1069,6 @@ components:
       properties:
         name: { type: string }
         reached: { type: boolean }
-        saysUnsent: { type: boolean, description: The validator would take its word that dropped blocks were never sent. }
         heldBlocks: { $ref: "#/components/schemas/Quantity" }
         obey:
           description: Present if it replaces invalid blocks. Like the two below, it counts from the agent's start.
@@ -912,25 +1156,40 @@ components:
               last: { $ref: "#/components/schemas/Quantity" }
         awaitsConfirmation: { type: boolean, description: "The cluster was restored, and waits for admin_confirmChains." }
         awaitsTakeover: { type: boolean, description: "The voters that the restore gave up may still be answering." }
-        diagnosis:
-          description: All that is wrong, gravest first. It is left out only if all is well.
+        overrides:
+          description: Who reads a chain through other nodes than the agreed ones. An item with no validator lists the chains whose nodes are not agreed, as the voters' files differ.
           type: array
           items:
             type: object
+            required: [chainIDs]
             properties:
-              kind: { type: string }
-              warning: { type: boolean, description: Nothing is held up yet. }
-              chainID: { $ref: "#/components/schemas/ChainID" }
-              name: { type: string, description: The node or the validator at fault. }
-              haltNumber: { $ref: "#/components/schemas/Quantity" }
-              since: { type: string, format: date-time }
-              text: { type: string }
-              holdsUp: { type: array, items: { $ref: "#/components/schemas/ChainID" } }
-              advice: { type: string }
+              validator: { type: string }
+              chainIDs: { type: array, items: { $ref: "#/components/schemas/ChainID" } }
+        diagnosis:
+          description: All that is wrong, gravest first. It is left out only if all is well.
+          type: array
+          items: { $ref: "#/components/schemas/Trouble" }
+        summary:
+          description: The diagnosis, with one entry for each group of troubles that began together. It is left out if there is no group.
+          type: array
+          items: { $ref: "#/components/schemas/Trouble" }
+    Trouble:
+      type: object
+      properties:
+        kind: { type: string }
+        warning: { type: boolean, description: Nothing is held up yet. }
+        chainID: { $ref: "#/components/schemas/ChainID" }
+        chainIDs: { description: "In a summary, the chains of a group.", type: array, items: { $ref: "#/components/schemas/ChainID" } }
+        name: { type: string, description: The node or the validator at fault. }
+        haltNumber: { $ref: "#/components/schemas/Quantity" }
+        since: { type: string, format: date-time }
+        text: { type: string }
+        holdsUp: { type: array, items: { $ref: "#/components/schemas/ChainID" } }
+        advice: { type: string }
     Waiting:
       type: object
       properties:
-        for: { enum: [receipts, source, posting, finality] }
+        for: { enum: [receipts, source, posting, finality, hashing] }
         chainID: { $ref: "#/components/schemas/ChainID" }
         number: { $ref: "#/components/schemas/Quantity" }
     Standing: { enum: [live, rolled-back, invalid, unknown] }

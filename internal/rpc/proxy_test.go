@@ -13,8 +13,8 @@ import (
 	"github.com/coder/websocket"
 	"github.com/pires/go-proxyproto"
 
+	"github.com/meridian-network/belay/internal/admit"
 	"github.com/meridian-network/belay/internal/rpc"
-	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/rpc/rpctest"
 )
 

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 
@@ -12,6 +11,7 @@ import (
 // leastRoles has the admin methods that need less than [api.RoleAdmin].
 var leastRoles = map[string]api.AdminRole{
 	"admin_admins":        api.RoleRead,
+	"admin_settings":      api.RoleRead,
 	"admin_keys":          api.RoleRead,
 	"admin_finalizedTime": api.RoleRead,
 	"admin_lostChains":    api.RoleRead,
@@ -22,6 +22,8 @@ var leastRoles = map[string]api.AdminRole{
 
 	"admin_resume":   api.RoleOperate,
 	"admin_setRoute": api.RoleOperate,
+
+	"admin_setRebuildRecord": api.RoleOperate,
 }
 
 // maxOwnHalts bounds the halts in force of a credential that cannot resume. Every halt is kept, and every gate
@@ -42,27 +44,4 @@ func (s *Server) authorize(from *proof, what string) *api.Error {
 			what, least, from.Name, from.Role)
 	}
 	return nil
-}
-
-// Reauthorize fails if the caller of a method or a page is an admin whose credential has been revoked at the other voters.
-func Reauthorize(ctx context.Context) error {
-	x, isCall := ctx.Value(exchangeKey{}).(*exchange)
-	if isCall && x.caller.proof != nil && x.server.IsRevoked != nil && x.server.IsRevoked(ctx, x.caller.proof.Describe()) {
-		return unauthorized("other voters have changed or removed the credential %s", x.caller.proof.Name)
-	}
-	return nil
-}
-
-// MayRead reports whether a method's caller holds any admin credential that is in force.
-func MayRead(ctx context.Context) bool {
-	x := exchangeOf(ctx)
-	return x.caller.proof != nil && x.server.authorize(x.caller.proof, "admin_admins") == nil
-}
-
-// MaxOwnHalts returns how many halts a method's caller may have in force, or zero for any number.
-func MaxOwnHalts(ctx context.Context) uint64 {
-	if x, isCall := ctx.Value(exchangeKey{}).(*exchange); isCall && !x.caller.proof.Role.Includes(api.RoleOperate) {
-		return maxOwnHalts
-	}
-	return 0
 }

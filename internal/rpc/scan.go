@@ -21,7 +21,9 @@ func (x *exchange) scan() bool {
 		for more := s.open('[', ']'); more; more = s.next(']') {
 			s.require(len(x.calls) < maxBatchCalls)
 			x.scanCall(&s)
-			x.turn.Yield()
+			if len(x.calls)%callsPerYield == 0 {
+				x.turn.Yield()
+			}
 		}
 	} else {
 		x.scanCall(&s)
@@ -30,7 +32,7 @@ func (x *exchange) scan() bool {
 	if s.failed || s.at != len(s.text) || len(x.calls) == 0 {
 		return false
 	}
-	x.completeClaims()
+	x.completeClaims(x.turn)
 	return true
 }
 
@@ -62,7 +64,7 @@ func (x *exchange) scanCall(s *scanner) {
 		}
 	}
 	s.require(seen.haveFirst(4) && q.MinLevel != 0)
-	x.addCheck(id, dialect, q, firstClaim)
+	x.addCheck(id, dialect, &q, firstClaim)
 }
 
 func (x *exchange) scanParams(s *scanner, dialect dialect, q *check.Question) {
@@ -98,7 +100,8 @@ func (x *exchange) scanCheck(s *scanner, q *check.Question) {
 		case "messages":
 			seen.add(s, 3)
 			for more := s.open('[', ']'); more; more = s.next(']') {
-				x.addMessage(scanMessage(s))
+				m := scanMessage(s)
+				x.addMessage(&m)
 				x.yieldAfter(len(x.checks.Claims))
 			}
 		case "wait":
@@ -119,8 +122,8 @@ func (x *exchange) scanEntries(s *scanner) {
 	}
 }
 
-// stride is how many messages are read, or hashed, between two chances to yield.
-const stride = 256
+// stride is how many messages are read, or hashed, between two chances to yield. callsPerYield is the same for calls.
+const stride, callsPerYield = 256, 8
 
 func (x *exchange) yieldAfter(count int) {
 	if count%stride == 0 {

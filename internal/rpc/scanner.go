@@ -2,8 +2,10 @@ package rpc
 
 import (
 	"bytes"
-	"encoding/hex"
+	"encoding/binary"
+	"math/bits"
 
+	"github.com/meridian-network/belay/internal/base/unhex"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -34,15 +36,25 @@ func (s *scanner) peek() byte {
 	return 0
 }
 
-func (s *scanner) accept(b byte) bool {
-	if s.peek() != b {
-		return false
+// acceptNext is [scanner.accept] where no white space comes first, as is usual. It is small enough to be inlined.
+func (s *scanner) acceptNext(b byte) bool {
+	if s.at < len(s.text) && s.text[s.at] == b {
+		s.at++
+		return true
 	}
-	s.at++
-	return true
+	return false
 }
 
-func (s *scanner) expect(b byte) { s.require(s.accept(b)) }
+func (s *scanner) accept(b byte) bool {
+	s.peek()
+	return s.acceptNext(b)
+}
+
+func (s *scanner) expect(b byte) {
+	if !s.acceptNext(b) {
+		s.require(s.accept(b))
+	}
+}
 
 // open enters an array or an object, and reports whether it has a first member.
 func (s *scanner) open(opening, closing byte) bool {
@@ -52,23 +64,30 @@ func (s *scanner) open(opening, closing byte) bool {
 
 // next reports whether another member follows, or else leaves the array or object.
 func (s *scanner) next(closing byte) bool {
-	if s.accept(',') {
+	if s.peek(); s.acceptNext(',') {
 		return true
 	}
-	s.expect(closing)
+	s.require(s.acceptNext(closing))
 	return false
 }
 
+// string looks for the closing quote eight bytes at a time. Most strings are too short to repay [bytes.IndexByte].
 func (s *scanner) string() []byte {
+	const lanes = 0x0101010101010101
 	s.expect('"')
-	rest := s.text[s.at:]
-	length := bytes.IndexByte(rest, '"')
-	if length < 0 {
-		s.fail()
-		return nil
+	rest, length := s.text[s.at:], 0
+	for ; length+8 <= len(rest); length += 8 {
+		x := binary.LittleEndian.Uint64(rest[length:]) ^ (lanes * '"')
+		if zeros := (x - lanes) &^ x & (lanes * 0x80); zeros != 0 {
+			length += bits.TrailingZeros64(zeros) / 8
+			s.at += length + 1
+			return rest[:length]
+		}
 	}
-	s.at += length + 1
-	return rest[:length]
+	text, _, closed := bytes.Cut(rest, []byte{'"'})
+	s.at += len(text) + 1
+	s.require(closed)
+	return text
 }
 
 func (s *scanner) key() []byte {
@@ -95,13 +114,14 @@ func (s *scanner) id() []byte {
 
 // bytes fills a value of fixed size from 0x-hex.
 func (s *scanner) bytes(into []byte) {
-	text := s.string()
-	if len(text) != 2+2*len(into) || string(text[:2]) != "0x" {
+	s.expect('"')
+	text, digits := s.text[s.at:], 2*len(into)
+	if len(text) <= 2+digits || string(text[:2]) != "0x" || text[2+digits] != '"' {
 		s.fail()
 		return
 	}
-	_, err := hex.Decode(into, text[2:])
-	s.require(err == nil)
+	s.at += len(`0x"`) + digits
+	s.require(unhex.Checked(into, text[2:2+digits]))
 }
 
 func (s *scanner) quantity() uint64 {

@@ -12,7 +12,9 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,10 +22,12 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/admit"
+	"github.com/meridian-network/belay/internal/base/bulk"
 	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/rpc"
-	"github.com/meridian-network/belay/internal/rpc/admit"
 	"github.com/meridian-network/belay/internal/rpc/rpctest"
+	"github.com/meridian-network/belay/test/eventually"
 )
 
 // toil stands for work of any length: it lasts until the test ends, and tells the rationing nothing.
@@ -97,11 +101,22 @@ func withHeader(request []byte, header string) []byte {
 	return bytes.Replace(request, []byte("Host:"), []byte(header+"\r\nHost:"), 1)
 }
 
+var toilingCheck = strings.Replace(checkCall(true), "cross-unsafe", "finalized", 1)
+
+func TestAKeysSingleChecksWorkInOneSlot(t *testing.T) {
+	s, w := newToil(t, rpc.Options{})
+	attackers := rpc.KeySlots() + 8
+	s.attack(s.URL, int(attackers), true, withHeader(post(toilingCheck), "Authorization: Bearer "+rpctest.EntryKey))
+	s.until("all have come", func() bool { return s.Singles(rpctest.EntryKey) == int(attackers) })
+	w.holds(s, s.Keyed(), 1, 1)
+	s.serves()
+}
+
 func TestWorkOfAnyKindIsHeldToItsClientsSlots(t *testing.T) {
 	for name, parts := range map[string][][]byte{
 		"a method":    {post(callOf("toil", ""))},
 		"a page":      {[]byte("GET /toil HTTP/1.1\r\nHost: localhost\r\n\r\n")},
-		"a check":     {post(strings.Replace(checkCall(true), "cross-unsafe", "finalized", 1))},
+		"a check":     {post(toilingCheck)},
 		"a WebSocket": {upgrade, frame(callOf("toil", "") + strings.Repeat(" ", 126))},
 	} {
 		t.Run("the public's, by "+name, func(t *testing.T) {
@@ -117,6 +132,7 @@ func TestWorkOfAnyKindIsHeldToItsClientsSlots(t *testing.T) {
 			class, slots := s.Aside(), rpc.AsideSlots()
 			if name == "a check" {
 				class, slots = s.Keyed(), rpc.KeySlots()
+				parts[0] = withHeader(post(batchOf(2, toilingCheck)), "Authorization: Bearer "+rpctest.EntryKey)
 			}
 			s.attack(s.URL, int(slots)+8, true, parts...)
 			w.holds(s, class, slots+8, slots)
@@ -295,5 +311,30 @@ func TestAClientThatDoesNotReadHoldsNoSlot(t *testing.T) {
 		if s.Sessions() != 1 || s.Public().InUse(admit.Memory) < 1<<20 {
 			t.Error("the same address was not served while the write was stuck")
 		}
+	}
+}
+
+// It is not parallel, as the whole process has one set of workers.
+func TestThePublicGivesWayWhileBlocksWaitToBeHashed(t *testing.T) {
+	var hashing sync.WaitGroup
+	hashed := make(chan struct{})
+	defer hashing.Wait()
+	defer close(hashed)
+	for range runtime.NumCPU() + 1 {
+		hashing.Go(func() { bulk.Go(&hashing, func() { <-hashed }) })
+	}
+	eventually.Holds(t, "a job waits", bulk.Behind)
+
+	// With a core to spend, the public would rest for no longer than it has worked.
+	const work = 20 * time.Millisecond
+	server, began := rpc.New(new(rpctest.Backend), rpc.Options{Limits: rpc.Limits{PublicCores: 1}}), make(chan time.Time, 2)
+	server.Handle("work", func(context.Context, rpc.Params) (any, error) {
+		began <- time.Now()
+		time.Sleep(work)
+		return nil, nil
+	})
+	overHTTP(t, open(t, server).URL, nil, batchOf(2, callOf("work", "")))
+	if first, second := <-began, <-began; second.Sub(first) < 6*work {
+		t.Errorf("the second call began %v after the first", second.Sub(first))
 	}
 }

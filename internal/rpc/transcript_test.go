@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"bytes"
+	"context"
 	"flag"
 	"io"
 	"net/http"
@@ -14,8 +15,11 @@ import (
 	"github.com/coder/websocket"
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/internal/rpc/rpctest"
+	"github.com/meridian-network/belay/message"
 )
 
 var rewrite = flag.Bool("rewrite", false, "regenerate the replies in testdata/*.txt")
@@ -30,7 +34,9 @@ func TestTranscripts(t *testing.T) {
 				backend.Publish()
 				backend.Publish()
 				backend.Forget(1)
-				door := open(t, rpctest.NewServer(backend))
+				server := rpctest.NewServer(backend)
+				server.HandleOperations(new(rebuildRecords))
+				door := open(t, server)
 				var got strings.Builder
 				for line := range strings.Lines(want) {
 					if strings.HasPrefix(line, "<--") {
@@ -51,6 +57,21 @@ func TestTranscripts(t *testing.T) {
 			})
 		}
 	}
+}
+
+// rebuildRecords keeps the record of one chain's rebuild, and has no other operation.
+type rebuildRecords struct {
+	rpc.Operations
+	record latest.Value[api.RebuildRecord]
+}
+
+func (r *rebuildRecords) RebuildRecord(context.Context, message.ChainID) (api.RebuildRecord, error) {
+	return r.record.Load(), nil
+}
+
+func (r *rebuildRecords) SetRebuildRecord(_ context.Context, change api.RebuildRecordChange) error {
+	r.record.Store(change.Record)
+	return nil
 }
 
 func TestNotificationsGetNoReply(t *testing.T) {

@@ -16,21 +16,23 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/api/checkstream"
-	"github.com/meridian-network/belay/internal/rpc/admit"
+	"github.com/meridian-network/belay/internal/admit"
 )
 
 // session is one WebSocket. Its requests are answered concurrently.
 type session struct {
 	server *Server
-	caller caller
+	caller sender
 	conn   *websocket.Conn
 	// streams is set if the client asked for [api.StreamProtocol].
 	streams bool
 	// sends is the kind of its messages: binary on a check stream, and otherwise text.
 	sends websocket.MessageType
-	// ctx ends with the session. Ending it during a read or a write closes conn.
+	// ctx ends with the session, and then conn is closed.
 	ctx context.Context
 	end context.CancelFunc
+	// These end the session. They run while a message is being read, or written.
+	slowRead, slowWrite *time.Timer
 	// running counts the goroutines of its requests and subscriptions.
 	running sync.WaitGroup
 
@@ -38,8 +40,17 @@ type session struct {
 	subscriptions map[string]subscription
 }
 
+// unwatched is the context of each read and write. The library would set up a watch of any other for each of them.
+var unwatched = context.Background()
+
+func stoppedTimer(ring func()) *time.Timer {
+	timer := time.AfterFunc(time.Hour, ring)
+	timer.Stop()
+	return timer
+}
+
 // hijackWebSocket takes a connection from fasthttp, and serves it as net/http would.
-func (s *Server) hijackWebSocket(request *fasthttp.RequestCtx, from caller) {
+func (s *Server) hijackWebSocket(request *fasthttp.RequestCtx, from sender) {
 	var r http.Request
 	if err := fasthttpadaptor.ConvertRequest(request, &r, true); err != nil {
 		s.turnAway(request, from, http.StatusBadRequest, err.Error())
@@ -98,7 +109,7 @@ func (h *handshake) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	return h.Conn, bufio.NewReadWriter(bufio.NewReaderSize(h.Conn, framesBytes), bufio.NewWriter(h.Conn)), nil
 }
 
-func (s *Server) serveWebSocket(w http.ResponseWriter, r *http.Request, from caller) {
+func (s *Server) serveWebSocket(w http.ResponseWriter, r *http.Request, from sender) {
 	s.sessions.Add(1)
 	defer s.sessions.Add(-1)
 	defer admit.Pause(from.conn.Context())
@@ -111,6 +122,8 @@ func (s *Server) serveWebSocket(w http.ResponseWriter, r *http.Request, from cal
 	}
 	c := &session{server: s, conn: conn, streams: conn.Subprotocol() == api.StreamProtocol, subscriptions: map[string]subscription{}}
 	c.ctx, c.end = context.WithCancel(from.conn.Context())
+	c.slowRead, c.slowWrite = stoppedTimer(c.end), stoppedTimer(c.end)
+	context.AfterFunc(c.ctx, func() { _ = conn.CloseNow() })
 	from.session = c
 	c.caller = from
 	if from.proof != nil {
@@ -141,15 +154,15 @@ func (c *session) serve() {
 			admit.Pause(c.ctx)
 			unanswered <- struct{}{}
 		}
-		_, body, err := c.conn.Reader(c.ctx)
+		_, body, err := c.conn.Reader(unwatched)
 		if err != nil {
 			return
 		}
 		x := c.server.newExchange(c.caller)
 		x.unanswered = unanswered
-		slow := time.AfterFunc(c.server.transferTimeout, c.end)
+		c.slowRead.Reset(c.server.transferTimeout)
 		status := x.readBody(body)
-		slow.Stop()
+		c.slowRead.Stop()
 		if status != http.StatusOK {
 			c.write(c.ctx, x.reply)
 			x.release()
@@ -177,9 +190,12 @@ func (c *session) answer(x *exchange) {
 // write sends the parts as one message, in the turn that ctx has. It ends the session if the client does not take it in time.
 func (c *session) write(ctx context.Context, parts ...[]byte) bool {
 	err := c.caller.conn.Send(ctx, func() error {
-		sending, cancel := context.WithTimeout(c.ctx, c.server.transferTimeout)
-		defer cancel()
-		return writeMessage(sending, c.conn, c.sends, parts)
+		if err := c.ctx.Err(); err != nil {
+			return err
+		}
+		c.slowWrite.Reset(c.server.transferTimeout)
+		defer c.slowWrite.Stop()
+		return writeMessage(c.conn, c.sends, parts)
 	})
 	if err != nil {
 		c.end()
@@ -187,11 +203,11 @@ func (c *session) write(ctx context.Context, parts ...[]byte) bool {
 	return err == nil
 }
 
-func writeMessage(ctx context.Context, conn *websocket.Conn, kind websocket.MessageType, parts [][]byte) error {
+func writeMessage(conn *websocket.Conn, kind websocket.MessageType, parts [][]byte) error {
 	if len(parts) == 1 {
-		return conn.Write(ctx, kind, parts[0])
+		return conn.Write(unwatched, kind, parts[0])
 	}
-	w, err := conn.Writer(ctx, kind)
+	w, err := conn.Writer(unwatched, kind)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
 )
@@ -24,11 +25,11 @@ func TestAnAnnouncementWithAPassedNumberDoesNothing(t *testing.T) {
 	}
 	for _, number := range []uint64{1, 6, 7} {
 		late := s.numbered(number, "A1")
-		if _, err := state.Apply(late); !errors.Is(err, safety.ErrNoNews) || state.Chain(0).AnnounceReply(late).Outcome != api.OutcomePassed {
+		if _, err := state.Apply(late); !errors.Is(err, safety.ErrNoNews) || state.AnnounceReply(late).Outcome != api.OutcomePassed {
 			t.Errorf("number %d gave %v", number, err)
 		}
 	}
-	if reply := state.Chain(0).AnnounceReply(s.numbered(7, "A2")); reply.Outcome != "" {
+	if reply := state.AnnounceReply(s.numbered(7, "A2")); reply.Outcome != "" {
 		t.Errorf("a repeat of the last call does not wait, but gives %+v", reply)
 	}
 }
@@ -49,26 +50,28 @@ func TestAnAnnouncementsReplySaysWhatItDid(t *testing.T) {
 		outcome api.AnnounceOutcome
 		notice  hexutil.Uint64
 	}{
-		"it waits":             {[]string{"see A1 A2", "doubt A1..A2"}, "", 0},
-		"they fall":            {[]string{"see A1 A2", "doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 1},
-		"they return later":    {[]string{"see A1 A2", "doubt A1..A2", "unposted A", "see A3"}, api.OutcomeRolledBack, 1},
-		"they were never seen": {[]string{"doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 0},
-		"the first is posted":  {[]string{"see A1 A2", "post A1", "doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 1},
-		"both are posted":      {[]string{"see A1 A2", "post A1..A2", "doubt A1..A2", "unposted A"}, api.OutcomePosted, 0},
-		"a rival is posted":    {[]string{"post A1'..A2'", "doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 0},
-		"a shorter one is":     {[]string{"post A1'", "doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 0},
-		"its child is invalid": {[]string{"see A3", "void A3", "doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 2},
-		"the last has a child": {[]string{"see A1 A2", "doubt A1..A2", "see A3"}, api.OutcomeBuiltUpon, 0},
+		"it waits":               {[]string{"see A1 A2", "doubt A1..A2"}, "", 0},
+		"they fall":              {[]string{"see A1 A2", "doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 1},
+		"they return later":      {[]string{"see A1 A2", "doubt A1..A2", "unposted A", "see A3"}, api.OutcomeRolledBack, 1},
+		"they were never seen":   {[]string{"doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 0},
+		"the first is posted":    {[]string{"see A1 A2", "post A1", "doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 1},
+		"both are posted":        {[]string{"see A1 A2", "post A1..A2", "doubt A1..A2", "unposted A"}, api.OutcomePosted, 0},
+		"a rival is posted":      {[]string{"post A1'..A2'", "doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 0},
+		"a shorter one is":       {[]string{"post A1'", "doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 0},
+		"its child is invalid":   {[]string{"see A3", "void A3", "doubt A1..A2", "unposted A"}, api.OutcomeRolledBack, 2},
+		"they are voided unseen": {[]string{"doubt A1..A2", "unposted A", "see A1 A2", "void A1", "doubt A1..A2"}, api.OutcomeRolledBack, 0},
+		"they are voided later":  {[]string{"see A1 A2", "doubt A1..A2", "unposted A", "void A1", "doubt A1..A2"}, api.OutcomeRolledBack, 1},
+		"the last has a child":   {[]string{"see A1 A2", "doubt A1..A2", "see A3"}, api.OutcomeBuiltUpon, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t, 2)
 			for _, step := range c.steps {
 				s.run(step)
 			}
-			call := &safety.Announce{First: s.block("A1").ref(), Last: s.block("A2").ref(), Number: 1}
-			want := api.AnnounceReply{Outcome: c.outcome, Notice: c.notice, LastAnnouncement: 1}
+			call := &safety.Announce{First: s.block("A1").ref(), Last: s.block("A2").ref(), Number: s.state.Chain(0).LastAnnouncement()}
+			want := api.AnnounceReply{Outcome: c.outcome, Notice: c.notice, LastAnnouncement: hexutil.Uint64(call.Number)}
 			restored, err := safety.Restore(s.state.Checkpoint())
-			if got := restored.Chain(0).AnnounceReply(call); err != nil || got != want {
+			if got := restored.AnnounceReply(call); err != nil || got != want {
 				t.Errorf("the reply is %+v, and not %+v: %v", got, want, err)
 			}
 		})

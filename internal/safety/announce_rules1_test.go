@@ -47,7 +47,7 @@ func TestAnAnnouncementThatHasBeenNarrowedDoesNotFallWhole(t *testing.T) {
 	}
 }
 
-func TestADoubtEndsWithItsCauseAndFellsNothing(t *testing.T) {
+func TestADoubtEndsWithItsCauseAndInvalidatesNothing(t *testing.T) {
 	for name, end := range map[string]func(*twoChains) Record{
 		"they are built upon": func(s *twoChains) Record { return s.next(0, 1) },
 		"they fall":           func(s *twoChains) Record { return &Fall{First: s.block(0, 1), Newest: s.state.Newest()} },
@@ -59,7 +59,7 @@ func TestADoubtEndsWithItsCauseAndFellsNothing(t *testing.T) {
 		s, a := announcedThree(t)
 		s.apply(&Announce{Was: a.First, First: a.First, Last: a.Last, Doubt: true})
 		if _, err := s.state.Apply(&Rewind{First: a.First, Last: a.Last, Doubt: true}); err == nil || !s.state.Chain(0).InDoubt(1) {
-			t.Fatal("it fells its blocks, or they are not in doubt")
+			t.Fatal("it invalidates its blocks, or they are not in doubt")
 		}
 		if s.state.Chain(0).AwaitsFall() {
 			t.Error("it awaits a fall")

@@ -113,6 +113,7 @@ func (c *chain) fallTo(height uint64) {
 	}
 	c.Matched, c.unmatched, c.edged = min(c.Matched, height), c.unmatched.within(0, height), c.edged.within(0, height)
 	c.Sound, c.Unmoved = min(c.Sound, height), min(c.Unmoved, height)
+	c.AwaitsHashing = min(c.AwaitsHashing, height+1)
 	c.Revision++
 	if height < c.Posted && c.derived {
 		c.unpostAbove(height)

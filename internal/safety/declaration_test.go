@@ -114,7 +114,7 @@ func TestAFalseDeclarationBindsThoughItsSourceIsAlreadyAnnounced(t *testing.T) {
 	}
 }
 
-func TestAnUnsureLinkFellsABlockOnlyIfItsSourceIsGoneBeforeItsDigestAndItsBatch(t *testing.T) {
+func TestAnUnsureLinkInvalidatesABlockOnlyIfItsSourceIsGoneBeforeItsDigestAndItsBatch(t *testing.T) {
 	for what, c := range map[string]struct {
 		steps  []string
 		stands bool

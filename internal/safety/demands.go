@@ -1,13 +1,24 @@
 package safety
 
 import (
+	"slices"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
 )
 
-// Demands has what the routes and halts demand of a message to one chain: a least level, by the index of its source.
-// It is nil while they demand nothing of any message.
-type Demands []api.Level
+// Demands has what the routes and halts demand of a message to one chain: a least level and age, by the index of its
+// source. It is nil while they demand nothing of any message.
+type Demands []demand
+
+type demand struct {
+	level api.Level
+	age   Age
+}
+
+func (d *demand) raise(other demand) {
+	d.level, d.age = max(d.level, other.level), max(d.age, other.age)
+}
 
 // HaltedLevel is what a halt demands. No block has it.
 const HaltedLevel = api.Finalized + 1
@@ -17,7 +28,15 @@ func (d Demands) From(source int) api.Level {
 	if d == nil {
 		return 0
 	}
-	return d[source]
+	return d[source].level
+}
+
+// AgeFrom returns the age that such a message needs, or zero. See [State.Buried].
+func (d Demands) AgeFrom(source int) Age {
+	if d == nil {
+		return 0
+	}
+	return d[source].age
 }
 
 // AnyDestination stands for the index of the executing chain of a check that names none.
@@ -38,29 +57,29 @@ func (s *State) SameDemands(earlier *State) bool {
 }
 
 // workOutDemands makes the table that spares each check a search of the routes and halts. Its first row is for
-// [AnyDestination]. It is made anew when those change, or a chain is added, and takes 15 kB for 120 chains.
+// [AnyDestination]. It is made anew when those change, or a chain is added, and takes 30 kB for 120 chains.
 func (s *State) workOutDemands() (table []Demands) {
-	demand := func(route api.Route, level api.Level) {
+	add := func(route api.Route, needed demand) {
 		for len(table) <= len(s.indexOf) {
 			table = append(table, make(Demands, len(s.indexOf)))
 		}
 		firstSource, endSource := s.indexesOf(route.From)
 		firstDestination, endDestination := s.indexesOf(route.To)
 		for from := firstSource; from < endSource; from++ {
-			table[0][from] = max(table[0][from], level)
+			table[0][from].raise(needed)
 			for _, row := range table[1:][firstDestination:endDestination] {
-				row[from] = max(row[from], level)
+				row[from].raise(needed)
 			}
 		}
 	}
 	for _, set := range s.routes.last {
-		if set.MinLevel > api.LocalUnsafe {
-			demand(set.Route, set.MinLevel)
+		if !set.lifted() {
+			add(set.Route, demand{set.level(), Age(slices.Index(s.routes.ages, set.MinAge) + 1)})
 		}
 	}
 	for _, halt := range s.inForce {
 		for _, route := range halt.Scope().Routes() {
-			demand(route, HaltedLevel)
+			add(route, demand{level: HaltedLevel})
 		}
 	}
 	return table

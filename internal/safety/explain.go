@@ -130,6 +130,8 @@ func (s *State) holdUp(own int, support Cut, level api.Level) *api.Wait {
 		case api.Finalized:
 			if s.unconfirmed || c.Uncompared {
 				ready = c.final()
+			} else if hashed := c.hashedCeiling(ready); hashed < ready {
+				need, ready = api.NeedHashing, hashed
 			}
 		}
 		if support[i] <= ready {

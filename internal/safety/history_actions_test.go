@@ -116,9 +116,14 @@ func (h *history) announceRewind() {
 	}
 	h.count("announcement of unseen blocks", !h.model.of(first).seen)
 	h.moveTo(last)
+	var consumer *block
+	if !h.model.of(last).seen && h.oneIn(2) {
+		consumer = h.declareUnseen(h.below(last, 2))
+	}
 	h.moveTo(first.parent)
 	if h.oneIn(2) {
 		h.send(h.observeUnsent(dropped{first: first, last: last}))
+		h.count("block fell with an announced source that was unseen", consumer != nil && h.model.of(consumer).invalid)
 	} else {
 		h.send(h.observeAnnouncement(dropped{first: first, last: last}))
 	}
@@ -207,6 +212,21 @@ func (h *history) operate() {
 	}
 }
 
+// declareUnseen has another chain publish a block that declares a source, which Belay may never see.
+func (h *history) declareUnseen(source *block) *block {
+	b := h.newBlock(h.tips[(source.chain+1)%len(h.tips)])
+	b.nextNotice = h.state.LatestNotice() + 1
+	if o, ok := h.observeAhead(b, source); ok {
+		h.send(o)
+	}
+	if h.oneIn(2) {
+		h.show(b)
+	} else {
+		h.moveTo(b)
+	}
+	return b
+}
+
 // declare has a chain publish a block, and say what it consumes from. That is often false.
 func (h *history) declare() {
 	b := h.newBlock(h.tips[h.anyChain()])
@@ -244,7 +264,7 @@ func (h *history) jumpToAConclusion() {
 	case 0:
 		h.send(h.observeHead(b))
 	case 1:
-		h.send(h.observeAstray(b))
+		h.send(h.observeOffBranch(b))
 	case 2:
 		h.send(h.observeConflict(b.chain))
 	case 3:

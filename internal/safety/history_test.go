@@ -25,11 +25,13 @@ var mustOccur = []string{
 	"an abandoned chain's lost batch fell", "an announcement that waited was taken",
 	"announcement built upon", "announcement waits though it was taken back",
 	"block waits for a fallen source that it declared", "block fell by an unsure link",
+	"block fell with an announced source that was unseen",
 	"order withdrawn", "cycle through two blocks of one chain",
 	"late consumer", "cascade over three chains", "two notices from one record", "cross-safe fell", "finalized rose",
 	"sound ring rose", "rolled-back block returned", "invalid block returned", "posted block became invalid",
 	"reappeared log matched", "partial digest", "stale record", "record with no news",
 	"invalid record", "restart", "chain added", "added chain reached its floor", "exposure of other chains", "vouching held back by another chain",
+	"an age held a block back by another chain's",
 }
 
 // heldRecords lists the kinds of record that must have been held up, both until they were stale and not.
@@ -93,6 +95,8 @@ type history struct {
 	// truthful is set if no record may say what is false. judgeNotice, unless nil, is given each notice.
 	truthful    bool
 	judgeNotice func(api.Notice)
+	// afterStep, unless nil, is called after each step.
+	afterStep func()
 	// neverRestored is set if the history is that of one log, which was never lost.
 	neverRestored bool
 	// latestLog is the index of the first backup since the last restore.
@@ -107,6 +111,8 @@ func newHistory(t *rapid.T, counts map[string]int) *history {
 			t.Logf("the core has %q, in a world of\n%s", describeChains(h.state), h.describeBlocks())
 		}
 	})
+	h.setAge(0, 1)
+	h.setAge(1, 3)
 	h.backups = []backup{{h.state, h.model.clone()}}
 	for _, c := range h.model.chains {
 		h.tips = append(h.tips, c.top)
@@ -133,6 +139,9 @@ func (h *history) run(t *rapid.T) {
 	step := rapid.Custom(func(t *rapid.T) bool {
 		h.t = t
 		actions[h.pick(len(actions))]()
+		if h.afterStep != nil {
+			h.afterStep()
+		}
 		return true
 	})
 	for range 12 {
@@ -295,6 +304,8 @@ func (h *history) ask() {
 	top := h.model.chains[h.anyChain()].top
 	falls, _ := h.compareExposure(h.below(top, 4))
 	h.count("exposure of other chains", len(falls) > 1)
+
+	h.count("an age held a block back by another chain's", h.compareBuried())
 
 	if in := h.below(h.model.settlement, 3); in.extends(h.model.finalized) {
 		h.compareCrossSafeBy(in)

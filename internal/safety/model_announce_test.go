@@ -39,6 +39,8 @@ func (h *harness) observeUnsent(a dropped) observation {
 		}
 		waiting, rest := m.chains[chain].waiting, m.unposted(a)
 		seemsPosted := settled.extends(a.first) && a.first.number > m.final(chain)
+		m.dropUnagreed(rest.first)
+		m.dropUnagreed(rest.last)
 		m.seeRewind(a)
 		if seemsPosted {
 			m.chains[chain].waiting = waiting
@@ -100,15 +102,15 @@ func (m *model) awaitsBatches(a dropped) bool {
 // observeUnposted concludes that the blocks of an announcement which waits may fall.
 func (h *harness) observeUnposted(a dropped) observation {
 	m, joins, outdated := h.model, h.model.joins, h.judge(a.first.chain)
-	fells := func() bool { first := m.unposted(a).first; return m.of(first).canonical && m.isAnnounced(first) }
+	invalidates := func() bool { first := m.unposted(a).first; return m.of(first).canonical && m.isAnnounced(first) }
 	return observation{
 		what:   fmt.Sprintf("rewind %v..%v", a.first, a.last),
 		record: &safety.Rewind{Chain: uint32(a.first.chain), First: a.first.ref(), Last: a.last.ref(), Newest: h.state.Newest(), Basis: new(h.state.Basis(a.first.chain))},
 		stale: func() bool {
-			return outdated() || !m.waits(a) || m.awaitsBatches(a) || (fells() && m.takesNewer(m.unposted(a).first, joins))
+			return outdated() || !m.waits(a) || m.awaitsBatches(a) || (invalidates() && m.takesNewer(m.unposted(a).first, joins))
 		},
 		event: func() {
-			if fells() {
+			if invalidates() {
 				m.asOf(joins, m.unposted(a).first)
 			}
 			m.seeRewind(a)

@@ -386,7 +386,7 @@ func (h *derivedHistory) converge() {
 }
 
 // The chain's nodes bear out its branch after the restore, and die before they have said how far it is safe.
-func TestAnAbandonFellsNoWaiterOfARestoredDerivedChainThatIsBelowItsGoal(t *testing.T) {
+func TestAnAbandonInvalidatesNoWaiterOfARestoredDerivedChainThatIsBelowItsGoal(t *testing.T) {
 	h := &harness{world: world{byName: map[string]*block{}}, t: t, state: new(safety.State)}
 	settlement, source, other := h.build(settlementChain, nil, 0), h.build(0, nil, 0), h.build(1, nil, 0)
 	network := &safety.Network{Settlement: settlement.spec(), Chains: []safety.ChainSpec{source.spec(), other.spec()}}

@@ -92,13 +92,13 @@ func (m *model) remind(tip *block, from uint64) {
 	}
 }
 
-// seeAstray tells a chain that has left its settled blocks to go back.
-func (m *model) seeAstray(tip *block) {
+// seeOffBranch tells a chain that has left its settled blocks to go back.
+func (m *model) seeOffBranch(tip *block) {
 	c, first, settled := &m.chains[tip.chain], m.strayedAt(tip), m.settled(tip.chain)
 	m.blame(api.CauseSettlementConflict, first)
 	m.drop(settled)
 	m.show(tip, true)
-	c.owed, c.abandoned, c.stale, m.astray = &rebuild{first: first, on: settled}, nil, false, tip
+	c.owed, c.abandoned, c.stale, m.offBranch = &rebuild{first: first, on: settled}, nil, false, tip
 	c.upsets++
 }
 

@@ -1,6 +1,8 @@
 package safety_test
 
 import (
+	"slices"
+
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
@@ -49,6 +51,7 @@ func (h *harness) compareExposures() {
 		}
 		h.same("a chain's exposure", got, want)
 		h.compareUnpostedSources(i, c.Height(api.CrossUnsafe))
+		h.compareThreats(i)
 		i++
 	}
 }
@@ -79,4 +82,31 @@ func (h *harness) firstLostWith(i int, number uint64) map[int]uint64 {
 		}
 	}
 	return first
+}
+
+// compareThreats tries each rollback of every other chain, from the shallowest, for what it takes of one chain.
+func (h *harness) compareThreats(to int) {
+	var want []api.Threat
+	for i := range h.model.chains {
+		c, threat := h.state.Chain(i), api.Threat{ChainID: idOf(i)}
+		head := c.Height(api.LocalUnsafe)
+		for n := head; n > c.Posted() && i != to; n-- {
+			first, reaches := h.firstLostWith(i, n)[to]
+			if !reaches {
+				continue
+			}
+			if threat.Depth == 0 {
+				threat.Depth, threat.Age = hexutil.Uint64(head-n+1), hexutil.Uint64(c.At(head).Time-c.At(n).Time)
+			}
+			threat.Blocks, threat.Messages = 0, 0
+			for lost := first; lost <= h.state.Chain(to).Height(api.LocalUnsafe); lost++ {
+				threat.Blocks++
+				threat.Messages += hexutil.Uint64(h.state.Chain(to).At(lost).Messages)
+			}
+		}
+		if threat.Depth > 0 {
+			want = append(want, threat)
+		}
+	}
+	h.same("a chain's threats", slices.Collect(h.state.Threats(to)), want)
 }

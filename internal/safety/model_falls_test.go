@@ -138,7 +138,7 @@ func (m *model) finish() {
 	for m.noteLostSources(); m.endReprieve() || !m.noNews && m.relink(); m.noteLostSources() {
 		m.settle()
 	}
-	for m.upholdAnAbandon() || m.fellOvertaken() {
+	for m.upholdAnAbandon() || m.invalidateOvertaken() {
 		m.settle()
 	}
 	m.noteLostSources()
@@ -195,7 +195,7 @@ func (m *model) falls(now []levels) (falls []api.Fall) {
 		if c.owed != nil && !c.owed.told {
 			fall.RebuildOn = new(c.owed.on.ref())
 			if fall.FirstReplaced == nil {
-				fall.FirstReplaced, fall.LastReplaced = new(c.owed.first.ref()), new(cmp.Or(m.astray, c.top).ref())
+				fall.FirstReplaced, fall.LastReplaced = new(c.owed.first.ref()), new(cmp.Or(m.offBranch, c.top).ref())
 				fall.BlocksUncounted = hexutil.Uint64(fall.LastReplaced.Number + 1 - fall.FirstReplaced.Number)
 			}
 		} else if c.abandoned != nil && m.cause.kind == api.CauseAbandoned && m.cause.fault.ChainID == idOf(i) {

@@ -7,11 +7,13 @@ import (
 	"github.com/meridian-network/belay/internal/safety"
 )
 
-// unsureSource is a declared source that fells nothing until it is refuted. until, unless zero, is the model's joins as its consumer was posted.
+// unsureSource is a declared source that invalidates nothing until it is refuted. until, unless zero, is the model's joins as its consumer was posted.
 // late, unless zero, is the same as it was first declared, having fallen already.
 type unsureSource struct {
 	source      *block
 	until, late int
+	// dropped is set once an unsent announcement has named the source, which no notice has undone.
+	dropped bool
 }
 
 func (m *model) unsureOf(sources []*block) (unsure []unsureSource) {
@@ -60,24 +62,25 @@ func (m *model) fixUnsure(b *block) {
 		if u.until > 0 {
 			kept = append(kept, u)
 		} else if m.knownToHaveFallen(u.source) {
-			kept = append(kept, unsureSource{u.source, m.joins, u.late})
+			kept = append(kept, unsureSource{u.source, m.joins, u.late, u.dropped})
 		}
 	}
 	m.of(b).unsure = kept
 }
 
-// fellOvertaken makes one unposted block invalid whose declared source fell by a notice that its sequencer had not seen.
+// invalidateOvertaken makes one unposted block invalid whose declared source fell by a notice that its sequencer had not seen.
 // The model does not number notices, so it takes the core's word for which one that was.
-func (m *model) fellOvertaken() bool {
+func (m *model) invalidateOvertaken() bool {
 	for i := range m.chains {
 		for _, b := range m.liveHead(i).path() {
 			overtakes := func(u unsureSource) bool {
-				return m.knownToHaveFallen(u.source) && m.undoneBy(u.source) >= b.nextNotice
+				byNotice := m.knownToHaveFallen(u.source) && m.undoneBy(u.source) >= b.nextNotice
+				return byNotice || u.dropped && !m.of(u.source).canonical && u.source.number > m.final(u.source.chain)
 			}
 			if b.nextNotice == 0 || !slices.ContainsFunc(m.of(b).unsure, overtakes) || m.pastDeclaring(b) {
 				continue
 			}
-			if m.cause == (cause{}) || !m.nextHeardFells(b) {
+			if m.cause == (cause{}) || !m.nextHeardInvalidates(b) {
 				m.announce()
 				m.inherit()
 			}
@@ -88,8 +91,34 @@ func (m *model) fellOvertaken() bool {
 	return false
 }
 
-// nextHeardFells reports whether the core makes a block invalid in its next notice.
-func (m *model) nextHeardFells(b *block) bool {
+// dropUnagreed marks the declarations so far of a block that its chain has announced, unless a notice is to undo that.
+func (m *model) dropUnagreed(source *block) {
+	if f := m.of(source); f.canonical || f.reported && m.knownToHaveFallen(source) || m.mayBePosted(source) {
+		return
+	}
+	marked := func(of *block, sources []unsureSource) []unsureSource {
+		sources = slices.Clone(sources)
+		for k, u := range sources {
+			sources[k].dropped = u.dropped || u.source == source && of.nextNotice > 0
+		}
+		return sources
+	}
+	for i := range m.chains {
+		c := &m.chains[i]
+		c.ahead = slices.Clone(c.ahead)
+		for k, d := range c.ahead {
+			c.ahead[k].sources = marked(d.of, d.sources)
+		}
+		for _, b := range m.liveHead(i).path() {
+			if !m.pastDeclaring(b) {
+				m.of(b).unsure = marked(b, m.of(b).unsure)
+			}
+		}
+	}
+}
+
+// nextHeardInvalidates reports whether the core makes a block invalid in its next notice.
+func (m *model) nextHeardInvalidates(b *block) bool {
 	return len(m.notices) < len(m.heard) && m.undoneBy(b) == uint64(m.heard[len(m.notices)].Number)
 }
 

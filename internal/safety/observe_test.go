@@ -55,13 +55,13 @@ func (h *harness) observeRetraction(chain int) observation {
 func (h *harness) observeChain(tip *block) observation {
 	m, c := h.model, h.model.chains[tip.chain]
 	first := max(fork(tip, c.top).number, m.settled(tip.chain).number) + 1
-	switch astray := m.strayedAt(tip); {
+	switch offBranch := m.strayedAt(tip); {
 	case c.conflict != nil && tip.extends(c.conflict):
 		return h.observeConflict(tip.chain)
 	case first <= m.liveHead(tip.chain).number, first <= c.top.number && c.top.extends(tip):
 		return h.observeRollback(c.top.ancestor(first))
-	case astray != nil && !m.sentBackFrom(astray):
-		return h.observeAstray(tip)
+	case offBranch != nil && !m.sentBackFrom(offBranch):
+		return h.observeOffBranch(tip)
 	}
 	return h.observeHead(tip)
 }
@@ -96,8 +96,8 @@ func (h *harness) observeHead(tip *block) observation {
 	return observation{
 		what: "head " + tip.name, record: record,
 		stale: func() bool {
-			live, astray := m.liveHead(tip.chain), m.strayedAt(tip)
-			return outdated() || !tip.extends(live) && !live.extends(tip) && (astray == nil || !m.sentBackFrom(astray))
+			live, offBranch := m.liveHead(tip.chain), m.strayedAt(tip)
+			return outdated() || !tip.extends(live) && !live.extends(tip) && (offBranch == nil || !m.sentBackFrom(offBranch))
 		},
 		event: func() { m.seeHead(tip) },
 	}
@@ -129,14 +129,14 @@ func (h *harness) observeConflict(chain int) observation {
 		stale: func() bool {
 			c := m.chains[chain]
 			return m.upsets != settlement || posted == nil || c.conflict != posted || c.grown > joins || m.takesNewer(first, joins) ||
-				c.uncompared && (m.stale || m.mayBePosted(first))
+				c.uncompared && (m.stale || m.mayBePosted(first)) && !m.hasRivalsOnlyAbove(first)
 		},
 		event: func() { m.asOf(joins, first); m.seeConflict(first) },
 	})
 }
 
-// observeAstray concludes that a chain, which shows tip, must go back to its settled head.
-func (h *harness) observeAstray(tip *block) observation {
+// observeOffBranch concludes that a chain, which shows tip, must go back to its settled head.
+func (h *harness) observeOffBranch(tip *block) observation {
 	m, settled, upset := h.model, h.model.settled(tip.chain), h.judge(tip.chain)
 	head, outdated := h.head(tip)
 	return h.untilRetraction(tip.chain, observation{
@@ -147,11 +147,11 @@ func (h *harness) observeAstray(tip *block) observation {
 			return outdated() || upset() || first == nil || m.sentBackFrom(first) || m.settled(tip.chain) != settled || m.liveHead(tip.chain) != settled ||
 				m.chains[tip.chain].behind && m.mayHaveRivals(tip.chain)
 		},
-		event: func() { m.seeAstray(tip) },
+		event: func() { m.seeOffBranch(tip) },
 	})
 }
 
-// observeRewind fells blocks that a sequencer has dropped, with no wait before it.
+// observeRewind invalidates blocks that a sequencer has dropped, with no wait before it.
 func (h *harness) observeRewind(first, last *block) observation {
 	a := dropped{first, last}
 	return observation{

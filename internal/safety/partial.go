@@ -8,7 +8,7 @@ import (
 
 // A backup may have compared some of a block's messages with a chain that has since died, while the block waited for another.
 // Nobody can compare those again. But that they match certain blocks is true in any history, so it counts again once those very
-// blocks are final. No link comes back with it, so it can fell nothing. For blocks that were cross-unsafe, see redigest.go.
+// blocks are final. No link comes back with it, so it can invalidate nothing. For blocks that were cross-unsafe, see redigest.go.
 
 // comparison is what a block's digests had found. Every message of a chain that is not in Waits has matched a block at or below Reach.
 // Those heights stand for the blocks that were live then, so they mean nothing above their chain's Unmoved.

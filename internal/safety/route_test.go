@@ -82,7 +82,7 @@ func TestTheHighestMatchingRouteOrHaltAppliesToEachMessage(t *testing.T) {
 			case 4:
 				h.restart()
 			default:
-				_, changes := h.state.RouteSetting(routeOf(e))
+				changes := h.state.RouteChanges(routeOf(e), false)
 				m.levels[e] = rapid.SampledFrom(api.Levels[:]).Draw(t, "level")
 				apply(&safety.SetRoute{Route: routeOf(e), MinLevel: m.levels[e], After: changes})
 			}
@@ -133,7 +133,7 @@ func TestARouteRecordFromBeforeARestoreUndoesNoLaterOne(t *testing.T) {
 			state = mustApply(t, state, &safety.SetRoute{Route: route, MinLevel: api.CrossSafe, After: after})
 		}
 		state = mustApply(t, state, &safety.Restored{NoticeBase: 1000})
-		_, changes := state.RouteSetting(route)
+		changes := state.RouteChanges(route, false)
 		state = mustApply(t, state, &safety.SetRoute{Route: route, MinLevel: api.Finalized, After: changes})
 		lostLift := &safety.SetRoute{Route: route, MinLevel: api.LocalUnsafe, After: backedUp + 1}
 		if _, err := state.Apply(lostLift); !errors.Is(err, safety.ErrStale) {

@@ -14,7 +14,7 @@ import (
 //
 //	if t.rules >= Rules2 {
 //
-// A release that adds a kind of record, or a field, takes a new number too. See docs/formats.md.
+// A release that adds a kind of record, or a field, takes a new number too. See docs/internals/formats.md.
 type Rules uint64
 
 const (
@@ -22,8 +22,10 @@ const (
 	Rules1 Rules = 1
 	// Rules2 are those of release 659892ff.
 	Rules2 Rules = 2
-	// Rules3 are those of the release after it.
+	// Rules3 are those of release 12f1ce31.
 	Rules3 Rules = 3
+	// Rules4 are those of the release after it.
+	Rules4 Rules = 4
 
 	// CommonRules are supported by every validator that can be this one's peer. So a cluster takes them without
 	// asking its members, whenever all its voters start.
@@ -32,7 +34,7 @@ const (
 
 // LatestRules are the latest that this build supports. A cluster that it founds or restores begins with them.
 // Only a test changes them, to play a later release.
-var LatestRules = Rules3
+var LatestRules = Rules4
 
 // Activate raises the rules by which the records after it are applied.
 type Activate struct{ Rules Rules }

@@ -13,7 +13,8 @@ func (v Chain) Same(other Chain) bool {
 	sameBatches := a.batches == b.batches && a.unread == b.unread
 	sameWords := sameSlice(a.rewinds, b.rewinds) && sameSlice(a.waiting, b.waiting) && sameSlice(a.ahead, b.ahead)
 	sameDecrees := sameSlice(a.voided, b.voided) && sameSlice(a.reprieves, b.reprieves)
-	sameArchive := a.archived == b.archived && a.receipts == b.receipts
+	sameArchive := a.archived == b.archived && a.receipts == b.receipts && a.blockObjects == b.blockObjects &&
+		sameSlice(a.archivedOnce, b.archivedOnce)
 	sameSpec := a.id == b.id && a.derived == b.derived && a.activation == b.activation && a.anchor == b.anchor
 	return sameBlocks && sameBatches && sameWords && sameDecrees && sameArchive && sameSpec
 }

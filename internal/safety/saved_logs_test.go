@@ -31,7 +31,7 @@ type savedStep struct {
 
 func TestSavedLogsGiveWhatTheirReleaseGave(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/logs/*/*.gz")
-	if len(paths) < 200 {
+	if len(paths) < 300 {
 		t.Fatalf("there are only %d saved logs", len(paths))
 	}
 	for _, path := range paths {

@@ -118,7 +118,12 @@ func (s *script) do(words []string) {
 		"resume":     func(args []string) { s.sendHalting(&safety.Resume{Halt: s.number(args[0])}) },
 		"explain":    each(func(b *block) { s.printf("%s\n", describeReport(s.compareBlock(b))) }),
 		"exposure":   each(s.exposure),
+		"record":     s.record,
 		"vouch":      s.vouch,
+		"age":        s.age,
+
+		"hashed-once":  each(func(b *block) { s.send(s.observeHashedOnce(b)) }),
+		"hashed-twice": each(func(b *block) { s.send(s.observeHashedTwice(b)) }),
 	}[words[0]]
 	if command == nil {
 		s.t.Fatalf("no command %q", words[0])
@@ -308,7 +313,7 @@ func (s *script) unsent(args []string) {
 	s.send(s.observeUnsent(dropped{first: s.block(ends[0]), last: s.block(ends[len(ends)-1])}))
 }
 
-// unposted fells the blocks of a chain's oldest announcement that waits, or else those that have lost their batch.
+// unposted invalidates the blocks of a chain's oldest announcement that waits, or else those that have lost their batch.
 func (s *script) unposted(args []string) {
 	if chain := chainNamed(args[0]); len(s.model.chains[chain].waiting) > 0 {
 		s.send(s.observeUnposted(s.model.chains[chain].waiting[0]))

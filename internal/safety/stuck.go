@@ -1,6 +1,8 @@
 package safety
 
-// lowering is how a level was last found. It only saves time, and is in no checkpoint.
+import "slices"
+
+// lowering is how a level, or the cut of an age, was last found. It only saves time, and is in no checkpoint.
 //
 // Blocks of one timestamp can each consume from the next, on two chains in turn. If the last of them cannot
 // rise, lowering a ceiling takes a step for each, and would take them all again after every record of any chain.
@@ -8,6 +10,16 @@ type lowering struct {
 	// ceiling has each chain's highest candidate, and serials its Serial.
 	ceiling, result Cut
 	serials         []uint64
+}
+
+// lowerFrom returns the lowering of a ceiling, given the one before.
+func (s *State) lowerFrom(last lowering, ceiling, floor Cut) lowering {
+	next := lowering{ceiling: ceiling, result: slices.Clone(ceiling), serials: make([]uint64, len(ceiling))}
+	for i, height := range ceiling {
+		next.serials[i] = s.chains[i].at(height).Serial
+	}
+	last.resume(s, next.result, floor)
+	return next
 }
 
 // resume is [State.lower], but it ends once it has come down to the blocks that were searched last time.

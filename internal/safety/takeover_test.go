@@ -29,7 +29,7 @@ func foundedWith(t *testing.T, networkKey byte, keys ...ed25519.PrivateKey) *saf
 // restoredAt restores a state while settlement's head has some number.
 func restoredAt(t *testing.T, saved *safety.State, key ed25519.PrivateKey, head, noticeBase uint64) *safety.State {
 	state := mustApply(t, saved, &safety.Restored{NoticeBase: noticeBase})
-	return viaCheckpoint(t, state.WithTakeover(safety.PublicKeyOf(key), &api.Block{Number: head}, false))
+	return viaCheckpoint(t, state.WithTakeover(safety.PublicKeyOf(key), api.Block{Number: head}, false))
 }
 
 func takeoverOf(t *testing.T, restored *safety.State, key ed25519.PrivateKey) safety.SignedTakeover {
@@ -85,7 +85,7 @@ func TestARestoreOffersOnlyATakeoverThatAllOldVotersHeed(t *testing.T) {
 	unchanged := restoredAt(t, backup, second, 100, 5000)
 	waiting := unchanged.WithNewKey(safety.PublicKeyOf(second))
 	drill := mustApply(t, backup, &safety.Restored{NoticeBase: 5000})
-	drill = drill.WithTakeover(safety.PublicKeyOf(second), &api.Block{Number: 100}, true)
+	drill = drill.WithTakeover(safety.PublicKeyOf(second), api.Block{Number: 100}, true)
 	for name, c := range map[string]struct {
 		saved   *safety.State
 		offered bool
@@ -103,10 +103,6 @@ func TestARestoreOffersOnlyATakeoverThatAllOldVotersHeed(t *testing.T) {
 		if offered := restoredAt(t, c.saved, second, 101, 6000).SignTakeover(second) != nil; offered != c.offered {
 			t.Errorf("%s: a takeover is offered: %t", name, offered)
 		}
-	}
-	unread := mustApply(t, backup, &safety.Restored{NoticeBase: 5000}).WithTakeover(safety.PublicKeyOf(first), nil, false)
-	if unread.SignTakeover(first) != nil {
-		t.Error("a takeover is offered, though settlement was not read")
 	}
 
 	// The secret has changed since the backup.

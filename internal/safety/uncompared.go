@@ -37,11 +37,23 @@ func (s *State) mayHaveRivals(c *chain) bool {
 // mayBeARival reports whether an uncompared chain may have posted a block after one that conflicts with it.
 // Batches for which there is no room are not waited for, as the conflict is what keeps them out.
 func (s *State) mayBeARival(c *chain, b api.Block) bool {
+	if s.rules >= Rules4 && s.hasRivalsOnlyAbove(c, b.Number) {
+		return false
+	}
 	held := *c
 	if !c.hasRoom() {
 		held.unread = c.unread.Slice(0, 0)
 	}
 	return c.Uncompared && (s.settlement.stale || held.mayBePosted(b))
+}
+
+// hasRivalsOnlyAbove reports whether all of a chain's batches are known, and its lowest rivals are above a height.
+func (s *State) hasRivalsOnlyAbove(c *chain, number uint64) bool {
+	if !c.Uncompared || s.settlement.stale || c.unread.Len() > 0 {
+		return false
+	}
+	rivals := s.finalRivals(c)
+	return rivals != nil && rivals[0].Number > number
 }
 
 // finalRivals looks only at final batches, as no other can have made a block final.

@@ -27,7 +27,7 @@ func (s *State) UnpostedSources(index int, number uint64) []api.ChainBlock {
 // Exposures yields, for each chain in turn, what other chains have built on its unposted blocks.
 func (s *State) Exposures() iter.Seq[api.ChainExposure] {
 	return func(yield func(api.ChainExposure) bool) {
-		safe := s.cutOf(func(c *chain) uint64 { return c.Heads[api.CrossSafe] })
+		safe := s.crossSafe()
 		// inTop[j][k] counts the messages in the highest k live blocks of chain j.
 		inTop := make([][]uint64, len(s.chains))
 		for j := range s.chains {
@@ -38,11 +38,9 @@ func (s *State) Exposures() iter.Seq[api.ChainExposure] {
 			}
 		}
 		for i := range s.chains {
-			source, survivors := &s.chains[i], s.cutOf((*chain).live)
+			source := &s.chains[i]
 			exposure := api.ChainExposure{ChainID: source.id, Unposted: hexutil.Uint64(source.live() - source.Posted)}
-			survivors[i] = source.Posted
-			s.lower(survivors, safe)
-			for j, height := range survivors {
+			for j, height := range s.withoutUnposted(i) {
 				if lost := s.chains[j].live() - height; j != i && lost > 0 {
 					exposure.Chains++
 					exposure.Blocks += hexutil.Uint64(lost)
@@ -50,6 +48,38 @@ func (s *State) Exposures() iter.Seq[api.ChainExposure] {
 				}
 			}
 			if !yield(exposure) {
+				return
+			}
+		}
+	}
+}
+
+// withoutUnposted returns what would survive a rollback of all of a chain's unposted blocks.
+func (s *State) withoutUnposted(index int) Cut {
+	survivors := s.cutOf((*chain).live)
+	survivors[index] = s.chains[index].Posted
+	s.lower(survivors, s.crossSafe())
+	return survivors
+}
+
+// Threats yields each other chain on whose unposted blocks a chain's live blocks are known to depend.
+func (s *State) Threats(index int) iter.Seq[api.Threat] {
+	return func(yield func(api.Threat) bool) {
+		c := &s.chains[index]
+		for i, needed := range s.Support(index, c.live()) {
+			source := &s.chains[i]
+			if i == index || needed <= source.Posted {
+				continue
+			}
+			threat := api.Threat{
+				ChainID: source.id, Depth: hexutil.Uint64(source.live() - needed + 1),
+				Age: hexutil.Uint64(source.at(source.live()).Time - source.at(needed).Time),
+			}
+			for n := s.withoutUnposted(i)[index] + 1; n <= c.live(); n++ {
+				threat.Blocks++
+				threat.Messages += hexutil.Uint64(c.at(n).Messages)
+			}
+			if !yield(threat) {
 				return
 			}
 		}

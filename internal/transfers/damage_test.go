@@ -13,7 +13,6 @@ import (
 	bolt "go.etcd.io/bbolt"
 
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // deepFile returns a series with one file, whose tree has three levels, and the page of that tree's root before and after the last write.
@@ -54,9 +53,6 @@ func TestAFileWhoseBranchesMayLoopIsDeletedAsItIsOpened(t *testing.T) {
 }
 
 func TestABranchThatComesToLoopInAnOpenFileEndsNoValidator(t *testing.T) {
-	if known.Bug(t, "damage-in-use", `stack overflow`) {
-		return
-	}
 	defer debug.SetMaxStack(debug.SetMaxStack(16 << 20))
 	s, _, root := deepFile(t)
 	raw, err := os.OpenFile(s.list()[0].path, os.O_WRONLY, 0)
@@ -65,6 +61,38 @@ func TestABranchThatComesToLoopInAnOpenFileEndsNoValidator(t *testing.T) {
 	must(t, errors.Join(err, raw.Close()))
 	if s.has(fmt.Sprintf("%0100d", 0)) || len(s.list()) > 0 {
 		t.Error("the file is still in use")
+	}
+}
+
+func TestAWriteToAnOpenFileThatIsDamagedEndsNoValidator(t *testing.T) {
+	defer debug.SetMaxStack(debug.SetMaxStack(16 << 20))
+	pageBytes := int64(os.Getpagesize())
+	for name, damage := range map[string]func(root, freelist uint64) (offset int64, data []byte){
+		"a branch names itself": func(root, _ uint64) (int64, []byte) {
+			return int64(root)*pageBytes + 24, binary.NativeEndian.AppendUint64(nil, root)
+		},
+		"a branch has no end":     func(root, _ uint64) (int64, []byte) { return int64(root)*pageBytes + 12, []byte{64, 0, 0, 64} },
+		"the freelist has no end": func(_, list uint64) (int64, []byte) { return int64(list)*pageBytes + 12, []byte{64, 0, 0, 64} },
+	} {
+		s, _, root := deepFile(t)
+		var freelist uint64
+		_ = s.list()[0].db.View(func(tx *bolt.Tx) error {
+			freelist = words.Uint64(pagesOf(tx).page(uint64(tx.ID() % 2))[freelistOffset:])
+			return nil
+		})
+		raw, err := os.OpenFile(s.list()[0].path, os.O_WRONLY, 0)
+		must(t, err)
+		offset, data := damage(root, freelist)
+		_, err = raw.WriteAt(data, offset)
+		must(t, errors.Join(err, raw.Close()))
+		key := fmt.Sprintf("%0100d", 0)
+		s.put(map[string][]byte{key: {7}})
+		if err := s.flush(); !errors.Is(err, errDamaged) {
+			t.Errorf("if %s, a write gives %v", name, err)
+		}
+		if err := s.flush(); err != nil || !s.has(key) || s.close() != nil {
+			t.Errorf("if %s, the series does not go on: %v", name, err)
+		}
 	}
 }
 

@@ -62,8 +62,6 @@ type file struct {
 	// broken is closed by noteBroken, once the file has proved damaged.
 	broken     chan struct{}
 	noteBroken func()
-	// lengthsChecked belongs to the goroutine that writes.
-	lengthsChecked bool
 }
 
 func prepareFolder(dir string, minFreeBytes uint64) error {
@@ -155,33 +153,19 @@ func (f *file) measure() error {
 func (f *file) scan(prefix []byte, visit visitor) error {
 	visit, end := untilEnded(visit)
 	defer end()
-	scan := func(tx *bolt.Tx) (err error) {
-		bucket := tx.Bucket(entriesBucket)
-		if bucket == nil {
-			return nil
-		}
-		cursor := bucket.Cursor()
-		for key, value := cursor.Seek(prefix); err == nil && bytes.HasPrefix(key, prefix); key, value = cursor.Next() {
-			if value == nil {
-				value = bucket.Bucket(key).Get(longValueKey)
-			}
-			err = visit(key, value)
-		}
-		return err
-	}
+	scan := func(tx *bolt.Tx) error { return scanEntries(tx, prefix, visit) }
 	return f.use(func() error { return f.db.View(scan) })
 }
 
 func (f *file) write(entries map[string][]byte) error {
-	if !f.lengthsChecked {
-		if err := f.use(func() error { return f.db.View(checkLengths) }); err != nil {
-			return err
-		}
-		f.lengthsChecked = true
+	keys := slices.Sorted(maps.Keys(entries))
+	rehearse := func(tx *bolt.Tx) error { rehearseWrite(tx, keys); return nil }
+	if err := f.use(func() error { return f.db.View(rehearse) }); err != nil {
+		return err
 	}
 	write := func(tx *bolt.Tx) error {
 		bucket, err := tx.CreateBucketIfNotExists(entriesBucket)
-		for _, key := range slices.Sorted(maps.Keys(entries)) {
+		for _, key := range keys {
 			if err == nil {
 				err = putIn(bucket, []byte(key), entries[key])
 			}

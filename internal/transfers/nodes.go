@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/meridian-network/belay/internal/base/bulk"
 	"github.com/meridian-network/belay/internal/ethrpc"
 )
 
@@ -98,7 +99,13 @@ func (r *Record) beginRead(ctx context.Context, ch *chain, w *want, now time.Tim
 type readSize struct{ transactions, logs int }
 
 // read asks the nodes for what a block lacks, and stores it. It has its own copy of the want.
-func (r *Record) read(ctx context.Context, ch *chain, w *want) (size readSize, err error) {
+func (r *Record) read(life context.Context, ch *chain, w *want) (size readSize, err error) {
+	class := bulk.Spare
+	if w.undone {
+		class = bulk.Published // Its nodes may be about to drop it.
+	}
+	ctx, endTurn := bulk.Admit(life, class)
+	defer endTurn()
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	nodes := r.Nodes(ch.index)
@@ -130,7 +137,9 @@ func (r *Record) read(ctx context.Context, ch *chain, w *want) (size readSize, e
 		err = readReceipts()
 	}
 	state, _ := r.Agreed()
-	r.keep(state, w.ChainBlock, newContents(w.header, hashes, w.outline))
+	contents := newContents(w.header, hashes, w.outline)
+	r.keep(state, w.ChainBlock, contents)
+	r.archive(life, state, w.ChainBlock, contents)
 	listedTotal.Add(float64(len(hashes)))
 	return size, err
 }

@@ -1,12 +1,12 @@
 // Package transfers keeps the record of transfers: which transactions delivered each message, and which transactions
 // each undone block held. No verdict, level or notice rests on it, and nothing waits for it. It has a fixed ration of
-// each resource. Beyond that it falls behind, and its answers say so. See docs/transfers.md.
+// each resource. Beyond that it falls behind, and its answers say so. See docs/using/transfers.md.
 //
 // The validator that digests a block records what it consumed, and asks the nodes for its transactions' hashes. The
 // others copy from that one, and turn to the nodes only for a block that no peer has.
 //
 //	file.go, series.go, store.go   what is on disk, and its bound
-//	tree.go                        damage that bbolt would not survive
+//	tree.go, search.go             damage that bbolt would not survive
 //	backup.go                      the blocks that a backup holds
 //	consumed.go, contents.go       what is kept of one block
 //	wants.go, chain.go             what the record lacks, and whom to ask for it; passive
@@ -14,6 +14,7 @@
 //	ration.go                      its share of the validator
 //	nodes.go, peers.go             getting what it lacks
 //	spares.go                      second copies of large blocks
+//	archive.go                     copies in the archive, for a restore
 //	answers.go, troubles.go        what it tells clients and operators
 //	record.go                      the goroutines and the clock
 package transfers
@@ -32,6 +33,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/bucket"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/internal/safety"
@@ -66,6 +68,8 @@ type Options struct {
 	Rank      func(ticket uint64) int
 	Transport *peer.Transport
 	Logger    *slog.Logger
+	// Archive is nil if there is none. It may be set until [Record.Run] is called.
+	Archive *bucket.Bucket
 }
 
 // Record is one validator's record of transfers.
@@ -82,6 +86,7 @@ type Record struct {
 	lastLarge atomic.Pointer[blockContents]
 	// unwritable is since when writes have failed, or nil.
 	unwritable atomic.Pointer[time.Time]
+	archiving  archiving
 	workers    sync.WaitGroup
 	// results has what workers leave for the goroutine of Run to do. Only that goroutine uses the fields below.
 	results chan func()
@@ -106,6 +111,7 @@ func New(o Options, mux *http.ServeMux) *Record {
 		Options: o, store: newStore(o.Dir, o.BudgetBytes), rations: newRations(),
 		digests: make(chan digested, maxQueuedBlocks), results: make(chan func()),
 	}
+	r.archiving.writers = make(chan struct{}, parallelArchiving)
 	r.open = sync.OnceValue(r.store.open)
 	r.chains.Store(new([]*chain))
 	mux.HandleFunc("POST "+peersPath, r.servePeer)
@@ -137,6 +143,7 @@ func (r *Record) Run(ctx context.Context) {
 		}
 	})
 	r.workers.Go(func() { r.keepSpares(ctx) })
+	r.workers.Go(func() { r.keepSweeping(ctx) })
 	ticker := time.NewTicker(pace)
 	defer ticker.Stop()
 	for r.step(ctx); ; {
@@ -222,6 +229,7 @@ func (r *Record) step(ctx context.Context) {
 	r.askPeers(ctx, chains, now)
 	for k := range chains {
 		r.readSmall(ctx, chains[(r.turn+k)%len(chains)], now)
+		r.askArchive(ctx, chains[(r.turn+k)%len(chains)], now)
 	}
 	r.readLarge(ctx, chains, now)
 }

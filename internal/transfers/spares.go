@@ -22,6 +22,8 @@ const (
 	maxSpareWait = maxLargeWait + readTimeout
 	// maxAwaitedSpares bounds the blocks of all chains that wait to be copied.
 	maxAwaitedSpares = maxAsked
+	// This validator may get an awaited block by itself. The store is searched for each only once in so many turns.
+	spareLookTurns = 16
 )
 
 // spares is what the copier of spares has yet to do.
@@ -46,7 +48,8 @@ func (r *Record) keepSpares(ctx context.Context) {
 			continue
 		}
 		maps.DeleteFunc(s.awaited, func(b api.ChainBlock, since time.Time) bool {
-			return now.Sub(since) > maxSpareWait || r.store.hasContents(b)
+			isItsTurn := (turn+int(b.Block.Hash[0]))%spareLookTurns == 0
+			return now.Sub(since) > maxSpareWait || (isItsTurn && r.store.hasContents(b))
 		})
 		for k := range chains {
 			s.survey(state, (turn+k)%chains, now)
@@ -82,7 +85,9 @@ func (s *spares) copyFrom(ctx context.Context, peer string) {
 		return
 	}
 	for _, c := range reply.Contents {
-		s.store.putSpare(c.Block, c.Contents)
+		if delete(s.awaited, c.Block); !s.store.hasContents(c.Block) {
+			s.store.putSpare(c.Block, c.Contents)
+		}
 		s.ration.spend(time.Now(), c.Contents.bytes())
 	}
 }

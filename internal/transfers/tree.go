@@ -8,8 +8,8 @@ import (
 	bolt "go.etcd.io/bbolt"
 )
 
-// If damage makes a branch page lead back to itself, bbolt recurses until the process ends, which no recover can
-// prevent. So does its own Tx.Check. Each file's branch pages are therefore read here first, in bbolt's format 2.
+// A damaged branch may lead back to itself, or to an old copy of a page, which would hide entries. bbolt's own Tx.Check
+// recurses until the process ends. So each file's branch pages are read here as it is opened, in bbolt's format 2.
 
 const (
 	branchFlag = 0x01
@@ -38,8 +38,8 @@ type treeWalk struct {
 
 // checkTree returns errDamaged if a search of the file's entries might never end.
 func (f *file) checkTree(tx *bolt.Tx) error {
-	bucket := tx.Bucket(entriesBucket)
-	if bucket == nil || bucket.Root() == 0 { // A small bucket has no page of its own.
+	bucket := pagesOf(tx).entriesBucket(tx)
+	if bucket == nil || words.Uint64(bucket) == 0 { // A small bucket has no page of its own.
 		return nil
 	}
 	raw, err := os.Open(f.path)
@@ -50,7 +50,7 @@ func (f *file) checkTree(tx *bolt.Tx) error {
 	w := treeWalk{file: raw, pageBytes: int64(f.db.Info().PageSize), allBytes: tx.Size(), taken: map[uint64]bool{}}
 	w.takeFree(uint64(tx.ID() % 2))
 	// All leaves are equally deep, so only one of them is read.
-	for level := []uint64{uint64(bucket.Root())}; w.take(level) && w.isBranch(level[0]); {
+	for level := []uint64{words.Uint64(bucket)}; w.take(level) && w.isBranch(level[0]); {
 		level = w.children(level)
 	}
 	if w.damaged {
@@ -114,23 +114,4 @@ func (w *treeWalk) children(branches []uint64) (below []uint64) {
 		}
 	}
 	return below
-}
-
-// checkLengths returns errDamaged if a page ends beyond the file. To replace that one, bbolt would list each of up to
-// 2^32 pages in memory. This reads the whole file, so it is only for one that is to be written.
-func checkLengths(tx *bolt.Tx) error {
-	id, end := 0, int(tx.Size())/tx.DB().Info().PageSize
-	for ; id < end; id++ {
-		page, err := tx.Page(id)
-		if err != nil {
-			return err
-		}
-		if page.Type != "free" {
-			id += page.OverflowCount
-		}
-	}
-	if id != end {
-		return errDamaged
-	}
-	return nil
 }

@@ -17,6 +17,9 @@ var (
 	listedTotal = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "belay_transfers_transactions_total", Help: "Transactions' hashes that the record of transfers has read from nodes.",
 	})
+	unarchivedTotal = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "belay_transfers_blocks_unarchived_total", Help: "Blocks whose transactions were not archived, as too many waited for the store.",
+	})
 	passedOverTotal = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "belay_transfers_blocks_passed_over_total", Help: "Blocks whose transactions were not recorded, for want of time or memory.",
 	})

@@ -32,7 +32,7 @@ type want struct {
 	header  ethrpc.Header
 	outline *Outline
 
-	peers, nodes attempts
+	peers, nodes, archive attempts
 }
 
 // attempts is how a source has been asked for a block.
@@ -58,6 +58,7 @@ func (w *want) follow(c safety.Chain, now time.Time) {
 	if undone != w.undone || digested != w.digested {
 		w.since = now
 		w.peers, w.nodes = attempts{underWay: w.peers.underWay}, attempts{underWay: w.nodes.underWay}
+		w.archive = attempts{underWay: w.archive.underWay}
 	}
 	if onBranch {
 		w.logs = max(w.logs, int(c.At(w.Block.Number).Logs))
@@ -113,6 +114,11 @@ func (w *want) dueOfNodes(now time.Time, rank func(*want) int) bool {
 	return now.Sub(w.since) >= standingTurn/2+time.Duration(rank(w))*standingTurn
 }
 
+// dueOfArchive reports whether to ask the archive. It is only for an undone block that the peers lack.
+func (w *want) dueOfArchive(now time.Time) bool {
+	return w.undone && !w.hasContents && w.peers.failures > 0 && w.archive.due(now)
+}
+
 // before orders reads: undone blocks first, and then the smallest, so that a short ration completes the most blocks.
 func (w *want) before(other *want) bool {
 	if w.undone != other.undone {
@@ -123,12 +129,12 @@ func (w *want) before(other *want) bool {
 
 // collecting reports whether the block is undone, and may soon be filed.
 func (w *want) collecting(now time.Time) bool {
-	age, untried := now.Sub(w.since), w.hasContents || w.nodes.failures == 0
+	age, untried := now.Sub(w.since), w.hasContents || w.nodes.failures == 0 || (w.archive.underWay && w.archive.failures == 0)
 	return w.needsFiling() && (age < minCollecting || (untried && age < MaxCollecting))
 }
 
 // dispensable reports whether the want may give up its place to another.
 func (w *want) dispensable(now time.Time) bool {
-	hopeless := w.nodes.failures > 0 || now.Sub(w.since) > MaxCollecting
+	hopeless := (w.nodes.failures > 0 && !w.archive.underWay) || now.Sub(w.since) > MaxCollecting
 	return hopeless && !w.needsDeliveries() && !w.hasContents
 }

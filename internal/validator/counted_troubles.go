@@ -14,6 +14,7 @@ const countersPace = 10 * time.Second
 
 // reportCounters lists the faults that the validator's parts only count.
 func (v *Validator) reportCounters() {
+	v.reportTroubles(v.diskTroubles)
 	var counters diagnosis.Counters
 	var found []api.Trouble
 	var readAt time.Time

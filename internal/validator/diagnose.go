@@ -43,6 +43,7 @@ func (v *Validator) keepSurveying(ctx context.Context) {
 			status.Diagnosis = slices.DeleteFunc(status.Diagnosis, mayAwaitAFirstReply)
 		}
 		v.logTroubles(ctx, last, status)
+		v.incidents.Survey(time.Now(), status.Diagnosis)
 		last = status
 		sleep.For(ctx, surveyInterval)
 	}
@@ -59,13 +60,14 @@ func mayBeAFailover(t api.Trouble) bool {
 func mayAwaitAFirstReply(t api.Trouble) bool {
 	return slices.Contains([]api.TroubleKind{
 		api.TroubleKind(api.ProblemSilent), api.TroubleKind(api.ProblemNoSafeHead), api.TroubleKind(api.NodeUnreachable),
+		api.TroubleKind(api.ProblemNoActivation),
 	}, t.Kind)
 }
 
 // survey returns what this validator knows, without asking a quorum. It is for people and metrics, and promises nothing.
 // Until the validator follows the chains, the state is nil, and the survey has no status.
 func (v *Validator) survey() (*safety.State, diagnosis.Survey) {
-	if v.following.Load() == nil {
+	if !v.follows() {
 		return nil, diagnosis.Survey{Self: v.Node()}
 	}
 	state := v.replica.Load().State
@@ -74,7 +76,7 @@ func (v *Validator) survey() (*safety.State, diagnosis.Survey) {
 
 func (v *Validator) surveyOf(state *safety.State) (survey diagnosis.Survey) {
 	f := v.following.Load()
-	chains := f.chains()
+	chains := f.Chains()
 	chains = chains[:min(len(chains), len(state.Network().Chains))]
 	head, finalized, _ := state.SettlementHeads()
 	status := api.Status{
@@ -116,7 +118,7 @@ func (v *Validator) surveyOf(state *safety.State) (survey diagnosis.Survey) {
 }
 
 func (v *Validator) nameChains(status *api.Status) {
-	chains := v.following.Load().chains()
+	chains := v.following.Load().Chains()
 	for i := range min(len(chains), len(status.Chains)) {
 		status.Chains[i].Name = chains[i].RPC.Nodes().Config.Name
 	}
@@ -134,8 +136,8 @@ func (v *Validator) caught() (lies []cluster.Lie) {
 			lies = append(lies, cluster.Lie{Chain: nodes.Nodes().Config.ID, Node: name})
 		}
 	}
-	note(f.settlement, f.settlementSource)
-	for _, chain := range f.chains() {
+	note(f.Settlement, f.SettlementRPC)
+	for _, chain := range f.Chains() {
 		note(chain.Watcher, chain.RPC)
 	}
 	return lies

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/meridian-network/belay/internal/admit"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/rpc"
-	"github.com/meridian-network/belay/internal/rpc/admit"
 )
 
 // doorOptions reads what the configuration says of the public and admin listeners.
@@ -29,13 +29,23 @@ func doorOptions(cfg *config.Config) (options rpc.Options, err error) {
 	}
 	options.Sites.Hosts = append(options.Sites.Hosts, cfg.Listen.Hosts...)
 	if files := cfg.Listen.TLS; files != nil {
-		certificate := &renewable{files: *files}
-		if _, err := certificate.get(nil); err != nil {
+		if options.TLS, err = httpsWith(*files); err != nil {
 			return options, fmt.Errorf("listen.tls: %w", err)
 		}
-		options.TLS = &tls.Config{GetCertificate: certificate.get, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}
+	}
+	if cfg.Listen.Agents != "" {
+		own := config.ListenTLS{CertFile: cfg.TLS.CertFile, KeyFile: cfg.TLS.KeyFile}
+		if options.AgentsTLS, err = httpsWith(own); err != nil {
+			return options, fmt.Errorf("tls: %w", err)
+		}
 	}
 	return options, nil
+}
+
+func httpsWith(files config.ListenTLS) (*tls.Config, error) {
+	certificate := &renewable{files: files}
+	_, err := certificate.get(nil)
+	return &tls.Config{GetCertificate: certificate.get, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}, err
 }
 
 // renewable is a certificate whose files may be replaced while the validator runs.

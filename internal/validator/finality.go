@@ -28,12 +28,12 @@ func (v *Validator) keepComparingLowFinality(ctx context.Context, f *following) 
 	for suspected := false; sleep.For(ctx, lowFinalityPace); {
 		state := v.replica.Load().State
 		_, final, _ := state.SettlementHeads()
-		if !tooFewReach(f.settlement.Nodes(), final.Number) {
+		if !tooFewReach(f.Settlement.Nodes(), final.Number) {
 			line, suspected = finalLine{}, false
 			continue
 		}
 		looking, cancel := context.WithTimeout(ctx, lowFinalityTimeout)
-		contradicted := line.contradicted(looking, f.settlementSource, final)
+		contradicted := line.contradicted(looking, f.SettlementRPC, final)
 		if contradicted && suspected { // It takes two looks, so that nodes which lie in turn do not add up.
 			// A base at the finalized height that is not the finalized block is how the core is told.
 			record := &safety.Settlement{Revision: verdict.AgreedSettlement(state).Revision, Base: api.Block{Number: final.Number}}

@@ -20,9 +20,9 @@ const (
 )
 
 // LastKnown reports the last state that a quorum confirmed, and what is wrong now. It asks no quorum.
-func (v *Validator) LastKnown(ctx context.Context) (api.LastKnown, error) {
+func (v *Validator) LastKnown(context.Context) (api.LastKnown, error) {
 	recalled, state := v.recalled.Load(), v.lastConfirmed()
-	known := v.describeLastKnown(ctx, state)
+	known := v.describeLastKnown(state)
 	if state == nil && recalled != nil {
 		known = *recalled
 	}
@@ -31,14 +31,15 @@ func (v *Validator) LastKnown(ctx context.Context) (api.LastKnown, error) {
 }
 
 // describeLastKnown takes a state that may be nil, and gives no diagnosis.
-func (v *Validator) describeLastKnown(ctx context.Context, state *safety.State) api.LastKnown {
+func (v *Validator) describeLastKnown(state *safety.State) api.LastKnown {
 	known := api.LastKnown{Stale: true, Halts: []api.Halt{}, Notices: []api.Notice{}}
 	if state != nil {
 		known.AsOf, known.Status = v.confirmer.Last().UTC(), v.surveyOf(state).Status
 		first := max(state.OldestNotice(), state.LatestNotice()+1-min(state.LatestNotice(), lastKnownNotices))
 		notices, _ := state.Notices(first - 1)
 		known.Halts, known.Notices = append(known.Halts, state.Halts()...), append(known.Notices, notices...)
-		v.quorum.AwaitCopy(ctx)
+		copied := v.logCopy.CopiedNotice()
+		known.Notices = slices.DeleteFunc(known.Notices, func(n api.Notice) bool { return uint64(n.Number) > copied })
 	}
 	return known
 }
@@ -59,7 +60,7 @@ func (v *Validator) keepLastKnown(ctx context.Context) {
 		v.recalled.Store(nil)
 		asOf, halts := v.confirmer.Last(), state.HaltsInForce()
 		if asOf.Sub(savedAsOf) >= lastKnownInterval || !slices.EqualFunc(halts, savedHalts, sameNumber) {
-			_ = note.ReplaceUnsynced(v.describeLastKnown(ctx, state)) // An older one still says how old it is.
+			_ = note.ReplaceUnsynced(v.describeLastKnown(state)) // An older one still says how old it is.
 			savedAsOf, savedHalts = asOf, halts
 		}
 	}
@@ -72,7 +73,7 @@ func (v *Validator) lastConfirmed() *safety.State {
 		v.confirmed.Store(snapshot)
 	}
 	snapshot := v.confirmed.Load()
-	if snapshot == nil || v.following.Load() == nil || !v.quorum.Usable(snapshot) {
+	if snapshot == nil || !v.follows() || !v.quorum.Usable(snapshot) {
 		return nil
 	}
 	return snapshot.State

@@ -15,25 +15,36 @@ import (
 
 // metrics are a validator's own. Gauges of the agreed state are read when scraped.
 type metrics struct {
-	registry     *prometheus.Registry
-	notices      *prometheus.CounterVec
-	blocksUndone prometheus.Counter
+	registry *prometheus.Registry
+	// gauges has those of the state. They take a survey of every chain, and the validator's own readers need none.
+	gauges        *prometheus.Registry
+	notices       *prometheus.CounterVec
+	blocksUndone  prometheus.Counter
+	doubtToNotice *prometheus.HistogramVec
 }
 
 func newMetrics(v *Validator) *metrics {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(stateCollector{v})
+	registry, ofState := prometheus.NewRegistry(), prometheus.NewRegistry()
+	ofState.MustRegister(stateCollector{v})
 	auto := promauto.With(registry)
 	m := &metrics{
 		registry:     registry,
+		gauges:       ofState,
 		notices:      auto.NewCounterVec(prometheus.CounterOpts{Name: "belay_notices_total", Help: "Notices issued."}, []string{"cause"}),
 		blocksUndone: auto.NewCounter(prometheus.CounterOpts{Name: "belay_blocks_undone_total", Help: "Blocks that notices replaced."}),
+		doubtToNotice: auto.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "belay_doubt_to_notice_seconds", Help: "Time from this validator's first doubt until a cascade's first notice.",
+			Buckets: []float64{0.01, 0.1, 0.5, 1.5, 3, 6, 10, 20, 60},
+		}, []string{"cause"}),
 	}
 	// Prometheus sees no increase in a counter that first appears at 1.
 	for _, cause := range []api.Cause{
 		api.CauseRollback, api.CauseInvalidMessage, api.CauseCycle, api.CauseSettlementConflict, api.CauseSettlementReorg, api.CauseAbandoned,
 	} {
 		m.notices.WithLabelValues(string(cause))
+		if cause != api.CauseAbandoned {
+			m.doubtToNotice.WithLabelValues(string(cause))
+		}
 	}
 	return m
 }

@@ -46,8 +46,9 @@ func (v *Validator) join(ctx context.Context) (snapshot *cluster.Snapshot, found
 			founded = asked
 			snapshot, err = v.replica.Propose(attempt, chainspec.NewNetwork(v.config.Network))
 		}
-		// A new cluster has no earlier release to wait for.
-		if err == nil && !founded.IsZero() && snapshot.Rules() < safety.LatestRules {
+		// A new cluster has no earlier release to wait for. A reader may not say so, and would try for ever.
+		isFounder := !founded.IsZero() && !v.config.Reader()
+		if err == nil && isFounder && snapshot.Rules() < safety.LatestRules {
 			snapshot, err = v.replica.Propose(attempt, &safety.Activate{Rules: safety.LatestRules})
 		}
 		if err == nil && snapshot.Network() != nil {

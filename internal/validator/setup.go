@@ -5,7 +5,6 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/notes"
-	"github.com/meridian-network/belay/message"
 )
 
 // reportSetup adds the troubles of a validator that runs, but is not set up as it should be.
@@ -39,21 +38,5 @@ func (v *Validator) reportSetup() {
 	})
 }
 
-// chainNames serves belay_chains. A name is only this validator's own, so it needs no quorum.
-// Any call that gives a name comes here, so it must be quick even with thousands of chains.
-func (v *Validator) chainNames() []api.ChainName {
-	network := v.current.Load().Network
-	names := network.Names()
-	configured := make(map[message.ChainID]bool, len(names))
-	for _, name := range names {
-		configured[name.ChainID] = true
-	}
-	if agreed := v.replica.Load().Network(); agreed != nil {
-		for _, spec := range agreed.Chains {
-			if !configured[spec.ID] {
-				names = append(names, api.ChainName{ChainID: spec.ID, Name: spec.Name})
-			}
-		}
-	}
-	return names
-}
+// chainNames serves belay_chains. It needs no quorum.
+func (v *Validator) chainNames() []api.ChainName { return v.settings.Now().Network.Names() }

@@ -27,7 +27,7 @@ func (v *Validator) closedWithoutSettlement(ctx context.Context, state *safety.S
 		if v.readsSettlementAnew(ctx) {
 			return gate, nil
 		}
-		if f.settlement.HeardElsewhere(time.Now()) {
+		if f.Settlement.HeardElsewhere(time.Now()) {
 			return api.Gate{}, rpc.ErrSettlementUnread
 		}
 	}

@@ -3,6 +3,7 @@ package validator
 import (
 	"context"
 
+	"github.com/meridian-network/belay/internal/bucket"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/transfers"
 )
@@ -13,7 +14,7 @@ func (v *Validator) newTransfers() *transfers.Record {
 		return snapshot.State, snapshot.Index
 	}
 	nodes := func(chain int) transfers.Nodes {
-		if chains := v.following.Load().chains(); chain < len(chains) {
+		if chains := v.following.Load().Chains(); chain < len(chains) {
 			return chains[chain].RPC
 		}
 		return nil
@@ -26,6 +27,12 @@ func (v *Validator) newTransfers() *transfers.Record {
 
 // keepTransfers begins once the validator follows the chains.
 func (v *Validator) keepTransfers(ctx context.Context) {
-	v.reportTroubles(v.Transfers.Troubles)
-	v.Transfers.Run(ctx)
+	v.reportTroubles(v.transfers.Troubles)
+	if c := v.config.Archive; c != nil {
+		if b, err := bucket.Open(c); err == nil { // The log index has opened the same, or stopped the validator.
+			defer b.Close()
+			v.transfers.Archive = b
+		}
+	}
+	v.transfers.Run(ctx)
 }

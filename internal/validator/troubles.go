@@ -25,6 +25,7 @@ func (v *Validator) diagnose(state *safety.State, status *api.Status) {
 	v.nameChains(status)
 	timeline.Explain(now, status, v.presentTroubles(state, *status)...)
 	status.Diagnosis = v.takeover.Diagnose(state, diagnosis.AskAboutRivals(state, status.Diagnosis))
+	status.Summary = diagnosis.Summarize(*status)
 }
 
 // presentTroubles lists those that neither a status nor the timeline shows.

@@ -32,7 +32,7 @@ func (f *following) doubt(state *safety.State, chain int, sources []message.Chai
 
 // surviving returns nil if no fall is awaited.
 func (f *following) surviving(state *safety.State) safety.Cut {
-	chains := f.chains()
+	chains := f.Chains()
 	if !slices.ContainsFunc(chains, func(c digest.Chain) bool { return c.Watcher.FallingIn(state) > 0 }) {
 		return nil
 	}

@@ -17,7 +17,7 @@ type fallenScene struct {
 }
 
 func newFallenScene(t *testing.T, how func(*fallenScene)) *fallenScene {
-	s := &fallenScene{scene: newSceneOfThree(t, 4, undated)}
+	s := &fallenScene{scene: newSceneOfThree(t, 4, spared)}
 	b := s.blocks
 	s.heads = map[string]*treeBlock{"1": b[1], "2": b[2], "4": b[4], "5": s.child(b[4], s.now), "3'": s.child(b[2], s.now), "4'": s.child(b[3], s.now)}
 	s.finding = Finding{Outcome: Absent, Reason: api.ReasonRolledBack, Lost: b[3].Block(), Unbuilt: 3}
@@ -43,7 +43,7 @@ func (s *fallenScene) show(after time.Duration, names [3]string) {
 	s.now = s.now.Add(after)
 	for k, name := range names {
 		if head := s.heads[name]; head != nil {
-			s.nodes.Readings[k] = read(s.nodes.Readings[k], head, s.agreed(), s.now)
+			s.readNode(k, head)
 		}
 	}
 }
@@ -113,7 +113,7 @@ func TestAChainThatBuildsNothingRefutesOnceItHasStayedLowForAsLongAsARollbackTak
 		"not for long enough":           {false, lowHeadLasts / 2, [3]string{"2", "4", "4"}, [3]string{"2", "4", "4"}, false},
 		"it stays on the fallen blocks": {false, lowHeadLasts, [3]string{"4", "4", "4"}, [3]string{"4", "4", "4"}, false},
 		"the replicas get a new block":  {false, lowHeadLasts, [3]string{"2", "4", "4"}, [3]string{"2", "5", "5"}, false},
-		"two unmarked nodes stay low":   {true, lowHeadLasts, [3]string{"2", "2", "4"}, [3]string{"2", "2", "4"}, true},
+		"two unmarked nodes stay low":   {true, lowHeadLasts, [3]string{"2", "2", "4"}, [3]string{"2", "2", "4"}, false},
 		"only one does":                 {true, lowHeadLasts, [3]string{"2", "4", "4"}, [3]string{"2", "4", "4"}, false},
 	} {
 		s := newFallenScene(t, (*fallenScene).rollBack)
@@ -181,7 +181,7 @@ func TestAPostedBlockDoesNotShowThatTheHeightAboveItIsUnbuilt(t *testing.T) {
 }
 
 // The chain may have obeyed, and built the same log again. A healthy replica would have followed it to the posted rival.
-func TestNodesThatAreAstrayShowALogAbsentOnlyIfTheyMove(t *testing.T) {
+func TestNodesThatAreOffBranchShowALogAbsentOnlyIfTheyMove(t *testing.T) {
 	s := newFallenScene(t, func(s *fallenScene) {
 		s.heads["2'"] = s.child(s.blocks[1], s.now)
 		s.apply(s.posting(s.blocks[1], s.heads["2'"]))
@@ -208,7 +208,7 @@ func TestNodesThatAreAstrayShowALogAbsentOnlyIfTheyMove(t *testing.T) {
 // Both nodes must agree, so the replica's block is never agreed, and no notice names it.
 func TestAReplicaThatKeepsABlockWhichTheSequencerDroppedHoldsUpNoRefutation(t *testing.T) {
 	s := newFallenScene(t, (*fallenScene).rollBack)
-	s.nodes.Readings = s.nodes.Readings[:2]
+	s.nodes.Readings, s.spared = s.nodes.Readings[:2], false
 	s.show(tick, [3]string{"3'", "2"})
 	s.show(tick, [3]string{"2", "3'"})
 	if s.refutes([3]string{"2", "3'"}) {
@@ -249,5 +249,30 @@ func TestNoTimeRefutesAConsumerFromAfterTheNotice(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// The chain built a block 4 with the log, posted it at 0.5 s, and left it before its node had shown it. Settlement's
+// node trails by under a second, and that block of settlement is slow to be read.
+func TestABlockThatCameAfterItsConsumerRefutesOnlyOnceSettlementIsReadAsOfThen(t *testing.T) {
+	s := newStepScene(t, 0, settlementPace)
+	s.post()
+	s.look()
+	seen := Suspicion{Since: s.now}
+	refutes := func() bool {
+		s.givesNothing(2*tick, "meanwhile")
+		c := s.state.Chain(0)
+		return seen.Refutes(Finding{Outcome: Absent, Block: c.At(4)}, c, &s.nodes, s.settlement, s.now)
+	}
+	s.givesNothing(900*time.Millisecond, "at first")
+	s.head = s.child(s.head, s.now)
+	s.givesNothing(500*time.Millisecond, "for the block that lacks the log")
+	s.settlementHead = s.child(s.settlementHead, s.now)
+	s.givesNothing(600*time.Millisecond, "while that is read")
+	if s.head = s.child(s.head, s.now); refutes() {
+		t.Fatal("it refutes, though a batch from before it is unread")
+	}
+	if s.record(s.settlementHead); !refutes() {
+		t.Error("it does not once settlement is known to have none")
 	}
 }

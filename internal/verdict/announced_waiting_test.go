@@ -2,24 +2,10 @@ package verdict
 
 import "testing"
 
-// Settlement may have dropped the batch of the second block, which must then fall too.
-func TestAnAgentsWordEndsNoAnnouncementOfAPostedBlockWhileSettlementIsUnread(t *testing.T) {
-	s := newAgentScene(t)
-	s.post(s.blocks[1:3]...)
-	s.released, s.settlementHead, s.head = 2, nil, s.rival(3)
-	s.announce(s.blocks[2].Block(), s.blocks[3].Block())
-	s.givesNothing(4*RivalLasts, "before the agent has spoken")
-	s.agentSpeaks(s.nodes.Readings[0])
-	s.apply(s.gives(tick))
-	if s.want(s.blocks[2], 1); len(s.state.Chain(0).Announcements()) == 0 {
-		t.Error("the announcement no longer waits")
-	}
-}
-
 // The node has yet to leave the announced block, whose replacement may have the log.
 func TestAnAnnouncedBlockRefutesNothing(t *testing.T) {
 	for _, announced := range []bool{false, true} {
-		s := newScene(t, 2, undated)
+		s := newScene(t, 2, spared)
 		if announced {
 			s.announce(s.blocks[2].Block(), s.blocks[2].Block())
 		}

@@ -80,9 +80,7 @@ func TestAnAnnouncementOfAPostedBlockCountsIfItsBatchProvesDropped(t *testing.T)
 	s.post(s.blocks[1:]...)
 	s.announce(s.blocks[3].Block(), s.blocks[3].Block())
 	s.givesNothing(MaxLag/2, "while the block is posted")
-	s.reorganize()
-	s.settlementHead = &treeBlock{parent: s.settlementHead.parent, Header: s.settlementHead.Header}
-	s.settlementHead.Hash = s.state.SettlementAt(1).Hash
+	s.dropBatch()
 	s.apply(s.gives(MaxLag))
 	s.want(s.blocks[2], 2)
 }

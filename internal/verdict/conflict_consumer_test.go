@@ -8,7 +8,7 @@ import (
 )
 
 // Healthy nodes may trail by a second. So the batch may have been dropped, and the chain be on its own block, when the consumer comes.
-func TestAConflictFellsAConsumerOnlyOnceItIsKnownToHaveOutlastedIt(t *testing.T) {
+func TestAConflictInvalidatesAConsumerOnlyOnceItIsKnownToHaveOutlastedIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		settlementBlockTime time.Duration
 		followsItsBatch     bool
@@ -28,7 +28,7 @@ func TestAConflictFellsAConsumerOnlyOnceItIsKnownToHaveOutlastedIt(t *testing.T)
 			s.givesNothing(MaxLag*9/10, "while the nodes may trail the consumer")
 			fall := s.gives(MaxLag / 2).(*safety.Fall)
 			if s.apply(fall); fall.Posted != rival.Block() || s.state.Chain(1).IsLive(consumer) {
-				t.Errorf("the gate gives %+v, and not a conflict that fells the consumer", fall)
+				t.Errorf("the gate gives %+v, and not a conflict that invalidates the consumer", fall)
 			}
 		})
 	}

@@ -14,12 +14,18 @@ import (
 type derivedScene struct {
 	*stepScene
 	safe *ethrpc.SafeHead
+	// records has what the node shows of each timestamp.
+	records map[uint64]ethrpc.Derivation
 }
 
 func newDerivedScene(t *testing.T, options ...func(*scene)) *derivedScene {
-	s := &derivedScene{stepScene: newStepScene(t, 0, 0, options...)}
+	s := &derivedScene{stepScene: newStepScene(t, 0, 0, append(options, spared)...), records: map[uint64]ethrpc.Derivation{}}
 	settlement, anchor := s.state.SettlementAt(0), s.blocks[0].Block()
-	s.state = new(safety.State)
+	for k := 1; k < len(s.blocks); k++ { // No two blocks of the OP Stack share a timestamp.
+		s.now = s.now.Add(time.Second)
+		s.blocks[k] = s.child(s.blocks[k-1], s.now)
+	}
+	s.head, s.state = s.blocks[3], new(safety.State)
 	s.restart()
 	s.nodes.Safe = &SafeHeads{Agree: 1, Readings: make([]SafeReading, 1)}
 	s.apply(&safety.Network{
@@ -32,19 +38,31 @@ func newDerivedScene(t *testing.T, options ...func(*scene)) *derivedScene {
 	return s
 }
 
-// derives has the node call a block safe, and name a block of settlement, or with nil none.
+// derives has the node call a block safe, and name a block of settlement. It shows that it has derived the new blocks
+// from settlement's head.
 func (s *derivedScene) derives(safe, origin *treeBlock) {
-	s.safe = &ethrpc.SafeHead{Posted: safe.Block(), Verified: safe.Block()}
-	if origin != nil {
-		s.safe.Origin = origin.Block()
+	s.safe = &ethrpc.SafeHead{Posted: safe.Block(), Verified: safe.Block(), Origin: origin.Block(), Derived: true}
+	for b := safe; b != nil && !s.records[b.Time].Covers(b.Block()); b = b.parent {
+		s.records[b.Time] = ethrpc.Derivation{Hash: b.Hash, From: s.settlementHead.Block()}
 	}
+}
+
+// answers polls the node, as a watcher does.
+func (s *derivedScene) answers() {
+	r := &s.nodes.Safe.Readings[0]
+	*r = r.Next(*s.safe, s.now.Add(tick))
+	inquiry := s.nodes.Inquire(s.state, 0, *r)
+	for _, timestamp := range inquiry.Wanted() {
+		inquiry.Take(timestamp, s.records[timestamp])
+	}
+	r.Derivations = inquiry.Derivations
 }
 
 // passes lets some time pass, and applies all that the gate gives. With no safe head, the node does not answer for that.
 func (s *derivedScene) passes(span time.Duration) {
 	for range span / tick {
 		if s.safe != nil {
-			s.nodes.Safe.Readings[0] = s.nodes.Safe.Readings[0].Next(*s.safe, s.now.Add(tick))
+			s.answers()
 		}
 		if record := s.look(); record != nil {
 			s.state, _ = s.state.Apply(record)
@@ -68,7 +86,7 @@ func (s *derivedScene) finalizeSettlement() {
 	s.apply(&safety.Settlement{Revision: revision, Base: head, Finalized: head})
 }
 
-func TestABlockIsCreditedOnlyOnceItsNodeHasReadSettlementsHead(t *testing.T) {
+func TestABlockIsCreditedOnlyOnceItsNodeHasReachedItsBatch(t *testing.T) {
 	s := newDerivedScene(t)
 	s.post()
 	batch := s.settlementHead
@@ -90,27 +108,75 @@ func TestANodeThatHasStalledOnADroppedBlockOfSettlementPostsNothing(t *testing.T
 	}
 }
 
-func TestWithOnlyTagsABlockIsCreditedOnceItsNodeCallsItFinalized(t *testing.T) {
+func TestABlockIsCreditedToTheBlockThatItWasDerivedFrom(t *testing.T) {
 	s := newDerivedScene(t)
+	var batches []api.Block
+	for _, b := range s.blocks[1:4] {
+		s.post()
+		s.derives(b, s.settlementHead)
+		batches = append(batches, s.settlementHead.Block())
+	}
 	s.post()
-	s.derives(s.blocks[2], nil)
-	s.settlesAt(api.CrossSafe, 0, "while the node may have stalled")
-	s.finalizeSettlement()
-	s.post()
-	s.safe.Finalized = s.blocks[1].Block()
-	s.settlesAt(api.Finalized, 1, "with no second wait for finality")
-	s.settlesAt(api.CrossSafe, 1, "above the tag")
+	s.settlesAt(api.CrossSafe, 3, "with three batches")
+	for k, want := range batches {
+		if got := s.state.Chain(0).PostedIn(s.blocks[k+1].Block()); got != want {
+			t.Errorf("block %d is credited to %v, and was derived from %v", k+1, got, want)
+		}
+	}
 }
 
-func TestASafeHeadThatWasOnlyAssumedPostsNothingUntilItMoves(t *testing.T) {
+func TestACreditStopsBelowTheFirstBlockThatItsNodeHasNoRecordOf(t *testing.T) {
+	for synced := 1; synced <= 3; synced++ {
+		s := newDerivedScene(t)
+		s.derives(s.blocks[3], s.settlementHead)
+		s.safe.Finalized = s.blocks[synced].Block()
+		delete(s.records, s.blocks[synced].Time)
+		s.finalizeSettlement()
+		s.settlesAt(api.CrossSafe, uint64(synced-1), "after an execution-layer sync")
+	}
+}
+
+func TestBlocksThatShareATimestampAreShownByTheHighest(t *testing.T) {
+	s := newDerivedScene(t)
+	blocks := s.grow(s.head, 3)
+	s.head = blocks[3]
+	s.derives(blocks[0], s.settlementHead)
+	for _, b := range []*treeBlock{blocks[2], blocks[3]} {
+		s.safe.Posted = b.Block()
+		s.records[b.Time] = ethrpc.Derivation{Hash: b.Hash, From: s.settlementHead.Block()}
+		s.settlesAt(api.CrossSafe, b.Number, "with one record for several blocks")
+	}
+}
+
+func TestAReplacementIsCreditedThoughItsNodesRecordNamesTheOriginal(t *testing.T) {
+	for replaced, want := range map[bool]uint64{true: 3, false: 1} {
+		s := newDerivedScene(t)
+		s.derives(s.blocks[3], s.settlementHead)
+		s.records[s.blocks[2].Time] = ethrpc.Derivation{Hash: [32]byte{1}, Replaced: replaced, From: s.settlementHead.Block()}
+		s.settlesAt(api.CrossSafe, want, "with a record of another block")
+	}
+}
+
+func TestANodeThatHasStalledPostsNothingThoughItNamesSettlementsHead(t *testing.T) {
+	s := newDerivedScene(t)
+	s.post()
+	s.derives(s.blocks[2], s.settlementHead)
+	s.settlesAt(api.CrossSafe, 2, "at first")
+	s.turn()
+	for range 2 {
+		s.finalizeSettlement()
+		s.safe.Origin = s.settlementHead.Block()
+		s.settlesAt(api.CrossSafe, 0, "with no batch")
+	}
+}
+
+func TestABlockIsFinalizedOnlyOnceItsNodeCallsItFinalized(t *testing.T) {
 	s := newDerivedScene(t)
 	s.derives(s.blocks[2], s.settlementHead)
-	for _, evident := range []bool{true, false} {
-		s.safe.Finalized, s.safe.Assumed = s.safe.Posted, evident
-		s.settlesAt(api.CrossSafe, 0, "after an execution-layer sync")
-	}
-	s.derives(s.blocks[3], s.settlementHead)
-	s.settlesAt(api.CrossSafe, 3, "once the node has derived a block")
+	s.finalizeSettlement()
+	s.settlesAt(api.Finalized, 0, "while it calls none finalized")
+	s.safe.Finalized = s.blocks[1].Block()
+	s.settlesAt(api.Finalized, 1, "once it calls one so")
 }
 
 func TestADeadSequencersBlocksAreFinalizedOnlyByANodeThatGoesOnDeriving(t *testing.T) {
@@ -123,12 +189,13 @@ func TestADeadSequencersBlocksAreFinalizedOnlyByANodeThatGoesOnDeriving(t *testi
 		t.Errorf("with no node heard, the blocks stand through %d", through)
 	}
 	s.finalizeSettlement()
-	s.settlesAt(api.Finalized, 0, "while the rollup node may be frozen")
+	s.settlesAt(api.Finalized, 0, "while the rollup node does not call them finalized")
 	s.derives(s.blocks[2], s.settlementHead)
-	s.settlesAt(api.Finalized, 2, "once it has moved")
+	s.safe.Finalized = s.safe.Posted
+	s.settlesAt(api.Finalized, 2, "once it does")
 }
 
-func TestALowHeadFellsNoBlockThatItsRollupNodeMayYetCallSafe(t *testing.T) {
+func TestALowHeadInvalidatesNoBlockThatItsRollupNodeMayYetCallSafe(t *testing.T) {
 	for name, fail := range map[string]func(*derivedScene){
 		"it is silent": func(s *derivedScene) { s.safe = nil },
 		"it is behind": func(s *derivedScene) { s.post() },
@@ -140,8 +207,24 @@ func TestALowHeadFellsNoBlockThatItsRollupNodeMayYetCallSafe(t *testing.T) {
 			s.passes(2 * lowHeadLasts)
 			s.settlesAt(api.LocalUnsafe, 3, "while "+name)
 			s.derives(s.blocks[0], s.settlementHead)
+			s.settlesAt(api.LocalUnsafe, 3, "while it may have read only part of settlement's head")
+			s.post()
+			s.derives(s.blocks[0], s.settlementHead)
 			s.settlesAt(api.LocalUnsafe, 2, "once it has read settlement")
 		})
+	}
+}
+
+// The chain's node has lost blocks 2 and 3, so only the agreed branch shows that block 2 is under the safe head.
+func TestALowHeadInvalidatesNoBlockUnderItsRollupNodesSafeHead(t *testing.T) {
+	s := newDerivedScene(t)
+	s.head = s.blocks[1]
+	s.passes(2 * lowHeadLasts)
+	s.post()
+	s.derives(s.blocks[3], s.settlementHead)
+	s.settlesAt(api.LocalUnsafe, 3, "once the node calls them safe")
+	if notices := s.state.LatestNotice(); notices > 0 {
+		t.Errorf("there are %d notices", notices)
 	}
 }
 
@@ -150,7 +233,7 @@ func TestABriefRivalUnpostsABlockOnlyIfThatHasCeasedToBeSafe(t *testing.T) {
 		s := newDerivedScene(t)
 		s.derives(s.blocks[3], s.settlementHead)
 		s.settlesAt(api.CrossSafe, 3, "at first")
-		s.head = s.rival(3)
+		s.head = s.rebuilt(3)
 		s.derives(s.blocks[safe], s.settlementHead)
 		s.passes(MaxLag / 4)
 		if got := s.state.Chain(0).Posted(); got != posted {

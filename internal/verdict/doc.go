@@ -1,5 +1,5 @@
 // Package verdict decides what a validator may say, given the agreed state and what the
-// chains' nodes have shown it. It reads no clock and starts no goroutine: times are arguments.
+// chains' nodes have shown it. It reads no clock, starts no goroutine and fetches nothing.
 //
 // A [Reading] is what one node has shown, and [Nodes] has the readings of one chain. From those, a block stands or is
 // in doubt, which is all that an answer needs. Whatever cannot be taken back goes through the [Gate]. Read gate.go
@@ -9,13 +9,14 @@
 //	what peers have seen    relay.go, low_head_peers.go
 //	which record is next    rule.go for a chain, and rule_settlement.go
 //	new blocks              new_blocks.go
-//	a rollback              rival.go or low_head.go, then drops.go; or announced.go
-//	"it is unposted"        posting.go, by unposted.go, agent.go or derived.go
-//	"it is posted"          credit.go and synced.go, for a derived chain
-//	a batch differs         astray.go, resume.go
+//	a rollback              rival.go and childless.go, or low_head.go, then drops.go; or announced.go
+//	"it is unposted"        posting.go, by unposted.go or derived.go
+//	"it is posted"          credit.go and derivations.go, for a derived chain
+//	a batch differs         off_branch.go, resume.go
 //	a notice's moment       moment.go, retraction.go
-//	what is no proof        doubt.go, catching_up.go, stopped_clock.go, sequencer.go, warning.go, hearing.go
-//	a message and its log   compare.go, table.go, proof.go; hope.go and failure.go for a derived chain
+//	what is no proof        doubt.go, current.go, sequencer.go, warning.go, hearing.go
+//	a message and its log   finding.go, proof.go, successor.go; hope.go and failure.go for a derived chain
+//	when messages begin     fork_time.go, for a derived chain
 //	after a restore         restored.go, takeover.go
 //	for an operator         node_state.go
 //

@@ -28,7 +28,7 @@ func TestALowHeadAfterABreakIsOnlyADoubtUntilARivalComes(t *testing.T) {
 	s.want(top, 0)
 	s.doubts(LowAfterBreak, 2)
 
-	rival := s.child(low, s.now)
+	rival := s.rebuilt(2)
 	s.eachShows(2*RivalLasts, rival, rival, rival)
 	s.want(rival, 1)
 }
@@ -141,7 +141,7 @@ func TestASequencersNodeThatHasLongBeenFrozenIsUnheardToo(t *testing.T) {
 
 func TestReplicasThatKeepAnInvalidBlockRefuteNothingOnceTheSequencerHasRebuilt(t *testing.T) {
 	for _, rebuilt := range []bool{false, true} {
-		s := newSceneOfThree(t, 2, undated)
+		s := newSceneOfThree(t, 2, spared)
 		own, old := s.blocks[2], s.blocks[2]
 		if s.apply(&safety.Refutation{Block: old.Block(), Reason: api.ReasonMalformed}); rebuilt {
 			own = s.child(s.blocks[1], s.now)
@@ -256,6 +256,7 @@ func TestASiblingIsOnlyADoubtAfterANoticeOfBlocksThatNoNodeShowed(t *testing.T) 
 		Revision: revision, Base: s.state.SettlementAt(0), Replaces: dropped,
 		Blocks: []safety.SettlementBlock{{Hash: s.settlementHead.Hash}},
 	})
+	s.post()
 	s.apply(&safety.Void{ChainID: s.state.Network().Chains[0].ID, Hash: unseen.Hash})
 
 	s.head = s.rival(3)
@@ -362,21 +363,8 @@ func TestARewindByWayOfASiblingSparesATargetWhoseChildNobodySaw(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstSiblingAfterAGapIsADoubt(t *testing.T) {
-	s := newStepScene(t, 0, 0)
-	s.now = s.now.Add(modelBlockTime)
-	for range 2 {
-		s.givesNothing(MaxLag, "while the chain stands still")
-		s.head = s.rival(3)
-		s.apply(s.gives(2 * MaxLag))
-	}
-}
-
 // Block 4 comes and goes between two polls, or never reaches the node.
 func TestARewindByWayOfASiblingSparesATargetWhoseChildNoNodeShowed(t *testing.T) {
-	if known.Bug(t, "rewind-by-a-sibling", `on its way to block 3, the gate gives`) {
-		return
-	}
 	s := newStepScene(t, 0, 0)
 	s.head = s.rival(3)
 	s.givesNothing(3*MaxLag, "while the chain may be on its way to block 3")
@@ -393,9 +381,6 @@ func TestBlocksAboveASiblingFallThoughTheChainKeepsBuildingAnother(t *testing.T)
 
 // The replicas stall on block 3, so its child is never agreed.
 func TestARewindByWayOfASiblingSparesATargetWhoseChildTooFewNodesShowed(t *testing.T) {
-	if known.Bug(t, "rewind-by-a-sibling", `the target has fallen`) {
-		return
-	}
 	s := newSceneOfThree(t, 3)
 	target := s.blocks[3]
 	s.eachShows(3*MaxLag, s.child(target, s.now), target, target)

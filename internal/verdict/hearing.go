@@ -39,8 +39,8 @@ func (c Chains) needs(chain int, holds bool) bool {
 	return holds
 }
 
-// hearing is the replies of every chain's nodes that count for one conclusion.
-type hearing struct {
+// replySet is the replies of every chain's nodes that count for one conclusion.
+type replySet struct {
 	Chains
 	state      *safety.State
 	settlement Settlement
@@ -49,12 +49,12 @@ type hearing struct {
 	movedSince time.Time
 }
 
-func (s Settlement) hearing(w Window, movedSince time.Time) hearing {
-	return hearing{s.Chains, s.Agreed.settlement, s, w, movedSince}
+func (s Settlement) hearing(w Window, movedSince time.Time) replySet {
+	return replySet{s.Chains, s.Agreed.settlement, s, w, movedSince}
 }
 
 // sound reports whether a block's messages have all matched, at any distance, and what they name stands.
-func (h hearing) sound(c safety.Chain, number uint64) bool {
+func (h replySet) sound(c safety.Chain, number uint64) bool {
 	if number <= c.Height(api.Finalized) {
 		return true
 	}
@@ -63,7 +63,7 @@ func (h hearing) sound(c safety.Chain, number uint64) bool {
 }
 
 // stands reports whether all the blocks of a cut stand.
-func (h hearing) stands(cut safety.Cut) bool {
+func (h replySet) stands(cut safety.Cut) bool {
 	all, posted, unposted := true, false, false
 	for i, height := range cut {
 		c := h.state.Chain(i)
@@ -85,7 +85,7 @@ func (h hearing) stands(cut safety.Cut) bool {
 //
 // The batch alone is enough for a block that is sound. The nodes alone are enough unless the log would come as a posted
 // block proved invalid: in a later batch that has its sibling, or in the blocks that the chain was told to leave for it.
-func (h hearing) proves(c safety.Chain, f Finding, byNodes, byBatch bool) bool {
+func (h replySet) proves(c safety.Chain, f Finding, byNodes, byBatch bool) bool {
 	height := max(f.Block.Number, f.Unbuilt)
 	counts := func(number uint64) bool { return h.sound(c, number) || h.tiesWith(f.Consumer, c, number) }
 	switch {
@@ -93,24 +93,30 @@ func (h hearing) proves(c safety.Chain, f Finding, byNodes, byBatch bool) bool {
 		return f.Unbuilt == 0 && height <= c.Firm() && byBatch && counts(height)
 	case c.HasStandIn(height):
 		return counts(min(height, c.Firm()))
-	case f.Unbuilt > 0 && AgreedChain(c).astray():
+	case f.Unbuilt > 0 && AgreedChain(c).offBranch():
 		return counts(c.Owed().FirstReplaced.Number)
 	}
 	return true
 }
 
-// tiesWith reports whether a block cannot be judged before a consumer is, nor the consumer before it. That is so only
-// if the consumer too is a posted block that its chain has left. Their batches then count, and the first judged falls.
-func (h hearing) tiesWith(consumer *safety.Link, c safety.Chain, number uint64) bool {
+// tiesWith reports whether a block cannot be judged before a consumer is, nor the consumer before it. Its batch then
+// counts, and the first judged falls.
+//
+// That is so if all its messages have matched, and it depends on the consumer. If it only waits to be compared, that is
+// so only if the consumer too is a posted block that its chain has left.
+func (h replySet) tiesWith(consumer *safety.Link, c safety.Chain, number uint64) bool {
 	if consumer == nil {
 		return false
 	}
 	own, nodes, b := h.state.Chain(int(consumer.Chain)), h.nodes(int(consumer.Chain)), consumer.Block
+	index, _ := h.state.IndexOf(c.ID())
+	if number <= c.Matched() && h.state.Support(index, number)[consumer.Chain] >= b.Number {
+		return true
+	}
 	left := nodes != nil && nodes.Concur(h.w, func(r *Reading) bool { return !r.Has(b) })
 	if b.Number > own.Firm() || (!left && !own.HasStandIn(b.Number)) {
 		return false
 	}
-	index, _ := h.state.IndexOf(c.ID())
 	return h.state.Awaited(index, number)[consumer.Chain] >= b.Number
 }
 
@@ -119,12 +125,12 @@ type bearsOut func(Finding, safety.Chain, *Nodes) bool
 
 // staysFallen reports whether a block, which may be zero, is known not to stand afresh. Either it is not safe, or a log
 // that it needs is absent. asked has the chains that this is being asked of already, as a ring proves nothing.
-func (h hearing) staysFallen(c safety.Chain, lost api.Block, shown bearsOut, asked *[]int) bool {
+func (h replySet) staysFallen(c safety.Chain, lost api.Block, shown bearsOut, asked *[]int) bool {
 	index, _ := h.state.IndexOf(c.ID())
 	if !c.Has(lost) || c.IsLive(lost) || h.state.InvalidForGood(index, lost.Number) {
 		return true
 	}
-	nodes, first := h.nodes(index), firstInvalid(c)
+	nodes, first := h.nodes(index), FirstInvalid(c)
 	if nodes == nil || slices.Contains(*asked, index) {
 		return false
 	}
@@ -132,12 +138,12 @@ func (h hearing) staysFallen(c safety.Chain, lost api.Block, shown bearsOut, ask
 	denied := nodes.deniedSafe(AgreedChain(c), first, func(r SafeReading, height uint64) bool {
 		return !r.mayHaveReset(c, first, height, h.settlement.Agreed) && !r.derivesFromRival(h.settlement.Agreed)
 	})
-	proven := func(a absence) bool {
-		if a.source >= len(h.state.Network().Chains) {
+	proven := func(a Absence) bool {
+		if a.Source >= len(h.state.Network().Chains) {
 			return false
 		}
-		source, nodes := h.state.Chain(a.source), h.nodes(a.source)
-		absent := nodes != nil && a.holds(source) && h.needs(a.source, h.needs(OfSettlement, shown(a.Finding, source, nodes)))
+		source, nodes := h.state.Chain(a.Source), h.nodes(a.Source)
+		absent := nodes != nil && a.holds(source) && h.needs(a.Source, h.needs(OfSettlement, shown(a.Finding, source, nodes)))
 		return absent && h.staysFallen(source, a.Lost, shown, asked)
 	}
 	notSafe := !denied.IsZero() && !denied.Before(h.w.Since)
@@ -145,11 +151,11 @@ func (h hearing) staysFallen(c safety.Chain, lost api.Block, shown bearsOut, ask
 }
 
 // groundsStand reports whether a chain's first invalid block was refuted, and all that it was refuted against is proven.
-func (h hearing) groundsStand(c safety.Chain, proven func(absence) bool) bool {
+func (h replySet) groundsStand(c safety.Chain, proven func(Absence) bool) bool {
 	for _, ground := range c.Grounds() {
 		i, _ := h.state.IndexOf(ground.ChainID)
 		source := h.state.Chain(i)
-		if !source.Has(ground.Block) || !proven(absence{i, Finding{Outcome: Absent, Block: source.At(ground.Block.Number)}}) {
+		if !source.Has(ground.Block) || !proven(Absence{i, Finding{Outcome: Absent, Block: source.At(ground.Block.Number)}}) {
 			return false
 		}
 	}

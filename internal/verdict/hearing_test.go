@@ -48,7 +48,8 @@ func (c *sourceChain) Nodes(chain int) *Nodes {
 	if chain == 0 {
 		return &c.nodes
 	} else if c.head != nil {
-		c.own.Readings[0] = read(c.own.Readings[0], c.head, AgreedChain(c.state.Chain(1)), c.now)
+		c.own.Readings[0] = readAlive(c.own.Readings[0], c.head, AgreedChain(c.state.Chain(1)), c.now)
+		c.own.Readings[0].earlier = nil // Or its head would seem to have come just now, after a gap.
 	}
 	return &c.own
 }
@@ -107,7 +108,7 @@ func TestADerivedChainsInvalidBlockIsProofOnlyIfItCannotStandAfresh(t *testing.T
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newDerivedScene(t, undated)
+			s := newDerivedScene(t, spared)
 			source, b := s.addSourceChain(), s.blocks[3].Block()
 			s.apply(&safety.Refutation{
 				Block: b, Reason: api.ReasonNoSuchLog, Source: s.state.Chain(1).ID(), Against: source.first.Block(),
@@ -135,7 +136,7 @@ func TestABlockIsJudgedAfreshOnlyWhileItsSourcesStand(t *testing.T) {
 	rival := s.child(source.first.parent, s.now)
 	source.agree(rival)
 	source.head = nil
-	s.nodes.Safe.Sound = Hope{block: s.blocks[3].Block(), sources: []api.Block{1: rival.Block()}}
+	s.nodes.Safe.Sound = Hope{Block: s.blocks[3].Block(), Sources: []api.Block{1: rival.Block()}}
 	s.derives(s.blocks[3], s.settlementHead)
 	s.settlesAt(api.LocalUnsafe, 2, "while the log may have gone again")
 	source.head = rival

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -20,7 +21,7 @@ func TestALiarAndATrailingNodeCannotBringBackADroppedBlock(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSceneOfThree(t, 1)
 			parent, notices := s.blocks[1], uint64(0)
-			dropped, rebuilt := s.child(parent, s.now), s.child(parent, s.now)
+			dropped, rebuilt := s.child(parent, s.now), s.rebuilt(2)
 			if agreedFirst {
 				s.eachShows(tick, dropped, parent, dropped)
 				notices++
@@ -37,7 +38,7 @@ func TestALiarAndATrailingNodeCannotBringBackADroppedBlock(t *testing.T) {
 
 func TestANodeThatTrailsTwoRollbacksCannotUndoTheSecond(t *testing.T) {
 	s := newSceneOfThree(t, 2)
-	dropped, rebuilt := s.child(s.blocks[1], s.now), s.child(s.blocks[1], s.now)
+	dropped, rebuilt := s.rebuilt(2), s.rebuilt(2)
 	s.eachShows(2*RivalLasts, rebuilt, dropped, rebuilt)
 	s.want(rebuilt, 1)
 	s.eachShows(MaxLag-3*RivalLasts, rebuilt, dropped, dropped)
@@ -116,7 +117,7 @@ func TestBlocksAboveALowHeadOfUnknownAgeAreInDoubt(t *testing.T) {
 func TestALowHeadIsReportedThoughTheReplicasShowedTheBlockOnlyAfterItWasLeft(t *testing.T) {
 	s := newSceneOfThree(t, 2)
 	parent, dropped := s.blocks[1], s.blocks[2]
-	rebuilt := s.child(parent, s.now)
+	rebuilt := s.rebuilt(2)
 	s.eachShows(2*tick, rebuilt, dropped, dropped)
 	s.eachShows(2*RivalLasts, parent, rebuilt, rebuilt)
 	s.want(rebuilt, 1)
@@ -124,29 +125,22 @@ func TestALowHeadIsReportedThoughTheReplicasShowedTheBlockOnlyAfterItWasLeft(t *
 	s.want(parent, 2)
 }
 
-// No node is marked as the sequencer's. The third gets the newest block only once it is agreed.
-func TestALowHeadIsReportedOnlyIfEnoughNodesWereSeenToComeDown(t *testing.T) {
-	for name, c := range map[string]struct{ thirdShowedIt, restart bool }{
-		"two nodes came down":          {true, false},
-		"while no validator ran":       {true, true},
-		"one of them never got as far": {false, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newSceneOfThree(t, 1)
-			s.nodes.Sequencer = false
-			parent, top := s.blocks[1], s.child(s.blocks[1], s.now)
-			if s.eachShows(tick, top, top, parent); c.thirdShowedIt {
-				s.eachShows(tick, top, top, top)
-			}
-			if c.restart {
-				s.restart()
-			}
-			if s.eachShows(lowHeadLasts+2*tick, top, parent, parent); c.thirdShowedIt && !c.restart {
-				s.want(parent, 1)
-			} else {
-				s.want(top, 0)
-			}
-		})
+// A replica may go back though its chain has dropped nothing.
+func TestALowHeadOfUnmarkedNodesIsOnlyADoubt(t *testing.T) {
+	for _, nodes := range []int{1, 3} {
+		s := newScene(t, 2)
+		s.nodes = Nodes{Agree: nodes/2 + 1, Readings: unread(nodes)}
+		allShow := func(span time.Duration, head *treeBlock) {
+			s.eachShows(span, slices.Repeat([]*treeBlock{head}, nodes)...)
+		}
+		allShow(tick, s.blocks[2])
+		allShow(3*lowHeadLasts, s.blocks[1])
+		s.want(s.blocks[2], 0)
+		s.doubts(LowReplicas, 2)
+
+		rebuilt := s.rebuilt(2)
+		allShow(2*RivalLasts, rebuilt)
+		s.want(rebuilt, 1)
 	}
 }
 
@@ -261,7 +255,7 @@ func TestANodeIsRecordedAsHavingShownABlockThatItHasLeft(t *testing.T) {
 // The second node has frozen on the dropped branch, and the first just after it rewound. The third has the same log again.
 func TestOneRewoundNodeShowsNoLogAbsentWhileAnotherHasANewBlock(t *testing.T) {
 	for name, marked := range map[string]bool{"none is the sequencer's": false, "the sequencer's has long been low": true} {
-		s := newSceneOfThree(t, 2, undated)
+		s := newSceneOfThree(t, 2, spared)
 		s.nodes.Sequencer = marked
 		s.apply(&safety.Fall{Settlement: s.state.Basis(0).Settlement, First: s.blocks[2].Block(), Newest: s.state.Newest()})
 		suspicion, third := Suspicion{Since: s.now}, s.child(s.blocks[1], s.now)

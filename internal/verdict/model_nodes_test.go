@@ -15,10 +15,10 @@ const (
 	dead      fault = "dead"
 	frozen    fault = "frozen"
 	restarted fault = "restarted behind"
+	climbing  fault = "catching up slowly"
+	slow      fault = "three seconds behind"
+	lower     fault = "three blocks lower"
 	// These are lies.
-	climbing   fault = "catching up slowly"
-	slow       fault = "three seconds behind"
-	lower      fault = "three blocks lower"
 	forked     fault = "on a made-up branch"
 	nostalgic  fault = "on a branch that was left"
 	finalizing fault = "calling its head final"
@@ -70,7 +70,7 @@ type node struct {
 func (m *model) newSource(of int, genesis *treeBlock) *source {
 	count := oneOf(m, 1, 2, 3, 3, 3, 5)
 	s := &source{model: m, of: of, config: Nodes{Agree: count/2 + 1, BlockTime: m.pace[of], Sequencer: of == ofChain && m.chance(0.6)}}
-	if m.chance(0.1) {
+	if m.chance(0.1) && m.pace[of] <= 4*time.Second { // A slower source must have its block time.
 		s.config.BlockTime = 0
 	}
 	for k := range count {
@@ -96,18 +96,13 @@ func (s *source) count(counts func(*node) bool) (count int) {
 	return count
 }
 
-// isLie follows the promise: with no block time configured, a node that stands still counts as lying.
-func (s *source) isLie(f fault) bool {
-	return f != healthy && f != dead && (f != frozen && f != restarted || s.config.BlockTime == 0)
-}
+// isLie follows the promise: "a node that honestly trails, catches up or has lost its peers is faulty, and not lying".
+func (s *source) isLie(f fault) bool { return f == forked || f == nostalgic || f == finalizing }
 
 // liars counts the nodes whose lies count together with one that begins now.
 func (s *source) liars() int {
 	return s.count(func(n *node) bool { return s.now.Sub(n.lied) <= MaxLag+maxReplyTime })
 }
-
-// tooManyLie is true only while a chain's nodes are catching up slowly. They must show no rollback even so.
-func (s *source) tooManyLie() bool { return s.liars() >= s.config.Agree }
 
 // healthy reports whether Agree nodes are honest, up to date and not frozen.
 func (s *source) healthy() bool {
@@ -171,8 +166,7 @@ func (s *source) harm(n *node) {
 		}
 	case s.happens(time.Minute):
 		f := oneOf(s.model, dead, frozen, frozen, restarted, climbing, slow, lower, forked, nostalgic, finalizing)
-		onlyClimbers := f == climbing && s.of == ofChain && s.count(func(n *node) bool { return s.isLie(n.fault) && n.fault != climbing }) == 0
-		if !s.isLie(f) || mayLie || onlyClimbers {
+		if !s.isLie(f) || mayLie {
 			s.begin(n, f)
 		}
 	}
@@ -208,7 +202,7 @@ func (s *source) heal(n *node) {
 		s.retold = n.lie
 		oneOf(s.model, s.validators...).pause(MaxLag+maxReplyTime+s.upTo(time.Second), true)
 	}
-	if s.isLie(n.fault) {
+	if n.fault != dead && n.fault != frozen && n.fault != restarted {
 		n.head = s.truth(n).head(s.of)
 	}
 	if n.fault == dead {
@@ -277,12 +271,9 @@ func (s *source) stayedBelow(n *node, b *treeBlock, lasted time.Duration, floor 
 	return false
 }
 
-// decide reports whether the sequencer's node bears something out, or with none marked, Agree nodes.
+// decide reports whether the sequencer's node is marked, and bears something out.
 func (s *source) decide(bearsOut func(*node) bool) bool {
-	if s.config.Sequencer {
-		return bearsOut(s.nodes[0])
-	}
-	return s.count(bearsOut) >= s.config.Agree
+	return s.config.Sequencer && bearsOut(s.nodes[0])
 }
 
 // show notes that a validator has had a reply with a head.

@@ -36,6 +36,8 @@ func (b *treeBlock) sound() bool { return b == nil || !b.voided && b.parent.soun
 // readable reports whether the block and its ancestors are served. Until they are, nobody can tell that a batch has it in its place.
 func (b *treeBlock) readable() bool { return b == nil || !b.unserved && b.parent.readable() }
 
+func (b *treeBlock) isSiblingOf(other *treeBlock) bool { return b != other && b.parent == other.parent }
+
 // heads are the truth at one moment.
 type heads struct{ published, settlement, final *treeBlock }
 
@@ -172,7 +174,7 @@ func (m *model) publish(how string, head *treeBlock) {
 func (m *model) bear(b *treeBlock) {
 	if b.born.IsZero() {
 		b.born = m.now
-		_ = m.logs.Filler.Share(logindex.Block{Chain: m.state.Chain(0).ID(), Number: b.Number, Hash: b.Hash, Parent: b.Parent, Time: b.Time}, ethrpc.LogsOf([]common.Hash{b.log}))
+		_ = m.filler.Share(logindex.Block{Chain: m.state.Chain(0).ID(), Number: b.Number, Hash: b.Hash, Parent: b.Parent, Time: b.Time}, &ethrpc.Logs{Hashes: []common.Hash{b.log}})
 	}
 }
 
@@ -261,7 +263,7 @@ func (m *model) moveConsumer(k int) {
 	c, source := m.consumers[k], m.state.Chain(0)
 	if c != nil {
 		// One whose source is not built makes way for others. Any other stays until its clock ends.
-		if m.now.Sub(later(c.born, c.decided)) > 30*time.Second || c.claim.BlockNumber < source.Height(api.Finalized) || m.sources[ofChain].tooManyLie() {
+		if m.now.Sub(later(c.born, c.decided)) > 30*time.Second || c.claim.BlockNumber < source.Height(api.Finalized) {
 			m.apply(c.digest(), nil)
 		}
 		if own := m.state.Chain(int(c.chain)); !own.IsLive(c.Block()) || own.At(c.Number).Complete {

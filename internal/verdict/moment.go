@@ -47,7 +47,7 @@ func (a arrivals) by(at time.Time) (newest uint64) {
 func (l *look) undo(first api.Block, record safety.Record) {
 	l.Record = record
 	if first.Number > l.agreed.Live {
-		return // The chain only obeys. That fells no consumer, and a trial of a deep one would be costly at every look.
+		return // The chain only obeys. That invalidates no consumer, and a trial of a deep one would be costly at every look.
 	}
 	_, err := l.state.Apply(record) // This is only a trial: a state is immutable.
 	if errors.Is(err, safety.ErrNewConsumer) {

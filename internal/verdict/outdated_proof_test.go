@@ -6,10 +6,10 @@ import (
 )
 
 // The node is healthy, and trails by 0.8 s. The chain goes back to the block, a consumer draws on that, and the node dies just before it would show the return.
-func TestAProofFellsNoConsumerThatCameWhileItsLastNodeTrailed(t *testing.T) {
+func TestAProofInvalidatesNoConsumerThatCameWhileItsLastNodeTrailed(t *testing.T) {
 	s := newStepScene(t, 0, 0)
 	s.addConsumingChain()
-	s.head = s.rival(3)
+	s.head = s.rebuilt(3)
 	s.givesNothing(MaxLag*7/10, "at first")
 	consumer := s.consume()
 	s.givesNothing(MaxLag*8/10, "while the node trails")

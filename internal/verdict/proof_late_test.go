@@ -18,7 +18,7 @@ func TestAnUndatedChainsNodeBearsOutNoRefutationUntilItIsAskedLate(t *testing.T)
 			return suspicion.hearing(settlement, s.now).stands(safety.Cut{2})
 		},
 	} {
-		s := newScene(t, 2, undated)
+		s := newScene(t, 2, spared)
 		suspicion := &Suspicion{Since: s.now}
 		s.poll(MaxLag-tick, s.blocks[2])
 		if s.now = s.now.Add(2 * tick); bearsOut(s, suspicion, quietSettlement(s.state, s.now)) {

@@ -38,6 +38,8 @@ type RelayedReply struct {
 	Stood time.Duration
 	// Came, unless zero, is how long ago the node came to it, at most.
 	Came time.Duration `json:",omitempty"`
+	// LeastGap, unless zero, is as in [Shown].
+	LeastGap time.Duration `json:",omitempty"`
 	// Headers is the top of the node's branch, newest first.
 	Headers []ethrpc.Header
 	// moved, unless zero, is a time of the asker's after which the node came to that head.
@@ -64,7 +66,7 @@ func (n *Nodes) Relay(agreed Agreed, since time.Time) Relayed {
 	for _, r := range n.Readings {
 		reply := RelayedReply{Node: r.Node}
 		if !r.Asked.Before(since) && len(r.headers) > 0 {
-			reply.Tip, reply.Stood = r.Tip, max(0, r.Asked.Sub(r.stay.shown))
+			reply.Tip, reply.Stood, reply.LeastGap = r.Tip, max(0, r.Asked.Sub(r.stay.shown)), r.leastGap
 			if moved := n.movedAfter(&r.stay); !moved.IsZero() && !r.stay.undated {
 				reply.Came = max(time.Nanosecond, Age(moved, since))
 			}
@@ -123,10 +125,12 @@ func (r *Reading) withRelayed(reply RelayedReply, asked, answered time.Time, agr
 	if !ok {
 		return r
 	}
-	next := r.Next(Reply{Branch: branch, Tip: reply.Tip, Asked: asked, Answered: answered}, agreed)
+	whole := Reply{Branch: branch, Tip: reply.Tip, TipTime: reply.Headers[0].Time, Asked: asked, Answered: answered}
+	next := r.Next(whole, agreed)
 	if reply.Tip != r.Tip && !r.returnsTo(reply.Tip, agreed) {
 		next.stay.moved = later(next.stay.moved, reply.moved)
 	}
+	next.leastGap = lesserGap(next.leastGap, max(0, reply.LeastGap))
 	if reply.Came > 0 {
 		next.stay.relayed = asked.Add(-reply.Came)
 	}

@@ -16,7 +16,7 @@ func TestARecordThatWasHeldUpIsRefusedOnceItsChainHasLongBeenBack(t *testing.T) 
 			if posted {
 				s.post(s.blocks[1:]...)
 			}
-			rival := s.rival(3)
+			rival := s.rebuilt(3)
 			s.head = rival
 			held := s.gives(2 * MaxLag)
 			s.head = s.blocks[3]
@@ -48,7 +48,7 @@ func TestARetractionMakesNoWaitBeginAgain(t *testing.T) {
 // Only the validator that has fallen silent saw the chain leave.
 func TestARecordThatWasHeldUpIsRefusedOnceItsValidatorHasFallenSilent(t *testing.T) {
 	s := newStepScene(t, 0, 0)
-	s.head = s.rival(3)
+	s.head = s.rebuilt(3)
 	held := s.gives(2 * MaxLag)
 	s.head, s.gate, s.settlement.Peers = s.blocks[3], Gate{looked: s.now}, &Peers{Lost: s.now}
 	s.givesNothing(lostPeerDelay+2*MaxLag, "with the chain back on its block")
@@ -60,7 +60,7 @@ func TestARecordThatWasHeldUpIsRefusedOnceItsValidatorHasFallenSilent(t *testing
 // The others were down at that time, so none of them saw it fall silent.
 func TestARecordThatWasHeldUpIsRefusedOnceTheOtherValidatorsHaveRestarted(t *testing.T) {
 	s := newStepScene(t, 0, 0)
-	s.head = s.rival(3)
+	s.head = s.rebuilt(3)
 	held := s.gives(2 * MaxLag)
 	s.head, s.gate, s.settlement.Peers = s.blocks[3], Gate{}, new(Peers)
 	s.givesNothing(lostPeerDelay+2*MaxLag, "with the chain back on its block")

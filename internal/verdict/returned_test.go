@@ -7,11 +7,11 @@ import (
 )
 
 // The validator is cut off from the chain, which goes back to the block at once. A consumer draws on that while the last reply still counts.
-func TestAProofFellsNoConsumerThatCameJustAfterTheChainWasLastHeard(t *testing.T) {
+func TestAProofInvalidatesNoConsumerThatCameJustAfterTheChainWasLastHeard(t *testing.T) {
 	s := newStepScene(t, 0, 0)
 	s.addConsumingChain()
 	next := s.child(s.settlementHead, s.now)
-	s.head, s.settlementHead = s.rival(3), next
+	s.head, s.settlementHead = s.rebuilt(3), next
 	s.givesNothing(2*MaxLag, "while settlement's block is read")
 	s.head = nil
 	s.givesNothing(MaxLag/2, "once the chain is not heard")
@@ -31,7 +31,7 @@ func TestConsumersThatKeepReturningDoNotPutOffTheirSourcesFall(t *testing.T) {
 	s := newStepScene(t, 0, 0)
 	s.addConsumingChain()
 	consumer := s.consume()
-	s.head = s.rival(3)
+	s.head = s.rebuilt(3)
 	for range 8 {
 		if record := s.await(MaxLag / 2); record != nil {
 			s.apply(record)

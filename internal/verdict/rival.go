@@ -24,7 +24,7 @@ func (l *look) replacedFrom(low uint64) api.Block {
 	left := func(r *Reading) (uint64, bool) {
 		rival := r.rival(agreed)
 		first := max(suspected, rival.Number)
-		if r.lingersOnSibling(agreed) && !l.rivalIsPosted(rival) {
+		if l.lingers(r) && !l.rivalIsPosted(rival) {
 			first = max(first, rival.Number+1)
 		}
 		return first, rival != noBlock && first <= agreed.Top && l.hasLeft(r, agreed.At(first), rival)
@@ -94,25 +94,45 @@ func (l *look) hasLeft(r *Reading, b, rival api.Block) bool {
 	if l.rivalIsPosted(rival) && (onlyDoubt || headHasFallen) {
 		return true
 	}
-	if onlyDoubt && !r.lingersOnSibling(l.agreed) {
+	if onlyDoubt && !l.lingers(r) {
 		return false
+	}
+	if l.cameFrom(r, b, rival) {
+		return true
 	}
 	// held: the node had the block. older: the rival may have come before the block.
 	held, older := r.hadShown(l.agreed, b.Number), l.agreed.dropped(rival)
-	if l.mayBeStale(r, b, rival) || headHasFallen { // A fallen head may have come back from an old disk.
+	if l.mayBeStale(r, b, rival) || headHasFallen {
 		held, older = false, true
-	}
-	if held && !older {
-		return true
 	}
 	late := l.ask(&l.Ask, &l.replaced, MaxLag)
 	older = older || l.shownBefore(r.Tip, b)
 	onlyFromBatch := !l.agreed.shown(b.Number)
 	mayBeFrozen := older || onlyFromBatch || !l.nodes.Stands(rival, late)
 	if mayBeFrozen && !held {
-		late = l.nodes.building(late, l.replaced.Since.Add(MaxLag))
+		late = l.nodes.moving(late, l.replaced.Since.Add(MaxLag))
 	}
 	return l.nodes.Heard(r, late)
+}
+
+// lingers reports whether a node's long stay on a sibling shows that the blocks above it are dropped. That is a low
+// head in all but name. So the marked sequencer's node must have come down as low, and cannot have restarted since.
+// Replicas may go back though their chain has not, and an old disk may be on a sibling that the chain has left.
+func (l *look) lingers(r *Reading) bool {
+	own := l.nodes.Readings[0]
+	sequencerIsAsLow := l.nodes.Sequencer && own.lingersOnSibling(l.agreed) && own.Tip.Number <= r.Tip.Number
+	cameDown := slices.ContainsFunc(own.lowHeads, func(low lowHead) bool {
+		isThere := low.to == own.Tip.Number && low.to < l.agreed.Top
+		return isThere && low.rewound && own.hadShown(l.agreed, low.to+1)
+	})
+	return sequencerIsAsLow && cameDown && l.now.Sub(own.Asked) <= MaxLag && r.lingersOnSibling(l.agreed)
+}
+
+// cameFrom reports whether a node had a block, and has surely come to its rival since.
+// A head that has fallen may have come back from an old disk.
+func (l *look) cameFrom(r *Reading, b, rival api.Block) bool {
+	isNew := !l.agreed.dropped(rival) && !l.agreed.dropped(r.Tip)
+	return isNew && r.hadShown(l.agreed, b.Number) && !l.mayBeStale(r, b, rival)
 }
 
 // mayBeStale reports whether a node's rival of a block may be out of date, even if the node once had that block.

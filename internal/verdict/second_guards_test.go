@@ -59,7 +59,7 @@ func TestTheHeaderOfAPostedBlockThatItsChainHasLeftIsAskedFor(t *testing.T) {
 // A block consumes a log of its own height, and a later batch has its sibling. So its batch counts before it is sound.
 func TestABlockThatTiesWithItsConsumerRefutesOnlyWhileSettlementHoldsItsBatch(t *testing.T) {
 	for _, heard := range []bool{true, false} {
-		s := newStepScene(t, 0, 0, undated)
+		s := newStepScene(t, 0, 0, spared)
 		s.undigested, s.settlement.Chains.Readings = true, onlyNodes{&s.nodes}
 		s.post(s.blocks[1:]...)
 		s.post(s.rival(3))
@@ -75,7 +75,7 @@ func TestABlockThatTiesWithItsConsumerRefutesOnlyWhileSettlementHoldsItsBatch(t 
 
 // No timestamp shows that the block is old, and the machine has rebooted.
 func TestAnUndatedNodeOfSettlementThatRisesThroughAgreedBlocksGivesNoSignOfLife(t *testing.T) {
-	s := newStepScene(t, 0, slowBlockTime, undated)
+	s := newStepScene(t, 0, slowBlockTime, spared)
 	s.post()
 	low := s.settlementHead
 	s.post()

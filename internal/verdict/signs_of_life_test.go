@@ -9,13 +9,10 @@ import (
 	"github.com/meridian-network/belay/test/known"
 )
 
-// In each of the first four a notice is due before the next block of a slow source. In a twin with the same replies
+// In each marked test a notice is due before the next block of a slow source. In a twin with the same replies
 // it would be false, so the gate waits for that block. journal/gate.md has both worlds.
 
 func TestABatchThatLandsWhileBlocksWaitToReturnDoesNotWaitForSlowSettlement(t *testing.T) {
-	if known.Bug(t, "C-slow-settlement", `the gate gives nothing in 2s`) {
-		return
-	}
 	s := newStepScene(t, 0, 12*time.Second)
 	s.apply(&safety.Rewind{First: s.blocks[3].Block(), Last: s.blocks[3].Block()})
 	s.head = s.child(s.blocks[3], s.now)
@@ -50,8 +47,8 @@ func TestARivalUndoesABlockOfADroppedBatchWithNoSignOfLifeOnlyIfNoneCouldComeInT
 		unseen := s.child(s.blocks[1], s.now)
 		s.apply(s.posting(s.blocks[1], unseen))
 		s.apply(&safety.Digest{Block: unseen.Block(), Parent: unseen.Parent, Time: unseen.Time})
-		s.reorganize()
-		if s.shows(s.child(s.blocks[1], s.now), 2*MaxLag); s.state.Chain(0).IsLive(unseen.Block()) == falls {
+		s.dropBatch()
+		if s.shows(s.rebuilt(2), 2*MaxLag); s.state.Chain(0).IsLive(unseen.Block()) == falls {
 			t.Fatalf("with blocks %v apart, that it falls should be %v", blockTime, falls)
 		}
 	}
@@ -74,16 +71,16 @@ func TestANodeThatLeftABlockBeforeItWasAgreedNeedNotMove(t *testing.T) {
 }
 
 // The batch lands just after the chain has left the block, and a consumer draws on it. Settlement's node is healthy, and trails by 0.9 s.
-func TestARollbackFellsNoConsumerThatCameJustAfterTheBatch(t *testing.T) {
+func TestARollbackInvalidatesNoConsumerThatCameJustAfterTheBatch(t *testing.T) {
 	s := newStepScene(t, 0, 0)
 	s.addConsumingChain()
-	s.head = s.rival(3)
+	s.head = s.rebuilt(3)
 	s.givesNothing(MaxLag/2, "at first")
 	s.spares(s.consume(), MaxLag-LookPace)
 }
 
 // Settlement drops the batch, in a block that is followed by one which is slow to be read. The next posts it again, and a consumer comes after that.
-func TestAnAbandonedChainsLostBatchFellsNoConsumerThatCameAfterItsReturn(t *testing.T) {
+func TestAnAbandonedChainsLostBatchInvalidatesNoConsumerThatCameAfterItsReturn(t *testing.T) {
 	s := newStepScene(t, 0, 0)
 	s.addConsumingChain()
 	for _, b := range s.blocks[1:] { // Otherwise the consumer would wait for the chain, and fall by the abandon itself.

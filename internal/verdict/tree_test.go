@@ -52,16 +52,16 @@ func (b *treeBlock) below(blocks int) *treeBlock {
 	return b
 }
 
-// tree makes blocks with distinct hashes.
+// tree makes blocks with distinct hashes. It rounds their timestamps up, so a block is no older than it says.
 type tree struct {
 	made uint64
-	// behind is how far their timestamps trail the clock.
-	behind time.Duration
+	// ahead is how far they are ahead of the validator's clock.
+	ahead time.Duration
 }
 
 func (t *tree) child(parent *treeBlock, at time.Time) *treeBlock {
 	t.made++
-	b := &treeBlock{parent: parent, Header: ethrpc.Header{Time: uint64(at.Add(-t.behind).Unix())}}
+	b := &treeBlock{parent: parent, Header: ethrpc.Header{Time: uint64(at.Add(t.ahead + time.Second - 1).Unix())}}
 	binary.BigEndian.PutUint64(b.Hash[:], t.made)
 	if parent != nil {
 		b.Number, b.Parent, b.Time = parent.Number+1, parent.Hash, max(b.Time, parent.Time)
@@ -86,7 +86,7 @@ func read(last *Reading, head *treeBlock, agreed Agreed, at time.Time) *Reading 
 }
 
 func replyOf(last *Reading, head *treeBlock, agreed Agreed, asked, answered time.Time) Reply {
-	reply := Reply{Tip: head.Block(), Asked: asked, Answered: answered}
+	reply := Reply{Tip: head.Block(), TipTime: head.Time, Asked: asked, Answered: answered}
 	for b, fresh, ok := head, []ethrpc.Header(nil), false; !ok; b = b.parent {
 		fresh = append(fresh, b.Header)
 		reply.Branch, ok = last.Graft(fresh, len(fresh)-1, agreed)
@@ -94,9 +94,23 @@ func replyOf(last *Reading, head *treeBlock, agreed Agreed, asked, answered time
 	return reply
 }
 
-// quietSettlement has one node, which has just shown the agreed head.
+// alive returns a reading that has every sign of life, whatever its node has shown. A test can then withhold other
+// evidence alone.
+func alive(r *Reading) *Reading {
+	next := *r
+	built := r.Asked.Add(slowBeyondLag)
+	next.stay.moved, next.stay.shown, next.stay.built, next.stay.newest = r.Asked, r.Asked, built, built
+	next.leastGap = forEver
+	return &next
+}
+
+func readAlive(last *Reading, head *treeBlock, agreed Agreed, at time.Time) *Reading {
+	return alive(read(last, head, agreed, at))
+}
+
+// quietSettlement has one node, which has just shown the agreed head, and is alive.
 func quietSettlement(state *safety.State, now time.Time) Settlement {
 	agreed := AgreedSettlement(state)
 	reading := new(Reading).Next(Reply{Branch: agreed.upTo(agreed.Top), Tip: agreed.At(agreed.Top), Asked: now, Answered: now}, agreed)
-	return Settlement{Nodes: &Nodes{Agree: 1, Readings: []*Reading{reading}}, Agreed: agreed}
+	return Settlement{Nodes: &Nodes{Agree: 1, Readings: []*Reading{alive(reading)}}, Agreed: agreed}
 }

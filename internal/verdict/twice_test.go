@@ -9,13 +9,13 @@ import (
 
 // twins returns two nodes that must concur, in place of one.
 func twins(one *Nodes) *Nodes {
-	return &Nodes{Agree: 2, Readings: slices.Repeat(one.Readings, 2)}
+	return &Nodes{Agree: 2, Readings: slices.Repeat(one.Readings, 2), Clock: one.Clock}
 }
 
 // A low head is left out, as its nodes have concurred for 8 s. A second gate has the same replies from two nodes. When one node's are proof, the two must still answer once more.
 func TestWhereSeveralNodesMustConcurEveryNoticeWaitsUntilTheyDoSoTwice(t *testing.T) {
 	for name, happen := range map[string]func(*stepScene){
-		"a rival":                   func(s *stepScene) { s.head = s.rival(3) },
+		"a rival":                   func(s *stepScene) { s.head = s.rebuilt(3) },
 		"a displacement":            func(s *stepScene) { s.post(s.blocks[1], s.rival(2)) },
 		"a rival of a posted block": func(s *stepScene) { s.post(s.blocks[1:]...); s.head = s.rival(3) },
 	} {
@@ -46,7 +46,7 @@ func TestWhereSeveralNodesMustConcurEveryNoticeWaitsUntilTheyDoSoTwice(t *testin
 
 func TestWhereSeveralNodesMustConcurARefutationWaitsUntilTheyDoSoTwice(t *testing.T) {
 	for _, source := range []string{"chain", "settlement"} {
-		s := newStepScene(t, 0, 0, undated)
+		s := newStepScene(t, 0, 0, spared)
 		suspicion, c := Suspicion{Since: s.now}, s.state.Chain(0)
 		refutes := func() bool {
 			s.look()

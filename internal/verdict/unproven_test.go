@@ -9,7 +9,7 @@ import (
 	"github.com/meridian-network/belay/test/known"
 )
 
-// The open bugs of docs/known-issues/gate.md.
+// The open bugs of docs/guarantees/known-issues.md.
 
 func TestARollbackIsReportedInTimeThoughSettlementsHeadProvesNothing(t *testing.T) {
 	if known.Bug(t, "settlement-overdue", `the gate gives nothing in 10s`) {
@@ -17,7 +17,19 @@ func TestARollbackIsReportedInTimeThoughSettlementsHeadProvesNothing(t *testing.
 	}
 	s := newPacedScene(t)
 	s.givesNothing(settlementPace, "until the slot that is missed")
-	s.head = s.rival(3)
+	s.head = s.rebuilt(3)
+	s.gives(cascadeTime)
+}
+
+// The head falls 9.5 s before the timestamp of settlement's next block, which takes a second to reach its node.
+func TestALowHeadIsReportedInTimeThoughSettlementsNextBlockIsNearlyDue(t *testing.T) {
+	if known.Bug(t, "settlement-overdue", `the gate gives nothing in 10s`) {
+		return
+	}
+	s := slowClockScene(t)
+	s.nodes.BlockTime = 0
+	s.givesNothing(settlementPace-9500*time.Millisecond, "at first")
+	s.head = s.blocks[2]
 	s.gives(cascadeTime)
 }
 
@@ -50,7 +62,7 @@ func TestAfterARestoreARebuildIsOrderedInTimeThoughTheRollupNodeTrailsSettlement
 		trails    bool
 		blockTime time.Duration
 		blocks    uint64
-	}{"control": {false, 0, 1}, "first-block": {true, 0, 1}, "later-block": {true, modelBlockTime, 2}} {
+	}{"control": {false, 0, 1}, "first-block": {true, modelBlockTime, 1}, "later-block": {true, modelBlockTime, 2}} {
 		t.Run(name, func(t *testing.T) {
 			if open.Bug(t) {
 				return
@@ -63,6 +75,11 @@ func TestAfterARestoreARebuildIsOrderedInTimeThoughTheRollupNodeTrailsSettlement
 			head, _, revision := s.state.SettlementHeads()
 			if s.apply(&safety.Settlement{Revision: revision, Base: head, Whole: true}); !c.trails {
 				s.derives(s.blocks[0], s.settlementHead)
+				if s.passes(3 * MaxLag); !s.state.Chain(0).WantsGoal() {
+					t.Error("the goal is set by a node that may have read only part of settlement's head")
+				}
+				s.post()
+				s.derives(s.blocks[0], s.settlementHead)
 			}
 			s.passes(cascadeTime)
 			for k := range c.blocks {
@@ -74,5 +91,37 @@ func TestAfterARestoreARebuildIsOrderedInTimeThoughTheRollupNodeTrailsSettlement
 				t.Fatal("no rebuild is ordered")
 			}
 		})
+	}
+}
+
+func TestARewindIsReportedInTimeThoughNoSequencerIsMarked(t *testing.T) {
+	if known.Bug(t, "unmarked-sequencer", `the gate gives nothing in 10s`) {
+		return
+	}
+	s := newStepScene(t, modelBlockTime, 0)
+	s.nodes.Sequencer, s.head = false, s.blocks[2]
+	s.gives(cascadeTime)
+}
+
+func TestAForgeryIsRefutedInTimeThoughItsSourceIsIdle(t *testing.T) {
+	if known.Bug(t, "idle-source", `it is not refuted in 10s`) {
+		return
+	}
+	s := newStepScene(t, 0, 0)
+	for seen := (Suspicion{Since: s.now}); !s.stillRefutes(&seen); {
+		if s.now.Sub(seen.Since) >= cascadeTime {
+			t.Fatalf("it is not refuted in %v", cascadeTime)
+		}
+	}
+}
+
+func TestSettlementIsReadThoughItMissesFourSlots(t *testing.T) {
+	if known.Bug(t, "missed-slots", `checks get retry`) {
+		return
+	}
+	s := newPacedScene(t)
+	s.givesNothing(5*settlementPace-tick, "until its next block")
+	if !s.settlement.IsRecorded(ForSupport(s.now)) {
+		t.Error("checks get retry")
 	}
 }

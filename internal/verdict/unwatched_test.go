@@ -56,7 +56,7 @@ func TestReplicasThatAnswerFirstAfterAnOutageWaitForTheSequencersNode(t *testing
 func TestANodeThatIsBehindARivalOfItsOwnRefutesNoConsumer(t *testing.T) {
 	for _, blockTime := range []time.Duration{0, 2 * time.Second} {
 		s := newStepScene(t, blockTime, 0)
-		s.head = s.rival(3)
+		s.head = s.rebuilt(3)
 		s.apply(s.gives(2 * MaxLag))
 		s.head = s.blocks[1]
 		seen, lost := s.now, Finding{Reason: api.ReasonRolledBack, Lost: s.blocks[3].Block(), Unbuilt: 3}

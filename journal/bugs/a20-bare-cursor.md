@@ -17,7 +17,7 @@ Checkpoints have two more optional fields, and a voter's report has its counts.
 **What stays open: the counts go back too,** as when whole machines do. Take two worlds, with one notice so far. In the first, every voter just restarts. The next notice must be number 2, as notices have no gaps,
 and the cursor 2 must then be served. In the second the cluster has made a notice 2, and every machine goes back to before it. The cursor 2 must then get an error. Every file, every reply and the request are the same in both.
 Numbers that leap at every restart would be right in the second world, and a gap in the first. `TestNotice_ABareCursorGetsNoGapThoughTheWholeMachineWentBack` is marked.
-A subscriber that keeps its last notice can tell, [by asking from one number before it](../../docs/api.md), and both clients do.
+A subscriber that keeps its last notice can tell, [by asking from one number before it](../../docs/using/api.md), and both clients do.
 
 **A leap at the founding,** which cures [the halts](a17-old-disks.md), does not cure this. A disk that goes back to any time after the founding keeps the founding's number, so both worlds stay as they are.
 It would help only if the machines went back to before the cluster first served. It was tried, and the marked test failed sooner than before: a new cluster gave no notice to the cursor 0, from which every subscriber begins.

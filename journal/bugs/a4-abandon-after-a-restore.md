@@ -18,7 +18,7 @@
 ## What a separate model's review found
 
 A finalized block could still become invalid, with no abandon. After the restore, its source's node restarted on the backup's branch, which had fallen since. The block was linked to the same log there, and fell when settlement's batch displaced that branch.
-The gate now records nothing that a restored chain's nodes show until settlement, and that chain's batches, have been read. So digesting begins up to one block of settlement later. Test: `TestRestore_ANodeThatIsBackOnTheBackupsBranchFellsNoFinalizedBlock`.
+The gate now records nothing that a restored chain's nodes show until settlement, and that chain's batches, have been read. So digesting begins up to one block of settlement later. Test: `TestRestore_ANodeThatIsBackOnTheBackupsBranchInvalidatesNoFinalizedBlock`.
 
 ## Tests that were replaced
 

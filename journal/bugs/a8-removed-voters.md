@@ -9,9 +9,9 @@
 
 The model in `spec/changing_voters.pml` waits likewise, and now lets a removed name vote again, as a restore does. With the old rule it loses a write.
 
-**Tests.** The stories `TestRestore_ADiskFromBeforeARestoreWaitsForTheVotersThatItTakesForRemoved`, `TestRestoreTakesEffectThoughItsVotersWereRemovedWhileTheyWereDown` and `TestMember_AStaleListOfVotersIsNamedAndAnEditNeedsNoRestart`.
+**Tests.** The stories `TestRestore_ADiskFromBeforeARestoreWaitsForTheVotersThatItTakesForRemoved`, `TestRestoreTakesEffectThoughItsVotersWereRemovedWhileTheyWereDown` and `TestMember_AStaleListOfVotersStopsAStartOnlyIfTheMemoryFilesAreLost`.
 
-**Cost: the open bug A8-stale-list.** If a file still lists a removed voter that is gone, a restart of every voter waits until the file is edited. Take two worlds. In one the file is stale. In the other a restore has brought that
+**Cost: the bug A8-stale-list,** [since cured](../joining.md#a-stale-list) for a list that names any present voter. If a file still lists a removed voter that is gone, a restart of every voter waits until the file is edited. Take two worlds. In one the file is stale. In the other a restore has brought that
 voter back, it holds a halt, and it is paused. This machine has never met the restored cluster, so its disk, its file and all that it hears are the same in both. No rule starts in the first and waits in the second.
 
 ## Tests that were replaced

@@ -10,4 +10,4 @@
 
 **Test.** `TestAnAbandonedChainIsFollowedWhileItsSequencerCatchesUp`.
 
-**Cost.** A node that imports old blocks can end an abandon, as it could before.
+**Cost.** A node that imports old blocks can end an abandon, as it could before. That has [since been cured](a-stale-node-ends-an-abandon.md).

@@ -10,7 +10,7 @@
 
 **Tests.** `TestAnAgentThatIsHeldUpUndoesNoSoundBlock` and `TestAnAgentThatIsStoppedBeforeAnyCallUndoesNoSoundBlock` on go-ethereum, `TestAnAgentThatIsHeldUpLeavesAChainThatHasGoneOn`, `TestAnOrderThatEndsInMidRebuildMovesNoHead`, `TestASavedOrderIsFinishedOnlyIfItStillHolds` and `TestAnAgentThatIsHeldUpAsItEmptiesABlockMovesNoHead`.
 
-**Cost.** Up to seven more reads for each forkchoice. A rebuild that was cut short waits for Belay. No head moves while the node takes over half a second for a header, or the whole look over 3 s. [Some windows are left](../../docs/agent.md#calls-that-come-late).
+**Cost.** Up to seven more reads for each forkchoice. A rebuild that was cut short waits for Belay. No head moves while the node takes over half a second for a header, or the whole look over 3 s. [Some windows are left](../../docs/using/agent.md#calls-that-come-late).
 
 ## Seed 101 of the finder's chaos
 

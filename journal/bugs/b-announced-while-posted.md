@@ -7,6 +7,6 @@ in which settlement dropped the batch before it had been agreed. The announcemen
 
 **Cure.** If the sequencer's node has the block, and settlement's nodes have lately shown a head that they left before it was agreed, the announcement waits. After 3 s it becomes a doubt.
 
-**Test.** `TestAnAnnouncementThatComesAfterItsBatchHasGoneFellsNothingThatItsChainIsOn`.
+**Test.** `TestAnAnnouncementThatComesAfterItsBatchHasGoneInvalidatesNothingThatItsChainIsOn`.
 
 **Cost.** If that node has only frozen, the notice waits for the chain's rival, as in C-announcement-stays.

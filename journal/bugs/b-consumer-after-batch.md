@@ -12,7 +12,7 @@ And a consumer whose digest came after the record fell at once, whenever it had 
 - A block that is rolled back keeps that moment. A newer consumer that is digested later is a late one, which only the nodes can refute.
 - So that new consumers cannot put a fall off for ever, its blocks get no new links once it has been refused, or once a low head has lasted.
 
-**Tests.** `TestARollbackFellsNoConsumerThatCameJustAfterTheBatch`, `TestAnAbandonedChainsLostBatchFellsNoConsumerThatCameAfterItsReturn`, `TestAConsumerThatIsNewerThanARollbacksMomentDoesNotFallWithIt`,
+**Tests.** `TestARollbackInvalidatesNoConsumerThatCameJustAfterTheBatch`, `TestAnAbandonedChainsLostBatchInvalidatesNoConsumerThatCameAfterItsReturn`, `TestAConsumerThatIsNewerThanARollbacksMomentDoesNotFallWithIt`,
 `TestANewConsumerPutsAFallOffByASecondAndClosesItsBlocks`, and those of [the second attack](b-second-attack.md). The core's model has the same rule.
 
 **Cost.** If a chain's first consumer comes while a rollback waits, the notice is up to a second later. One that comes after that needs a notice of its own.

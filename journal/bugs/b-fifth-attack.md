@@ -38,5 +38,5 @@ Each of these fails with its cure taken out, which `scripts/guards.sh` does.
 |---|---|
 | An abandon is refused if a voter two hops away hears the chain. | `TestAbandon_AChainIsNotSilentWhileAVoterTwoHopsAwayHearsIt` |
 | A validator passes on which batches its peers have read. | `TestBatch_AVoterPassesOnWhichBatchesItsPeersHaveRead` |
-| A conflict's fall is true of one moment. | `TestAConflictFellsAConsumerOnlyOnceItIsKnownToHaveOutlastedIt` |
+| A conflict's fall is true of one moment. | `TestAConflictInvalidatesAConsumerOnlyOnceItIsKnownToHaveOutlastedIt` |
 | A block that was announced is not new when a replica gets it. | `TestABlockThatWasAnnouncedIsNotNewWhenAReplicaGetsIt` |

@@ -8,7 +8,7 @@ A sound consumer of that block became invalid for ever, whichever of three voter
 **Cure.** Both validators that read the consumer again also give the timestamp that they have seen in that header, if it is among the chain's last 1,024 that they read.
 If either would allow the message, there is an alarm, and no refutation. No node is asked, so no refutation waits longer, and nothing changes unless two readings of one header differ.
 
-**Tests.** `TestDigest_AMisreadTimestampFellsNoSoundBlock` fails without the cure. In it a forgery that neither reading allows still falls. `BELAY_FLIP_AT=timestamp` spoils each chain's block 1.
+**Tests.** `TestDigest_AMisreadTimestampInvalidatesNoSoundBlock` fails without the cure. In it a forgery that neither reading allows still falls. `BELAY_FLIP_AT=timestamp` spoils each chain's block 1.
 
 **Cost.** A request for a second reading, and its reply, have one more field, which an earlier version refuses. The consumer now waits, even if a later message of it is forged, and its chain is not told to rebuild.
 

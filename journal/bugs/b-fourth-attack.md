@@ -33,7 +33,7 @@ The cures cost nothing that was not already waited for, but that a distant valid
 
 ## Tests that were made stricter
 
-`TestNodesThatHaveJustRewoundRefuteNothingUntilTheyHaveStayedLow` and `TestNodesThatAreAstrayShowALogAbsentOnlyIfTheyMove` demanded no refutation only in the first second. They now demand none at 7 s either.
+`TestNodesThatHaveJustRewoundRefuteNothingUntilTheyHaveStayedLow` and `TestNodesThatAreOffBranchShowALogAbsentOnlyIfTheyMove` demanded no refutation only in the first second. They now demand none at 7 s either.
 
 ## Tests that were replaced
 

@@ -7,11 +7,11 @@ another block 3. Only then does its announcement arrive. Blocks 2 and 3 fell, th
 
 **Cure.** `agree` nodes stand in for the sequencer's, as they do elsewhere. A rival ends the hold with a rollback, and a branch that grows as high as the last block ends it with none.
 
-**Test.** `TestWithNoNodeMarkedALateAnnouncementFellsNoBranchThatWasBuiltSince`.
+**Test.** `TestWithNoNodeMarkedALateAnnouncementInvalidatesNoBranchThatWasBuiltSince`.
 
 **What a second testing model found.** With every node healthy, the branch still fell if the announcement came before the new block was agreed, as it keeps that block out while it waits. It also fell if unmarked nodes went unheard,
 and at once if the marked node was. So the hold now goes by what the nodes last showed, frozen or not, and not by the agreed branch (`look.mayBeLate`).
-The test is `TestALateAnnouncementFellsNothingThoughItComesBeforeTheNewBlockIsAgreed`.
+The test is `TestALateAnnouncementInvalidatesNothingThoughItComesBeforeTheNewBlockIsAgreed`.
 
 ## B-late-announcement
 
@@ -25,11 +25,11 @@ A node that has not answered since the validator started counts as one of the `a
 
 **What a fourth testing model found.** The branch still fell if the nodes came back behind the child, or one validator's last reply was older than it. So a child on the agreed branch holds the announcement too.
 And a true one never counted if the replicas were stuck. Two things now show that it is true: the sequencer's node goes on building a rival of the first block while the replicas are dead or frozen, or some node was seen to rise from that child to the last block.
-At first that node's moves alone were enough, and so was the order of a node's heads. Two more testing models felled the branch with each, by one faulty node of three (`TestALateAnnouncementFellsNoNewBranchOnTheWordOfOneNode`).
+At first that node's moves alone were enough, and so was the order of a node's heads. Two more testing models felled the branch with each, by one faulty node of three (`TestALateAnnouncementInvalidatesNoNewBranchOnTheWordOfOneNode`).
 A sequencer's node that replays an old rival's branch while its replicas are lost too still fells the new one. But a node that moves along a dropped branch lies, and it is then the only witness.
 `TestAnnouncement_ATrueAnnouncementOfAnUnseenBlockCountsThoughTheReplicasAreStuck` has both. That testing model checked the argument below, and found that it holds for what is left.
 
-**Tests.** `TestALateAnnouncementFellsNoNewBranchWhateverBecomesOfTheNodes` has five ways on real processes, and each fails without the cure. `TestALowHeadBearsOutAnAnnouncementOfAnUnseenBlock` shows that a true one is still in time.
+**Tests.** `TestALateAnnouncementInvalidatesNoNewBranchWhateverBecomesOfTheNodes` has five ways on real processes, and each fails without the cure. `TestALowHeadBearsOutAnAnnouncementOfAnUnseenBlock` shows that a true one is still in time.
 
 **Cost.** This touches only an announcement of two or more blocks, whose last was never agreed. If it is true, its consumers get retry at once, as before. But their notice comes with the chain's next block, or after 9 s by the low head, where it took 1 s.
 If the replicas are stuck on the old branch, it waits until they count as frozen: 8 to 10 s with 2 s blocks, and for ever with no block time. A testing model found that the wait for unheard nodes then took over, which is mended.

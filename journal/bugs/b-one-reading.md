@@ -1,6 +1,6 @@
 # One validator's reading made a sound block invalid
 
-**How it showed.** A separate model's review of flaky tests found it. `TestDigest_AValidatorThatFlipsBitsFellsNoSoundBlock` [failed once](e-tests-that-failed-now-and-then.md), when every process stopped for 2.3 s.
+**How it showed.** A separate model's review of flaky tests found it. `TestDigest_AValidatorThatFlipsBitsInvalidatesNoSoundBlock` [failed once](e-tests-that-failed-now-and-then.md), when every process stopped for 2.3 s.
 In that story one validator misreads every block in the same way. A sound block became invalid for ever.
 
 **Cause.** A refutation had its grounds read again, by the refuter and by a peer. But either reading was enough if the other did not come, so the faulty validator was the only witness when:
@@ -22,8 +22,8 @@ A block falls for its abandoned source only once its own message has been read a
 
 - `TestDigest_NoSoundBlockFallsThoughTheFaultyValidatorsPeersArePaused`
 - `TestDigest_NoSoundBlockFallsOnAFaultyPeersReadingAlone`
-- `TestDigest_AFaultyValidatorThatAloneHearsTheChainsFellsOnlyAForgery`, in which the third voter is dead, and a forgery still falls
-- `TestDigest_AMisreadMessageFellsNoBlockThoughItsSourceIsAbandoned`
+- `TestDigest_AFaultyValidatorThatAloneHearsTheChainsInvalidatesOnlyAForgery`, in which the third voter is dead, and a forgery still falls
+- `TestDigest_AMisreadMessageInvalidatesNoBlockThoughItsSourceIsAbandoned`
 
 `TestACopyGivesItsBlocksLogsOrAnError` flips bits in a copy, and cuts it short. The simulation has a stand-in for a copy's bytes, as it has for a node's replies. No test was replaced.
 
@@ -36,5 +36,4 @@ It begins a second late if the nodes are heard but stall. The peers have one new
 - B-flip-abandoned, in the README. A spoiled fingerprint of an abandoned chain's block, which no node serves, is a lost log, and whatever waits for such a log falls within 10 s.
   To wait instead would hold every forgery of that chain until an operator voids it, on sound machines too. Only hashing every block twice would tell the two apart.
 - A source's timestamp in the agreed log comes from one reading: [B-flip-timestamp](b-flip-timestamp.md).
-- From reading the code, with no test: so does the block number for which a digest says that it waits.
-  A bit that flips there, after the hash was checked, is not caught.
+- So did the block number for which a digest says that it waits, until [it got a second reading](spoiled-fingerprint.md).

@@ -22,7 +22,7 @@ In the other it has built the same log again, and the replicas have frozen. The 
 
 ## Tests that were replaced
 
-Two unit tests demanded a refutation by nodes that stood still: the last case of `TestAFallenLogIsAbsentOnlyIfTheNodesShowThatItsHeightIsUnbuilt`, and the second half of `TestNodesThatAreAstrayShowALogAbsentOnlyIfTheyMove`.
+Two unit tests demanded a refutation by nodes that stood still: the last case of `TestAFallenLogIsAbsentOnlyIfTheNodesShowThatItsHeightIsUnbuilt`, and the second half of `TestNodesThatAreOffBranchShowALogAbsentOnlyIfTheyMove`.
 The first now has no block time, like its other cases, and its old scene is in the new test above. Both demand the refutation after 8 s, and none before.
 
 ## Cured after de916af3

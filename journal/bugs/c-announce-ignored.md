@@ -4,7 +4,7 @@ The blocks then fall only once the nodes show the rollback. The argument was tha
 
 | The announcement | Does the argument hold? |
 |---|---|
-| Its first block proves posted. | No. **Cured:** it is narrowed to the others, if its last block is on the branch. If the first was posted before the call, the sequencer's node must have left them too, as the audit demands that such a call does nothing. `TestAnnouncementFellsThoseOfItsBlocksThatAreUnposted`. |
+| Its first block proves posted. | No. **Cured:** it is narrowed to the others, if its last block is on the branch. If the first was posted before the call, the sequencer's node must have left them too, as the audit demands that such a call does nothing. `TestAnnouncementInvalidatesThoseOfItsBlocksThatAreUnposted`. |
 | An invalid block lies on top of its last. | Yes, by the call alone. The promises let it do nothing, as the blocks are "built upon", and the low head is reported in time. |
 | It repeats one whose blocks have since returned. | Yes, by the call alone. But the blocks are no longer "already undone", so by the promises it is proof. |
 | Its last block has fallen before. | As in the row above. `builtUpon` takes that for a sign that the chain has gone back to the first. |

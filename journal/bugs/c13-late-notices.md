@@ -21,4 +21,4 @@ Each has a test that is expected to fail. No cure was built.
 | Bug | How it shows | Cause | Test |
 |---|---|---|---|
 | C13-waits-in-a-row | A forgery waits 4.5 s for its source's next block. A batch then displaces the block that lacks the log: 10.5 s. Seed 4503911 had two such waits in a row. | Nothing is refuted by a block that is in doubt, and the conflict waits for settlement's next block. Neither branch has the log, but nothing looks at both. | `TestAForgeryDoesNotWaitForItsSourceAndThenForAConflict` |
-| C13-further-batch | A slow chain has left a posted block, and a further batch lands. It is sent back only at its next block (seed 4604582). | The record names the present settled head, and the chain may have posted that from behind frozen nodes (`stillAstray`, in `verdict/astray.go`). A cure would send it back to the head that was proven, and the core refuses that. | `TestAFurtherBatchDoesNotMakeASendingBackWaitForASlowChain` |
+| C13-further-batch | A slow chain has left a posted block, and a further batch lands. It is sent back only at its next block (seed 4604582). | The record names the present settled head, and the chain may have posted that from behind frozen nodes (`stillAstray`, in `verdict/off_branch.go`). A cure would send it back to the head that was proven, and the core refuses that. | `TestAFurtherBatchDoesNotMakeASendingBackWaitForASlowChain` |

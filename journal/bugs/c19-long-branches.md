@@ -11,7 +11,7 @@ The review had read of two more limits.
 - **Only the first 1,024 gone blocks of a height were compared** with a message. Each look now begins at a random hash, so all are seen in time. With *n* times as many, a consumer falls after about *n* looks, four to a second.
 - **After a restore, a block below the finalized head could be voided,** with a notice, though nothing fell. That is now refused, if a node serves the block's header.
 
-**Tests.** `TestRollback_AChainReturnsToAnnouncedBlocksHoweverManyWereUnseen`, `TestCascade_AConsumerOfAChainThatHasLongBeenAstrayFalls`, `TestAConsumerFallsWithItsSourceAmongAnyNumberOfSiblings` and `TestRestoredClusterVoidsNoBlockBelowItsFinalizedHead`.
+**Tests.** `TestRollback_AChainReturnsToAnnouncedBlocksHoweverManyWereUnseen`, `TestCascade_AConsumerOfAChainThatHasLongBeenOffBranchFalls`, `TestAConsumerFallsWithItsSourceAmongAnyNumberOfSiblings` and `TestRestoredClusterVoidsNoBlockBelowItsFinalizedHead`.
 
 **Cost.** Such a record is twice as long, with an optional field, `Further`. The core remembers up to 131,072 of a chain's blocks in this way, which is half the room that the chain has. Beyond that the old limit returns.
 

@@ -5,7 +5,7 @@
 - **Cause:** Readers heard no revocations, and only credentials that some voter listed were ever revoked. The second came from the cure that carries revocations to a missed voter: a newcomer told the voters what it accepted, which no longer was what its files listed.
 - **Fix:** Every validator asks the voters, and holds each of its own credentials against their word. One that a voter has dropped, and none lists, is revoked. A newcomer tells what its files list.
 - **Failed try:** Revoking whatever no voter lists also ended a reader's credential of its own, which an existing test uses.
-- **Tests:** `TestAccess_AReaderRefusesACredentialThatTheVotersHaveDropped`, `TestAReadersCredentialStaysRevokedOnceTheVotersAreReplaced` and `TestAccess_ANewVoterWhoseFileHasARevokedCredentialIsRefused`. Each failed without the fix.
+- **Tests:** `TestAccess_AReaderRefusesACredentialThatTheVotersHaveDropped` and `TestAccess_ANewVoterWhoseFileHasARevokedCredentialRefusesIt`. Each failed without the fix, which [agreed settings](../agreed-settings.md) have since replaced.
 
 ## Two more, from a model that was testing this fix
 

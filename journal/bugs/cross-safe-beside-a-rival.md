@@ -6,7 +6,7 @@
 
 **The cause.** The answer rested on a reading up to a second old. And a rival un-posted a block only once it had lasted a second.
 
-**The cure.** A cross-safe answer waits for a new reading of the derived chains that it depends on. A rival un-posts at once if the nodes have also lowered their safe head. One that no validator saw is still [a known issue](../../docs/known-issues/gate.md#wrong-answers).
+**The cure.** A cross-safe answer waits for a new reading of the derived chains that it depends on. A rival un-posts at once if the nodes have also lowered their safe head. One that no validator saw is still [a known issue](../../docs/guarantees/known-issues.md#wrong-answers).
 
 **Tests.** `TestDerived_NoLogIsCrossSafeOnceItsSourceHasARival`, `TestABriefRivalUnpostsABlockOnlyIfThatHasCeasedToBeSafe`.
 

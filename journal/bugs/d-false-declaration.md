@@ -22,8 +22,8 @@ To record such a link like any other would fell a sound block, if the source's c
 - A small block's digest could overtake its declaration. So links to fallen blocks are recorded without waiting for the block ([`ahead.go`](../../internal/safety/ahead.go)).
 - A restore forgets unsure links, and takes no new ones for a block that may have been final.
 
-**Tests.** `TestAFalseDeclarationBindsThoughItsSourceIsAlreadyAnnounced` is no longer marked. `TestAnUnsureLinkFellsABlockOnlyIfItsSourceIsGoneBeforeItsDigestAndItsBatch` has the orders of events.
-The stories `TestDeclaration_ABlockFallsThatFalselyDeclaresAFallenSource`, `TestDeclaration_AFalseDeclarationFellsNothingIfItsSourcesRollbackIsTakenBack` and `TestDeclaration_AFalseDeclarationThatComesBeforeItsBlockIsRecordedAtOnce` have a real validator.
+**Tests.** `TestAFalseDeclarationBindsThoughItsSourceIsAlreadyAnnounced` is no longer marked. `TestAnUnsureLinkInvalidatesABlockOnlyIfItsSourceIsGoneBeforeItsDigestAndItsBatch` has the orders of events.
+The stories `TestDeclaration_ABlockFallsThatFalselyDeclaresAFallenSource`, `TestDeclaration_AFalseDeclarationInvalidatesNothingIfItsSourcesRollbackIsTakenBack` and `TestDeclaration_AFalseDeclarationThatComesBeforeItsBlockIsRecordedAtOnce` have a real validator.
 The core's histories now also declare fallen and unseen blocks, and must meet both the wait and the fall.
 
 **Cost.**

@@ -22,7 +22,7 @@ or if the block has its whole digest or its batch, is invalid, or is at a final 
 One that comes after the digest cannot bind in any design, as the block may be final by then. A restore forgets declarations, as it does other links of blocks that may have been final.
 
 **Tests.** `TestDeclaration_AFalseDeclarationBindsThoughItsValidatorRestartsBeforeItsBlock` is no longer marked. New are `TestDeclarationThatIsNotRecordedIsNotAcknowledged`,
-`TestADeclarationGoesToOneValidatorAtATimeUntilItIsRecorded` and its TypeScript twin, and two orders of events in `TestAnUnsureLinkFellsABlockOnlyIf…`.
+`TestADeclarationGoesToOneValidatorAtATimeUntilItIsRecorded` and its TypeScript twin, and two orders of events in `TestAnUnsureLinkInvalidatesABlockOnlyIf…`.
 The core's model has the new rules, and the histories compare with it whether each declaration would be acknowledged.
 
 **Tests that changed.** `TestDeclarationsOfBlocksThatNeverComeTakeBoundedRoom` wanted every record taken, and the oldest pushed out. It now wants the 65th refused, and the first 64 kept.
@@ -42,7 +42,7 @@ A model that tested the cure found them. In each, a block stood that section 4 o
 Its lower messages are not compared with that source's ancestors. The testing model proposed to fell such a block too. But the contract also says that a consumer "that drew on the new block after the notice stands",
 and an honest sequencer can name the old hash: Meridian's takes it from its own feed of the source, which may trail Belay. A block that was declared before the notice falls, as section 4 of the contract demands, even if it is published only afterwards and its logs have reappeared.
 
-**Tests that changed.** The core's model has the three rules. Two orders of events in `TestAnUnsureLinkFellsABlockOnlyIf…` never brought their block back, and so could not fail. They do now, and a block that should fall must be invalid.
+**Tests that changed.** The core's model has the three rules. Two orders of events in `TestAnUnsureLinkInvalidatesABlockOnlyIf…` never brought their block back, and so could not fail. They do now, and a block that should fall must be invalid.
 A new one shows that a restore forgets the unsure links of a block that is off the branch.
 
 ## Cost

@@ -17,5 +17,5 @@ A separate model's review listed twenty.
 | Dissenting nodes; `doctor` tests a silent chain's nodes | D9 |
 | Moved folders; exit 0 is "done" | D10 |
 
-`docs/promises.md` also said that its costs "take nothing" from the promises. It now says that none excuses a breach.
-The README and `docs/op-stack.md` say what does not work with a stock rollup. Nothing was built for that.
+`docs/guarantees/promises.md` also said that its costs "take nothing" from the promises. It now says that none excuses a breach.
+The README and `docs/using/op-stack.md` say what does not work with a stock rollup. Nothing was built for that.

@@ -8,6 +8,6 @@
 
 **The cure.** It declares no link to a chain if it was given two hashes at that height, or a message with none.
 
-**Tests.** `TestDeclarationOfADraftWithAReappearedLogFellsNothing`, `TestADraftDeclaresOnlyABlockThatHasAllItsHighestMessages`, and `sequencer.test.ts`.
+**Tests.** `TestDeclarationOfADraftWithAReappearedLogInvalidatesNothing`, `TestADraftDeclaresOnlyABlockThatHasAllItsHighestMessages`, and `sequencer.test.ts`.
 
 **Cost.** Such a block falls with that source only once its receipts are read.

@@ -41,7 +41,7 @@ These measure time, or rest on a premise that a stall breaks. No limit was widen
 - **The three whole runs of Meridian:** `TestSmoke`, `TestARunAcrossMachinesSurvivesTheLossOfOne` and `TestChangesOfMembersAndARollingRestartKeepEveryPromise`.
   A run is not valid unless 99% of its load was offered in time. The last offered 96.6% when it was stopped for a second or two in every nine.
 - **`TestRollback_AChainReturnsToAnnouncedBlocksHoweverManyWereUnseen`** has 15 s for about 5 s of work. It failed once, on cores with twice their share of stories, and with 3 s of stalls.
-- **`TestDigest_AValidatorThatFlipsBitsFellsNoSoundBlock`** failed once, when everything stopped for 2.3 s just as the faulty validator asked its peers for a second reading.
+- **`TestDigest_AValidatorThatFlipsBitsInvalidatesNoSoundBlock`** failed once, when everything stopped for 2.3 s just as the faulty validator asked its peers for a second reading.
   That was a bug in Belay, and [it is cured](b-one-reading.md).
 
 ## Memory that was taken before it was borrowed
@@ -62,10 +62,10 @@ It now runs one scene for every two cores. No scene, limit or seed has changed. 
 
 `TestTakeover_AnOldVoterSaysNothingValidAsItsNodeCatchesUp` failed in its set-up 2 times in 20. It waited for one block to be settlement's agreed head, while it also added a block each second. It now takes that block or a descendant.
 
-`TestDeclarationOfAnUnreadBlockWhoseLogReappearedFellsNothing` failed once in five. It replaced a block as soon as its receipts were asked for, which can be before the block is agreed. It now waits for that.
+`TestDeclarationOfAnUnreadBlockWhoseLogReappearedInvalidatesNothing` failed once in five. It replaced a block as soon as its receipts were asked for, which can be before the block is agreed. It now waits for that.
 
 `TestAccess_HaltsThatAreSentAtOnceKeepToTheCredentialsLimit` demanded exactly 128 halts, and once got 97 from a run that was longer than a change's time limit. It now goes on one at a time until a halt is refused, and demands exactly 128.
 
 `TestRestore_ARecoveryThatWasOvertakenLosesNoLaterHalt` failed once: in both its cases a paused validator died with no word, just as the shell that had started the run ended. A signal from outside is the likely cause, and is not proved. It then passed 24 of 24.
 
-`TestSettlementsNodesAnswerBrieflyInTurn` failed once in three whole runs, with a notice after 8 s. It forbade any notice until the third node was back. But the block was never posted, and two nodes had answered within a second of each other, so the notice was true. It now forbids only a valid check meanwhile, and demands the notice as before. Its twin, `TestSettlement_NodesThatAnswerInTurnFellNoPostedBlock`, has the same faults and a posted block, and forbids any notice.
+`TestSettlementsNodesAnswerBrieflyInTurn` failed once in three whole runs, with a notice after 8 s. It forbade any notice until the third node was back. But the block was never posted, and two nodes had answered within a second of each other, so the notice was true. It now forbids only a valid check meanwhile, and demands the notice as before. Its twin, `TestSettlement_NodesThatAnswerInTurnInvalidateNoPostedBlock`, has the same faults and a posted block, and forbids any notice.

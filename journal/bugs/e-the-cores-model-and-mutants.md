@@ -5,7 +5,7 @@
 ## The model was too narrow
 
 It drew no `Announce` with `Doubt` or `Was`, and no `Lapse`. Nor did it look at what waits for the gate: `Announcements`, `Unsettled` and `AwaitsFall`. It now draws the first three and compares the others after every record.
-Eleven new mutants break those rules. The random histories catch ten, and `TestADoubtEndsWithItsCauseAndFellsNothing` the other.
+Eleven new mutants break those rules. The random histories catch ten, and `TestADoubtEndsWithItsCauseAndInvalidatesNothing` the other.
 
 ## Planted defects that no test noticed
 

@@ -1,6 +1,6 @@
 # E5: check p99 is over 50 ms (open)
 
-**How it shows.** At peak on realistic blocks, and in some runs with faults: see [performance](../../docs/performance.md). With a delay between processes and many old messages (`workloads/far-apart.yaml`),
+**How it shows.** At peak on realistic blocks, and in some runs with faults: see [performance](../../docs/guarantees/performance.md). With a delay between processes and many old messages (`workloads/far-apart.yaml`),
 most checks wait over a second for a while after a start or a rollback, and some are given up.
 
 **Cause, after a start.** An old block that no validator has takes at least two round trips to a node. Four are read at once for each chain and key, and each node has a ration of 20 reads a second. The other cases were not traced here.

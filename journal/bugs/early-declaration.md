@@ -8,6 +8,6 @@
 
 **The cure.** A validator that is slow to read a block takes the unsure links from the agreed state, and declares them again.
 
-**Tests.** `TestDeclarationThatCameEarlyFellsItsBlock`.
+**Tests.** `TestDeclarationThatCameEarlyInvalidatesItsBlock`.
 
 **Cost.** One more record for such a block.

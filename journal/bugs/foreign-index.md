@@ -10,6 +10,6 @@ Found by a model that tested [the notes of digests](forgotten-digests.md).
 **Why it is open.** Two cures were weighed, and neither was built. To drop a chain's marks when one contradicts the agreed finalized head misses a drill that stopped below that head. To believe only what parent links
 have reached withholds answers after every start until the backfill has walked a week, and for ever below a gap in a dead chain. A sound cure would record which history wrote the marks, which changes the index's format.
 
-Until then, [never give a drill's `index` to the real cluster](../../docs/operations.md). `TestArchive_ADrillsIndexIsNotBelievedByTheRealCluster` is marked for it.
+Until then, [never give a drill's `index` to the real cluster](../../docs/running/operations.md). `TestArchive_ADrillsIndexIsNotBelievedByTheRealCluster` is marked for it.
 
 **Cured later,** by [naming each mark's writer](../only-copies.md#marks-of-finality). That test is no longer marked.

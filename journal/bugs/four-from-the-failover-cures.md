@@ -43,3 +43,5 @@
 **What is left.** A new process does not know that head: `overtaken-by-itself`.
 
 The same model found `batcher-restarts-in-failover`, which no cure caused. No cure was tried for it.
+
+**Both are cured** by [an agreed record](../rebuild-record.md): `TestARestartedAgentKnowsItsSequencersOwnBlocks` and `TestAStandbyStopsABatcherThatHasRestarted`. The blocks that the node lost to the old branch now stay too.

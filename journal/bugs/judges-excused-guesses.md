@@ -26,6 +26,6 @@
 
 **Tests.** `scripts/simulated-defects.sh`, and the pairs of meridian's judge. Of the script's eight new defects, three were found: settlement unread for 3 s, a wait for three blocks, and a reading that is 1 s old. The last needed a question aimed at it. Two were not found in 80 seeds: a safe block that falls with no rival, and one that stands afresh by old sources. The other three have not been run to the end.
 
-**What the strict judges found.** One wrong answer, [after a suspension](suspended-machine.md). In about 2,000 derived seeds they found none. About one in 150 still fails by lateness. By their last statuses, the causes are [known](../../docs/known-issues.md#derived-chains-are-slower): an announced block waits for its credit, or a block waits for a slow chain before it is judged afresh. The judge does not yet count them under those names.
+**What the strict judges found.** One wrong answer, [after a suspension](suspended-machine.md). In about 2,000 derived seeds they found none. About one in 150 still fails by lateness. By their last statuses, the causes are [known](../../docs/guarantees/known-issues.md#derived-chains-are-slower): an announced block waits for its credit, or a block waits for a slow chain before it is judged afresh. The judge does not yet count them under those names.
 
 **Failed tries.** The first change stopped the cascade's clock whenever settlement was unreached. Those runs came out clean, with the whole 10 s left after the outage. The audit then allowed a fixed 4 s, and failed: its settlement makes blocks more slowly while the world stands still.

@@ -19,4 +19,7 @@
 **A try that was not kept.** [`failsafe-minute.patch`](../experiments/failsafe-minute.patch) demands the minute of every `false`, except on the WebSocket that sent `true`. That does end the wrong answer. But with no fault at all, no tool can then clear over HTTP what it has just set, as the released documents let it. A fresh `false` must lift the failsafe's own halt, and by the two histories above no cure keeps that.
 `TestOPStackClientIsServed` and `TestHalt_AFailsafeThatWasSetAgainIsNotLiftedByAnEarlierCall` both failed on that refusal.
 
+**The last cure.** A right answer now outranks that service, so `false` lifts only what its own WebSocket has set. The minute was no cure either: a clock that is five minutes ahead passes the listener after a delay of five minutes.
+All the rules about tokens' times are deleted, and so is the second for which `true` waited. The marked test passes. A tool that calls over HTTP must use `admin_resume`.
+
 **A wrong guess.** At first a socket could lift every halt up to its own last. A model that was testing this cure sent `true` and `false` together, both late, and so lifted an operator's halt.

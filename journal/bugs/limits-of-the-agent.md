@@ -1,6 +1,6 @@
 # What the agent cannot know
 
-The documents admitted these limits, and a model that listed them asked for a cure or a proof of each. [The known issues](../../docs/known-issues/agent-and-clients.md) have the marked tests.
+The documents admitted these limits, and a model that listed them asked for a cure or a proof of each. [The known issues](../../docs/guarantees/known-issues.md) have the marked tests.
 
 ## A halt with only the filter
 
@@ -39,3 +39,5 @@ It can throttle the sequencer, as the batcher does. At the filter it can use up 
 
 An op-node that has restarted stopped answers every call as one that an operator has stopped. The agent must start the first, and has promised never to start the second. It now says so, and names the call: see `TestTheStatusSaysHowToStartASequencerThatHasStoppedAgain`.
 Likewise a standby's agent sees the same whether the lost host's agent or an operator has paused the conductors.
+
+**Cured** by [an agreed record](../rebuild-record.md). An operator now says there that a sequencer is to stay stopped, so the two cases differ.

@@ -1,9 +1,15 @@
-# A dead chain's archived logs are not believed once every digest is lost
+# A dead chain's archived logs were not believed after a restore that took no copy of the log
 
-**Found by** a model that was looking for guesses. It is what [an earlier cure](forgotten-digests.md) left, and it is still open.
+**Found by** a model that was looking for guesses. It is what [an earlier cure](forgotten-digests.md) left.
 
 **How it shows.** The backup is older than the objects. The restore has no copy of the agreed log and no note of digests, and no disk or node has the blocks. Their logs get retry.
-`TestArchive_ObjectsAreBelievedAfterARestoreWithNeitherANoteNorTheLogsCopy` is marked for it.
+`TestArchive_ObjectsAreBelievedAfterARestoreWithNeitherANoteNorTheLogsCopy` was marked for it.
+
+**Cure.** With `--copy none` the digests were still in the bucket, in the log's signed copy. A confirmation now makes notes of them before it gives that copy up, and names what it cannot bring back. [The design](../archive-what-no-disk-has.md) has the rest.
+
+**Tests.** That one, `TestArchive_ADeadChainsArchivedLogsOutlastARestoreThatTakesNoCopyOfTheLog`, `TestArchive_AConfirmationNamesTheArchivedLogsOfADeadChainThatItWouldLose`, `TestArchive_AStagingCopysDigestsAreNotTakenFromItsCopyOfTheLog` and `TestArchive_NoDigestIsTakenFromACopyOfTheLogThatIsNotSigned`.
+
+The rest of this page is about the case that no cure reaches: the log's copy has been deleted too, so that every digest is gone.
 
 ## Why these objects cannot be believed
 

@@ -18,4 +18,5 @@
 
 If one of three voters has dropped a credential and another is silent, the third cannot know, and refuses its changes.
 
-**What is left.** A removal that was made before the upgrade gives only the warning.
+**A removal from before the upgrade** gave only the warning, as no voter remembered it. So the rule that was dropped above is now taken: all refuse what most voters lack. A new secret works once most have it.
+`TestAccess_ACredentialThatMostVotersNeverListedHaltsAtNone` shows it. The credentials are not in the agreed log, as calls such as `belay members skip` need them with no quorum.

@@ -1,5 +1,7 @@
 # A new anchor made finalized blocks invalid
 
+`--new-anchor` has since been deleted, with anchors from a configuration: see [lost chains](../lost-chains.md). That ended low-anchor and both-behind, below.
+
 **Who found it.** A model that listed the limits which the documents admit.
 
 **How it showed.** A chain was added after the backup, above a block that had consumed from an unknown chain. Every record of that anchor was lost. `belay chains add --new-anchor` took a lower one, from which that finalized block is invalid.
@@ -17,7 +19,7 @@ The operator must then write an anchor into the file. That anchor is the operato
 
 The cure caused [a stall](new-anchor-read-slowly.md).
 
-**Open: low-anchor.** `TestAnAnchorThatIsTooLowInTheFileFellsNoFinalizedBlock` is marked. No cure was tried. The same reading could check an anchor from the file, but the file is the only way out where that reading refuses.
+**Left open: low-anchor.** The same reading could check an anchor from the file, but the file is the only way out where that reading refuses.
 
 ## Nodes that are behind
 
@@ -33,4 +35,4 @@ The cure caused [a stall](new-anchor-read-slowly.md).
 
 **Cost.** A derived chain that has stopped is refused, and so is a chain that is lower than any batch that it posted. Each must grow, or have its anchor in the file.
 
-**Open: both-behind.** The bound comes from settlement's nodes, which may be behind too. `TestANewAnchorIsRefusedThoughSettlementsNodeIsBehindToo` is marked. There was no time to try a cure. One to try is to wait until settlement shows the takeover, which is later than anything that the lost log finalized.
+**Left open: both-behind.** The bound comes from settlement's nodes, which may be behind too. `TestANewAnchorIsRefusedThoughSettlementsNodeIsBehindToo` is marked. There was no time to try a cure. One to try is to wait until settlement shows the takeover, which is later than anything that the lost log finalized.

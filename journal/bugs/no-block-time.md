@@ -22,6 +22,6 @@ Its three parts were then run apart, once each, against both marked tests and th
 
 So the first part alone cures that case, and **it has not failed**. Its 14 tests seem to expect a refutation from a chain that stands still. What is left to do is to give them, and the stories, chains that move. No other story was run with it, nor the simulation.
 
-**Tests.** `TestNode_AFrozenOneFellsNoConsumerOfARebuiltLog`, `TestAChainWithNoBlockTimeRefutesNothingUntilItMoves`. Twelve unit tests had left the block time out so as to withhold other evidence alone. They now have no times of day either.
+**Tests.** `TestNode_AFrozenOneInvalidatesNoConsumerOfARebuiltLog`, `TestAChainWithNoBlockTimeRefutesNothingUntilItMoves`. Twelve unit tests had left the block time out so as to withhold other evidence alone. They now have no times of day either.
 
 **Cost.** A forgery that names an idle chain's unposted block is refuted only once that chain builds, or posts the block.

@@ -8,4 +8,6 @@
 
 **Cure.** A session ends with its credential. Comments move with credentials, voters and nodes alike. Both errors give `config-ignored`. An edit locks the folder. A new secret gets the owner of the configuration (`TestASecretThatRootAddsBelongsToTheValidatorsUser`, which needs root).
 
-**Tests.** `TestAccess_ARemovedCredentialsSocketGetsNoChecks`, `TestACommentStaysWithItsCredential`, `TestAccess_AConfigurationThatIsNotAppliedShowsInTheStatus`, `TestEditsAtOnceAreAllKept`. `TestAccess_ACredentialThatIsRemovedLosesItsOpenWebSocketToo` now takes a closed socket for a refusal.
+No command edits a file since [agreed settings](../agreed-settings.md).
+
+**Tests.** `TestAccess_ARemovedCredentialsSocketGetsNoChecks`, `TestAccess_AConfigurationThatIsNotAppliedShowsInTheStatus`, `TestSettings_OfTwoAppliesAtOnceOneIsMadeAndTheOtherIsNotCalledDone`. `TestAccess_ACredentialThatIsRemovedLosesItsOpenWebSocketToo` now takes a closed socket for a refusal.

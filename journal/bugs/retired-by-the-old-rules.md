@@ -8,6 +8,6 @@
 
 **The cure.** The retirement of a derived chain is refused until rules 3 are active.
 
-**Tests.** `TestUpgrade_NoRetirementByTheOldRulesFellsTheConsumerOfASafeBlock`.
+**Tests.** `TestUpgrade_NoRetirementByTheOldRulesInvalidatesTheConsumerOfASafeBlock`.
 
 **Cost.** It waits for the end of the upgrade.

@@ -14,10 +14,12 @@
 
 **A cure that was left out for its cost.** [Every childless sibling was a doubt](../experiments/every-sibling-waits.patch). The marked test passed, and over 40 of the gate's unit tests failed. On a real validator with no fault, a rollback of one block on a chain with 12 s blocks was reported after 13.0 s, against 1.1 s. On a chain that built no further block, no notice came in 60 s. So the 10 s would be missed in plain use. To wait only on chains with short block times was not tried.
 
-**What is left.** If the child lasted under a second, or reached no node, the replies are those of a plain rollback of one block.
+**What was left in 12f1ce31.** If the child lasted under a second, or reached no node, the replies are those of a plain rollback of one block.
 
-**Still open, with no cure tried.** A model that was testing the cure stalled both replicas, so that only the sequencer's node showed the target's children. The target fell, and five sound blocks with it. Only an agreed child counts, though one that any node showed could. The marked test is `TestARewindByWayOfASiblingSparesATargetWhoseChildTooFewNodesShowed`.
+**Another way to it.** A model that was testing the cure stalled both replicas, so that only the sequencer's node showed the target's children. The target fell, and five sound blocks with it. Only an agreed child counts, though one that any node showed could.
+
+**The last cure.** [Every childless rival is a doubt](../childless-rivals.md). Its tests are `TestARewindByWayOfASiblingSparesATargetWhoseChildNoNodeShowed` and `TestARewindByWayOfASiblingSparesATargetWhoseChildTooFewNodesShowed`.
 
 **Tests.** `TestRollback_ASiblingThatCameUnwatchedIsOnlyADoubt`, `TestARewindByWayOfASiblingSparesATargetWhoseChildNobodySaw`, `TestRollback_ARewindByWayOfASiblingSparesItsTarget`, `TestASiblingOfABlockThatHasHadAChildIsOnlyADoubt`, `TestBlocksAboveASiblingFallThoughTheChainKeepsBuildingAnother`. Nine stories, one test with go-ethereum and five unit tests had rolled several blocks back with one new block. They now give it a child.
 
-**Cost.** An unannounced rollback of several blocks, or of one that nobody watched, waits for its second new block. Where that is late, it is the known issue `childless-rival`.
+**Cost.** An unannounced rollback waits for its second new block. Where that is late, it is the known issue `childless-rival`.

@@ -16,4 +16,6 @@
 
 **While Belay cannot be asked,** a chain with no conductors stays stopped: see `TestASequencerThatWasOvertakenStaysStoppedWhileBelayIsDown`. A first try made every chain wait, and failed `TestTheChainStartsAgainWhileBelayIsDown`. Conductors need no such wait, as they let only one sequencer start.
 
-**What is left.** If neither its node nor Belay shows the other's blocks, the agent sees just what it would with no other sequencer, however long it waits. `TestNoSequencerStartsBesideOneWhoseBlocksNobodyHasSeen` is marked.
+**What was left.** If neither its node nor Belay showed the other's blocks, the agent saw just what it would with no other sequencer, however long it waited.
+
+**The whole cure** replaced the above, and some of those tests. [An agreed record](../rebuild-record.md) names the one sequencer that may seal, and each agent holds its own to that: `TestNoSequencerStartsBesideOneWhoseBlocksNobodyHasSeen`.

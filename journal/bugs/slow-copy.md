@@ -1,4 +1,6 @@
-# The log's copy trails by as long as a write takes (open: slow-copy)
+# The log's copy trails by as long as a write takes (slow-copy)
+
+This is cured for a store that answers: see [the design](../log-copy.md#a-notice-waits-for-the-store). What follows is how it showed, and what was tried first.
 
 **Who found it.** A model that read the rules of recovery.
 
@@ -29,8 +31,8 @@ Each case ran three times, with the same outcome. The times run from the cascade
 For the second try, the patch's `lacksNewsOf` returns `!at.IsZero() && last.err == nil && last.began.Before(at)`.
 
 So the second try does cure the loss of a notice where writes end within their 5 s. Every notice then waits for up to two writes, where 100 ms are promised, and that comes out of the cascade's 10 s.
-It does nothing for acts, or for a slower store. It was not run with three voters, or under load. It is not merged: for such a store the bug is open, with a cure left to finish.
+It does nothing for acts, or for a slower store. It was not run with three voters, or under load.
 
 While a store takes no write, a notice can be told or be safe from the loss of every disk, but not both.
 
-**Test.** `TestRestoreHasANoticeThatWasToldOverASecondAgoThoughTheStoreIsSlow`, which is marked.
+**Tests.** `test/stories/restore_slow_store_test.go`. `TestRestoreHasANoticeThatWasToldWhileTheStoreWasDown` stays marked, as part of no-archive.

@@ -1,19 +1,32 @@
-# A flipped bit made a real log invalid for a moment
+# A flipped bit made a real log invalid
 
-**Who found it.** A model that was reviewing the guesses which the promises excused.
+**Who found it.** A model that was reviewing the guesses which the promises excused. A second review found it worse than listed.
 
 **How it showed.** A special build flipped a bit of a log's hash. In 7 of 8 runs, a check called that log invalid.
 
 **The cause.** A check went by one computation of the fingerprint. Only a refutation waited for a second reading.
 
-**The cure.** Each log is hashed twice, from two copies of its bytes, before the receipts' root is computed. The parity of the second hashes travels with the first. The index packs the block twice, and checks the parity last. If either differs, the block is read again.
+**The first cure, in 12f1ce31.** Each log was hashed twice on the same validator, and the parity of the second hashes travelled with the first. The index packed each block twice.
+That took reading a log from 1.3 and 1.6 µs of CPU to 1.6 and 1.9 µs, in alternate runs of `BenchmarkCompactReceipts/validator` on four cores.
+A page in memory is still believed only with its sum, and a header still has two copies of its timestamp.
 
-The same mistake was in two more places. A page in memory was believed without its sum, and the timestamp of a block below the anchor had only one copy.
+**Why that was not enough.** A processor that errs twice alike shared its fingerprints, so a *sound* voter called a real log invalid. So did one that had copied an old block whose timestamp the faulty voter had misread.
+And a flipped bit in the block number of a message that waits went into the agreed log unchecked. When the source was abandoned, the sound consumer fell for ever, on three voters and on one.
 
-**A try that was set aside.** A check said retry until an audit had read the block again, which cured 8 of 8 runs. But a forgery's first answer was then retry, and one that named a pruned block would never be answered.
+**The cure.** [Invalid needs two hashings, by two validators](../second-hashing.md). The parity and the second packing are gone.
 
-**What is left.** A processor may err twice alike, which stays a known issue. No block falls by that, and the audit repairs it, but a check can be wrong meanwhile. Nor is all memory guarded: a request with a flipped bit is the very request of a forger.
+**What is left.** Every validator that reads a log may hash it wrongly alike, as a sole voter's faulty processor can. A real log is then invalid, and a sound block fell in 1.3 s. That stays a known issue.
+Nor is all memory guarded: a request with a flipped bit is the very request of a forger.
 
-**Tests.** `TestCheck_ASpoiledFingerprintMakesNoRealLogInvalid`, `TestCheck_AValidatorThatSpoilsEveryBlockMakesNoRealLogInvalid`, `TestCheck_ASpoiledTimestampMakesNoRealLogInvalid`, `TestAHashThatFlipsBeforeItIsPackedIsNotShared`, `TestAFingerprintThatFlipsInMemoryIsReadFromTheDisk`. The stories of second readings now flip both copies alike, or they would no longer reach what they test.
+**Tests.** These failed without the cure:
 
-**Cost.** Reading a log took 1.6 and 1.9 µs of CPU, against 1.3 and 1.6 µs, in alternate runs of `BenchmarkCompactReceipts/validator` on four cores. The second packing adds 0.1 µs of time on those cores, by `BenchmarkPack`. The peak workload was not measured.
+- `TestCheck_AFaultyValidatorMakesNoRealLogInvalidAnywhere`
+- `TestCheck_AMismatchIsRetryWhileTheOnlyTwoLiveValidatorsDiffer`
+- `TestCheck_SpoiledFingerprintsAreRepairedBeforeTheNodesPruneTheirBlocks`
+- `TestCheck_AFaultyValidatorsOldTimestampMakesNoRealLogInvalid`
+- `TestCheck_ABlockThatWasHashedOnceMakesNoRealLogInvalidWhereItIsCopied`
+- `TestDigest_AMisreadBlockNumberInvalidatesNoBlockThoughItsSourceIsAbandoned`
+- `TestDigest_AValidatorAloneReadsAgainBeforeItTellsOfAWait`
+
+`TestDigest_ABlockIsNotFinalizedUntilItHasBeenHashedTwice` and `TestArchive_ABlockThatWasArchivedWithOneHashingRefutesNothing` show that finality and the archive wait.
+`TestCheck_AForgeryOfAPrunedBlockIsInvalidThroughRestartsAndOnANewValidator` shows that the cure does not make a forgery wait for ever.

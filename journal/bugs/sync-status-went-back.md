@@ -42,7 +42,7 @@ A validator still goes by its own note too, and no longer writes over the retire
 
 **What is left, and why no cure is possible.** No validator that runs at the confirmation has a note. Take two histories with one backup. In the first, C is retired, and the sync status rises with A and B. In the second, C only stands still, and the sync status stays with it.
 A retirement leaves no mark on settlement or on any chain, so without a note the restored cluster has the same inputs in both. C's timestamps are a fall in the first. In the second they are the only right answer, and to withhold them after every restore would break **recovery**.
-So [the procedure](../../docs/recovery.md) says to retire the chain again at once. The README's row, and `TestOPStack_SyncStatusDoesNotGoBackThoughNoNoteHasTheLostRetirement`, are for this case alone.
+So [the procedure](../../docs/running/recovery.md) says to retire the chain again at once. The README's row, and `TestOPStack_SyncStatusDoesNotGoBackThoughNoNoteHasTheLostRetirement`, are for this case alone.
 
 ## The cure of D-lost-retirement
 

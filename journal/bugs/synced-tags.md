@@ -25,3 +25,5 @@
 **The status** did not say why a chain waited, as a second reader saw. It now names the block, and what ends the wait: `TestDerived_TheStatusSaysWhatEndsTheWaitAfterAnUnseenLeap`.
 
 **Still open, with no cure tried.** A model that was testing the cure had a chain stand still for one delay of finality. Its node then synced to the unposted head, while validators watched. The block was older than settlement's finalized one, so it was finalized. That age shows only that it could have a final batch. An op-node that had read that far just before, and did not call the block safe, shows that it has none. Tags show no such thing. The marked test is `TestAWatchedSyncToAnIdleChainsHeadPostsNothing`.
+
+**The end of the family.** All of the above is deleted, with its tests. [A node must now show a record of each block](../proof-of-derivation.md), and tags post nothing. `TestDerived_ASyncPostsNothing` has the cases that were open.

@@ -1,7 +1,11 @@
-# After a sync, the next batch finalizes the synced blocks too early
+# After a sync, the next batch finalized the synced blocks too early
 
-- **Found by:** a model that was making the last check. It is open, and has no marked test. No fix was tried.
-- **How it showed:** An op-node syncs to an unposted block, and the chain then posts. That block was finalized 11 s before its batch. If settlement dropped the batch, it stayed cross-safe or finalized with none.
-- **Cause, by reading:** Once the safe head is above the finalized one, `syncStatus` leaves `UnvettedTime` zero, and `derivedFinal` clears the leap. The credit that began at the sync also keeps its old `readTo`.
-- **A fix to try:** Keep the synced head unvetted until it moves itself, and use no `readTo` from before the batch.
-- **To show it:** Run [the recorder](../experiments/recorder.patch) with `-direct -scene syncpost -chains d,i -finality 15 -n 17 -variant reorg`. Its op-node is a mock. With no sync, or with only tags, the answers are right.
+**Who found it.** A model that was making the last check.
+
+**How it showed.** An op-node synced to an unposted block, and the chain then posted. That block was finalized 11 s before its batch. If settlement dropped the batch, it stayed cross-safe or finalized with none.
+
+**The cause.** Once the safe head was above the finalized one, Belay took the finalized one for derived.
+
+**The cure.** [A node must show a record of each block.](../proof-of-derivation.md)
+
+**Tests.** `TestDerived_NoBlockIsPostedAboveOneThatItsNodeOnlySyncedTo`, `TestACreditStopsBelowTheFirstBlockThatItsNodeHasNoRecordOf`.

@@ -18,7 +18,7 @@ and `TestReport_ANodeThatHasJustFallenBehindCannotCallAFinalizedBlockUnknown`. E
 **Cost.** Those answers take three more requests of each node, from a ration of 20 a second by default. So a validator denies about 5 transactions or hashes a second for each chain, where it denied 20.
 `live` costs what it did. A transaction that really was undone gets retry while its chain's nodes lack the agreed head.
 
-A node whose index of transactions does not reach an old block still says that it knows no such transaction, and Belay cannot tell. [The API](../../docs/api.md#transactions) says so.
+A node whose index of transactions does not reach an old block still says that it knows no such transaction, and Belay cannot tell. [The API](../../docs/using/api.md#transactions) says so.
 
 ## What a testing model found in that cure
 

@@ -39,12 +39,16 @@ A backup lacked the blocks that still stood. If one fell later, its transactions
 
 `TestDrills` cut a backup's last byte, and demanded a refusal. That byte now belongs to the log only if no block is above a finalized head. That was so in the drill's runs, but nothing ensures it. So the drill finds the log's last byte, and cuts there.
 
-## What stays open
+## A block was published after the backup
 
-A block that is published after the backup is lost with all the disks, though the log's copy knows of it: `TestTransfer_TransactionsOfABlockThatIsLaterThanTheBackupOutlastARestore`.
-So is a large block that stood, if the backup's validator was neither its reader nor the holder of a spare. The archive could take both. That fix is left to try, as time ran out.
+It was lost with all the disks, though the log's copy knew of it. So was a large block that stood, if the backup's validator was neither its reader nor the holder of a spare.
 
-There are no spares once undone blocks have filled their quarter of the budget, and they fall behind beyond their ration. No marked test shows that.
+**Cure.** The validator that reads a block's transactions puts them in the archive. [The design](../archive-what-no-disk-has.md) has the options and the costs.
+
+**Tests.** `TestTransfer_TransactionsOfABlockThatIsLaterThanTheBackupOutlastARestore`, which was marked for it, and `internal/transfers/archive_test.go`.
+
+**Not covered.** A block that the record passed over, or that its nodes dropped before it was read, was never saved anywhere.
+With no archive a large block may still be on one disk only: there are no spares once undone blocks have filled their quarter of the budget, and they fall behind beyond their ration.
 
 ## A stall that the backup's cure caused
 

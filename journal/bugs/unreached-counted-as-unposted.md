@@ -8,6 +8,6 @@
 
 **The cure.** The guesses are deleted, with the validators' vote on outages and the probes that fed it. A forced abandon reads settlement like any other, and its refusal names the void. An op-node shows a block unposted only once it has read settlement to its head.
 
-**Tests.** `TestARollbackWaitsForSettlementThatIsOutOfReach`, `TestALowHeadFellsNoBlockThatItsRollupNodeMayYetCallSafe`.
+**Tests.** `TestARollbackWaitsForSettlementThatIsOutOfReach`, `TestALowHeadInvalidatesNoBlockThatItsRollupNodeMayYetCallSafe`.
 
 **Cost.** Such a notice waits for as long as the outage lasts, with retry meanwhile. `unsent`, an agent, a void and a derived chain's rival stay prompt. Nodes with only tags cannot show what they have read, and are believed as before.

@@ -8,6 +8,6 @@
 
 **The cure.** A late declaration binds only if the fallen block is known to lack it. Otherwise the block's messages decide.
 
-**Tests.** `TestDeclarationOfAnUnreadBlockWhoseLogReappearedFellsNothing`.
+**Tests.** `TestDeclarationOfAnUnreadBlockWhoseLogReappearedInvalidatesNothing`.
 
 **Cost.** A false declaration of a block that nobody has read goes unpunished, if the messages are valid.

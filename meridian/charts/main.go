@@ -1,10 +1,10 @@
-// Command charts draws the charts of journal/performance-to-de916af3.md from the measurements in docs/charts/data.
+// Command charts draws the charts of journal/performance-to-de916af3.md from the measurements in journal/charts/data.
 //
 // A file there is named MODE-*.json, and holds one run: a list with each validator's
 // output of `meridian capacity --out`, as `jq -sc .` joins them.
 package main
 
-//go:generate go run -C ../../docs/charts ../../meridian/charts
+//go:generate go run -C ../../journal/charts ../../meridian/charts
 
 import (
 	"encoding/json"

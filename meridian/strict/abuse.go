@@ -85,7 +85,7 @@ func (o *operator) expectRation(v int) {
 	o.expect(ruleRation, fmt.Sprintf("the node was asked %d times, which is from 1 to %d", asked, allowed), 0 < asked && asked <= allowed, true)
 }
 
-// The defaults of tuning.max_block_logs, and twice that of limits.memory_mb, which docs/operations.md says that a process may take.
+// The defaults of tuning.max_block_logs, and twice that of limits.memory_mb, which docs/running/deployment.md says to allow.
 const maxBlockLogs, memoryBoundMB = 1_000_000, 2 * 1280
 
 func tryOversize(o *operator) {

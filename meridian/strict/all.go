@@ -26,7 +26,7 @@ import (
 
 // These paths are from the project's root, where `make promises` runs.
 const (
-	listFile  = "docs/promises-checked.md"
+	listFile  = "meridian/strict/promises-checked.md"
 	workloads = "meridian/strict/workloads"
 )
 
@@ -234,7 +234,7 @@ var judgesRules = map[string]string{
 	"no-rebuild-for-an-abandon": "P51", "halt-in-a-flood": "P53", "notice-in-a-flood": "P53", "sequencers-checks-in-a-flood": "P53",
 	"no-retry-for-another-chain": "P54", "chains-keep-sealing": "P54", "no-retry-for-a-slow-validator": "P53",
 	"no-notice-for-a-doubt": "P8 P48 P49", "replicas-alone-keep-nothing-valid": "P22 P45",
-	"route-level": "P77", "only-that-is-halted": "P77",
+	"route-level": "P77", "route-age": "P77", "only-that-is-halted": "P77",
 	"unsent-within-300-ms": "P4 P50 P72", "announcement-reply-true": "P50",
 }
 

@@ -77,7 +77,7 @@ func (a *announcer) whileIdle(meanwhile func(head *built)) {
 	time.Sleep(3 * blockTime)
 }
 
-// drop has A leave its two newest blocks and build nothing, so only its word can fell them within 8 s.
+// drop has A leave its two newest blocks and build nothing, so only its word can invalidate them within 8 s.
 func (a *announcer) drop(head *built, meanwhile func()) (notice uint64) {
 	a.instant("rollback", func() { a.move(a.A, head.below(2), history.Rollback) })
 	var group sync.WaitGroup

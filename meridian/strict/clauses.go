@@ -128,6 +128,7 @@ func (o *operator) expectExposures(meanwhile func()) {
 	depth := min(2, int(o.A.head.Number-o.A.posted.Number))
 	want := o.wouldFall(o.A, o.A.head.Number+1-uint64(depth))
 	o.rollBack(depth)
+	o.do(func() { o.extend(o.A) }) // A rival with no child is only a doubt, and its blocks would fall in two notices.
 	o.expect(ruleExposure, "the next notice is the one foretold", describeFalls(o.noticeAfter(before).Chains), want)
 	time.Sleep(sec)
 }

@@ -17,7 +17,7 @@ func TestTheListOfPromisesIsFrozen(t *testing.T) {
 	preface, list, _ := strings.Cut(string(must(os.ReadFile(path))), "\n## The brief and the user\n")
 	list, _, _ = strings.Cut(list, "\n## Added since\n")
 	_, changes, _ := strings.Cut(preface, "\n## What the contract has changed since\n")
-	if sum := fmt.Sprintf("%x", sha256.Sum256([]byte(changes))); sum != "e48d3c039604f31537d2d7995766c588eec5686e7c1f77953e50bfd63345c7c9" {
+	if sum := fmt.Sprintf("%x", sha256.Sum256([]byte(changes))); sum != "3299cb51b433699def639f6bf380260357e384db6f0a650eb98ae8e8f0e30ab0" {
 		t.Errorf("the table of changes in %s has changed. It follows the contract, and nothing else", listFile)
 	}
 	if sum := fmt.Sprintf("%x", sha256.Sum256([]byte(list))); sum != "21e54a3b73c40b8bd5de2c588b0c1b2567ad4d3df4c370ced48815b3674ae592" {

@@ -11,8 +11,8 @@ import (
 	"github.com/meridian-network/belay/meridian/internal/store"
 )
 
-// startStore runs an S3 server on the scene's loopback addresses, and returns the setting that makes it the archive.
-func (o *operator) startStore() (setting string) {
+// startStore runs an S3 server on the scene's loopback addresses, and returns the flags that make it the archive.
+func (o *operator) startStore() (flags []string) {
 	bin, address, credentials := filepath.Dir(o.self), o.subnet+".91:9000", filepath.Join(o.dir, "credentials")
 	must(0, os.WriteFile(credentials, []byte(store.Credentials), 0o600))
 	o.do(func() {
@@ -22,8 +22,10 @@ func (o *operator) startStore() (setting string) {
 		}
 		o.start("store")
 	})
-	return fmt.Sprintf("archive: {url: %q, endpoint: %q, region: %s, credentials_file: %q}\n",
-		"s3://"+store.Bucket, "http://"+address, store.Region, credentials)
+	return []string{
+		"--archive", "s3://" + store.Bucket, "--archive-endpoint", "http://" + address,
+		"--archive-region", store.Region, "--archive-credentials", credentials,
+	}
 }
 
 // textOfNotices returns all the notices that a method gives, without the mark that a restore puts on them.
@@ -44,7 +46,7 @@ func (o *operator) textOfNotices(v int, method string) string {
 }
 
 func tryLogCopy(o *operator) {
-	o.settings = o.startStore()
+	o.archiveFlags = o.startStore()
 	o.warmUp()
 	backup := o.backUp()
 	o.paused("store", o.moveOn)

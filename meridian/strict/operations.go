@@ -146,6 +146,7 @@ var operatorScenes = []scene{
 		o.expectRefusal(0, "add", o.names[2])
 		o.leaveMarks()
 		o.stopEverything()
+		o.awaitHalt(o.seats[2]) // The two disks that are about to be lost may be the only ones that have it yet.
 		back := o.kill(o.seats...)
 		o.putDisk(0, old)
 		o.wipe(1)
@@ -256,19 +257,16 @@ var operatorScenes = []scene{
 			o.startNode(o.A, "chain-0-successor", 11)
 			o.A.idle, o.A.withholding, low = true, true, o.A.head.parent
 		})
-		args := func(v int) []string {
-			return []string{"nodes", "replace", fmt.Sprint(o.A.id()), o.subnet + ".10:8545", strings.Replace(o.A.urls[1], "CALLER", fmt.Sprint(v), 1)}
-		}
-		var refused []int
+		// Each validator calls the node by a URL of its own, so each file is edited.
 		o.ail(history.Event{Do: "freeze"}, o.A, 1, ailment{Show: low.Hash}, func() {
 			time.Sleep(2 * sec)
-			refused = slices.DeleteFunc(o.running(), func(v int) bool { return o.runFor(v, args(v)...) == nil })
+			for _, v := range o.running() {
+				own := func(url string) string { return strings.Replace(url, "CALLER", fmt.Sprint(v), 1) }
+				o.edit(v, func(text string) string { return strings.ReplaceAll(text, own(o.A.urls[0]), own(o.A.urls[1])) })
+			}
 			time.Sleep(12 * sec)
 		})
 		o.do(func() { o.A.idle, o.A.withholding = false, false })
-		for _, v := range refused {
-			o.command(ruleAdds, v, args(v)...)
-		}
 		time.Sleep(5 * sec)
 		o.do(func() { o.stop(o.A.nodes[0]) }) // This is no event, as no validator is to miss it.
 		o.rollBackUnposted(2)

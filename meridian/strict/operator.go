@@ -30,8 +30,11 @@ const (
 	patience = 45 * sec
 )
 
-// An operator runs a cluster with the real commands, as docs/operations.md says, and records what they give.
+// An operator runs a cluster with the real commands, as docs/running says, and records what they give.
 type operator struct {
+	// archiveFlags are for `belay init`, if the scene has a store.
+	archiveFlags []string
+
 	*world
 	scene      scene
 	deeds, log *os.File
@@ -198,6 +201,10 @@ func (o *operator) init() {
 		"init", o.cluster(), "--yes", "--cluster", "strict", "--voter", o.host(0) + "," + o.host(1) + "," + o.host(2), "--reader", o.host(reader),
 		"--settlement", strings.Join(o.S.urls, ","), "--inbox", inbox.Hex(), "--block-time", fmt.Sprint(o.S.id(), "=", o.scene.settlementTime),
 	}
+	if o.archiveFlags == nil && !o.predatesNoArchive() {
+		args = append(args, "--no-archive")
+	}
+	args = append(args, o.archiveFlags...)
 	for _, c := range o.chains {
 		if !c.unknown {
 			args = append(args, "--chain", strings.Join(c.urls, ","), "--sequencer", c.urls[0], "--block-time", fmt.Sprint(c.id(), "=", blockTime))
@@ -385,6 +392,17 @@ func (o *operator) stopEverything() {
 	a := o.admin()
 	defer a.Close()
 	o.halt(a)
+}
+
+// awaitHalt returns once a validator shows one.
+func (o *operator) awaitHalt(v int) {
+	o.insist(ruleAdmin, "a voter shows the halt", func() error {
+		r, _, _ := request[[]api.Halt](o.world, v, 2*sec, "belay_halts", []any{})
+		if len(r) != 1 || r[0].Result == nil || len(*r[0].Result) == 0 {
+			return errors.New("it shows none")
+		}
+		return nil
+	})
 }
 
 // watchLedger polls a validator's halts, keys and gates, and asks it with the cursors from before each restore.

@@ -18,7 +18,7 @@ import (
 	"github.com/meridian-network/belay/test/losses"
 )
 
-// The procedures of docs/operations.md.
+// The procedures of docs/running.
 
 func (o *operator) backUp() (name string) {
 	d := deed{Do: backedUp, Name: o.unique("backup"), Sent: history.Now()}
@@ -266,7 +266,7 @@ func (o *operator) leaveOut(c *chain) {
 	o.away[c.nodes[0]] = o.begin(history.Event{Do: absent, Node: c.nodes[0]}, func() { c.unknown = true }, func() { c.unknown = false })
 }
 
-// addChain has a voter add a chain. Only that voter's file then names it.
+// addChain has a voter add a chain. No file names it.
 func (o *operator) addChain(c *chain, via int) {
 	o.during(history.Event{Do: "add a chain"}, func() {}, func() {}, func() {
 		o.command(ruleAdds, via, "chains", "add", c.urls[0], "--sequencer", c.urls[0], "--block-time", fmt.Sprint(c.id(), "=", blockTime), "--yes")

@@ -3,6 +3,9 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -37,6 +40,32 @@ func (o *operator) awaitService(rule string, validators ...int) {
 	}
 }
 
+// expectQuickReturn starts a validator again, and gives the first two 5 s to serve.
+func (o *operator) expectQuickReturn(rule string, back func()) {
+	started := time.Now()
+	back()
+	o.awaitService(rule, 0, 1)
+	took := time.Since(started)
+	o.expect(rule, fmt.Sprint("service was back after ", took), took <= 5*sec, true)
+}
+
+// reboot kills a validator, and starts it again without the files that it had in its machine's memory.
+func (o *operator) reboot(v int) {
+	var pid int
+	o.do(func() { pid = o.processes[o.names[v]].Process.Pid })
+	var inMemory []string
+	for _, open := range must(filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))) {
+		if path, _ := os.Readlink(open); strings.HasPrefix(path, "/dev/shm/belay-") {
+			inMemory = append(inMemory, path)
+		}
+	}
+	back := o.kill(v)
+	for _, path := range inMemory {
+		must(0, os.Remove(path))
+	}
+	back()
+}
+
 func (o *operator) expectNoQuorum(when string) {
 	for end := time.Now().Add(6 * sec); time.Now().Before(end); time.Sleep(200 * ms) {
 		o.expect(ruleSkip, "there is no status "+when, o.status(0) == nil && o.status(1) == nil, true)
@@ -52,24 +81,25 @@ func tryRestarts(o *operator) {
 		back := o.stopCleanly(v)
 		o.rollBackUnposted(2)
 		time.Sleep(sec)
-		started := time.Now()
-		back()
-		o.awaitService(ruleCleanRestart, 0, 1)
-		took := time.Since(started)
-		o.expect(ruleCleanRestart, fmt.Sprint("service was back after ", took), took <= 5*sec, true)
+		o.expectQuickReturn(ruleCleanRestart, back)
 		time.Sleep(3 * sec)
 	}
 	o.leaveMarks(0, 1)
-	o.stopEverything()
-	o.kill(1)()
+	back := o.kill(1)
 	o.rollBackUnposted(2)
-	o.expectNoQuorum("after a crash")
+	o.expectQuickReturn(ruleSkip, back)
+
+	o.leaveMarks(0, 1)
+	o.stopEverything()
+	o.reboot(1)
+	o.rollBackUnposted(2)
+	o.expectNoQuorum("after a reboot")
 	o.command(ruleSkip, 0, "members", "skip", o.names[2])
 	o.resumeAll()
 	o.awaitService(ruleSkip, 0, 1)
 
 	o.leaveMarks(0, 1)
-	back := o.stopCleanly(1)
+	back = o.stopCleanly(1)
 	o.wipe(1)
 	back()
 	o.expectNoQuorum("after a clean stop and the loss of that disk")

@@ -19,7 +19,7 @@ import (
 	"github.com/meridian-network/belay/meridian/internal/history"
 )
 
-// roles are those of docs/admins.md, from the least.
+// roles are those of docs/running/admins.md, from the least.
 var roles = []api.AdminRole{"read", "halt", "operate", "admin"}
 
 // mayCall has the roles that may call each of some methods.
@@ -147,7 +147,7 @@ func (o *operator) readActs(secret [32]byte, v int) {
 	o.write(d)
 }
 
-// changeSecrets rotates a secret while a voter is dead, and then revokes it, in the times that docs/admins.md gives.
+// changeSecrets rotates a secret while a voter is dead, and then revokes it, in the times that docs/running/admins.md gives.
 func (o *operator) changeSecrets() {
 	const name = "passing"
 	expectAccepted := func(what string, secret [32]byte, want bool, voters ...int) {

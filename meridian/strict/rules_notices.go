@@ -125,8 +125,8 @@ func (j *judge) causeFits(n *notice) bool {
 		// A message is also wrong if it names a log that has gone.
 		return b != nil && (b.bad != nil || b.dead != nil && b.dead.kind != "notice")
 	}
-	felled := func(earlier *notice) bool { return earlier.received <= n.received && j.excuse(earlier, b) == byWord }
-	return b != nil && (b.absent.meets(0, n.received) || j.excuse(n, b) != "" || slices.ContainsFunc(j.named[b], felled))
+	invalidated := func(earlier *notice) bool { return earlier.received <= n.received && j.excuse(earlier, b) == byWord }
+	return b != nil && (b.absent.meets(0, n.received) || j.excuse(n, b) != "" || slices.ContainsFunc(j.named[b], invalidated))
 }
 
 // judgeReturns looks at the statuses from while a chain was back on blocks that a notice had rolled back.

@@ -36,7 +36,7 @@ const (
 	ruleExposure      = "P60 an exposure is exact, and changes nothing"
 	ruleRing          = "P59 a notice's ring is the cycle"
 	ruleKept          = "P62 the last 4,096 notices are polled and pushed, and an older cursor gets -32010"
-	ruleAnnounced     = "P20 P50 an announcement does what its reply says, once; nextNotice fells a late consumer"
+	ruleAnnounced     = "P20 P50 an announcement does what its reply says, once; nextNotice invalidates a late consumer"
 	ruleTakeover      = "P14 P41 given-up voters fall silent before the new cluster is confirmed or halts"
 	ruleCopied        = "P14 P41 a restore has every notice of the store's copy"
 	ruleUpgraded      = "P43 an earlier release's folders open whole, with the same notices"
@@ -44,7 +44,7 @@ const (
 	ruleOverload      = "P53 P71 a flood on the stream refuses no sequencer's check, and delays no halt by 2 s"
 	ruleUnsent        = "P4 P50 P72 unsent blocks fall within 300 ms, unless their batch has been read"
 	ruleCleanRestart  = "P39 P75 service is back within 5 s of a clean restart beside a dead voter"
-	ruleSkip          = "P76 after a crash or a lost disk, a voter waits for the dead one, or for the operator's word"
+	ruleSkip          = "P76 beside a dead voter, one that crashes serves in 5 s; after a reboot or a lost disk it waits, or needs the operator's word"
 	ruleAdmin         = "P36 P39 with a quorum, an operator's call is acknowledged and a validator gets ready"
 )
 

@@ -63,6 +63,7 @@ func (o *operator) startStock() *stock {
 	must(0, os.WriteFile(filepath.Join(o.dir, "engine.jwt"), []byte(strings.Repeat("e5", 32)), 0o600))
 	o.do(func() {
 		o.B.idle, o.B.deaf, o.B.source, s.unsafe = true, true, nil, o.B.head
+		o.B.dress = s.dress
 		o.commands[agentOfB] = []string{o.belay, "agent", "--config", file}
 		o.start(agentOfB)
 	})

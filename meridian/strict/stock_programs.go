@@ -109,16 +109,22 @@ func (s *stock) find(hash common.Hash) (b *built) {
 	return b
 }
 
-func headerOf(b *built) map[string]any {
+// dress gives a header the fields of its attributes, and those that come before them since Cancun.
+func (s *stock) dress(h *types.Header) {
+	a := attributesOf(s.blocks[h.ParentHash], h.Time)
+	h.MixDigest, h.Coinbase, h.GasLimit, h.ParentBeaconRoot = a.PrevRandao, a.FeeRecipient, uint64(a.GasLimit), &a.BeaconRoot
+	h.BaseFee, h.WithdrawalsHash, h.BlobGasUsed, h.ExcessBlobGas = common.Big0, &types.EmptyWithdrawalsHash, new(uint64), new(uint64)
+	h.Extra = h.Extra[max(0, len(h.Extra)-8):] // Any more would be read as fee parameters.
+}
+
+func headerOf(b *built) *types.Header {
 	if b == nil {
 		return nil
 	}
-	a := attributesOf(b.below(1), b.time)
-	return map[string]any{
-		"number": hexutil.Uint64(b.Number), "hash": b.Hash, "parentHash": b.below(1).Hash, "timestamp": a.Timestamp,
-		"mixHash": a.PrevRandao, "miner": a.FeeRecipient, "gasLimit": a.GasLimit, "parentBeaconBlockRoot": a.BeaconRoot,
-	}
+	return b.header
 }
+
+func (stockEngine) ExchangeCapabilities(methods []string) []string { return methods }
 
 var accepted = map[string]string{"status": "VALID"}
 
@@ -130,6 +136,8 @@ func (e stockEngine) GetBlockByNumber(number rpc.BlockNumber, _ bool) any {
 	switch {
 	case number == rpc.LatestBlockNumber:
 		return headerOf(head)
+	case number == rpc.FinalizedBlockNumber:
+		return nil
 	case number < 0:
 		return headerOf(posted)
 	case uint64(number) > head.Number:

@@ -262,7 +262,7 @@ func TestABlockThatConsumedItsOwnLogReturnsAfterARollback(t *testing.T) {
 	s.want(t, ruleSafe, false)
 }
 
-func TestOnlyAFalseWordFellsAPostedBlockAndOnlyIfItsBatchIsUnread(t *testing.T) {
+func TestOnlyAFalseWordInvalidatesAPostedBlockAndOnlyIfItsBatchIsUnread(t *testing.T) {
 	for _, c := range []struct{ unsent, read, broken bool }{{true, false, false}, {true, true, true}, {false, false, true}} {
 		s := newSketch(t)
 		b := s.build(0)

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -15,7 +16,15 @@ import (
 // formerVariable names the belay program of the release to upgrade from.
 const formerVariable = "BELAY_FORMER_BIN"
 
-// tryUpgrade follows docs/upgrading.md in a halt, and then restores a backup that the former release took.
+// predatesNoArchive reports whether the program in use is an earlier release, whose init has no such flag.
+func (o *operator) predatesNoArchive() bool {
+	if o.belay != os.Getenv(formerVariable) {
+		return false
+	}
+	return !strings.Contains(must(o.runTyping("", []string{"init", "--help"})), "--no-archive")
+}
+
+// tryUpgrade follows docs/running/upgrading.md in a halt, and then restores a backup that the former release took.
 func tryUpgrade(o *operator) {
 	present := o.belay
 	o.belay = os.Getenv(formerVariable)
@@ -50,7 +59,7 @@ func tryUpgrade(o *operator) {
 	o.rollBackUnposted(2)
 }
 
-// tryRollingUpgrade follows docs/upgrading.md, to the program that scripts/build-next-release.sh makes. One voter first
+// tryRollingUpgrade follows docs/running/upgrading.md, to the program that scripts/build-next-release.sh makes. One voter first
 // goes there and back.
 func tryRollingUpgrade(o *operator) {
 	next := filepath.Join(filepath.Dir(o.self), "belay-next")

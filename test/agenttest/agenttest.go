@@ -3,29 +3,31 @@ package agenttest
 
 import (
 	"crypto/rand"
-	"encoding/json"
+	"fmt"
 	"io"
 	"log"
 	"net/http"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/meridian-network/belay/internal/agentlink"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/testnet"
 )
 
-// Agent has been its batcher's only source since before the chain began. At first it has released no block.
+// formerStatus is what an earlier release's agent says with sole_source: that its batcher has had no block.
+// The batcher may have got blocks elsewhere, so no validator may act on that.
+const formerStatus = `{"released": {"process": 1, "height": 0, "timestamp": 0, "uptimeSeconds": 4000000000}, "receipts": %t}`
+
+// Agent serves its status, and whatever a test adds.
 type Agent struct {
 	// Config is for the validators' [config.Chain].
 	Config *config.ChainAgent
 	// Paths can be given further handlers.
 	Paths *http.ServeMux
-
-	released atomic.Uint64
-	process  atomic.Uint64
-	silent   atomic.Bool
+	// ServesReceipts is what its status says of that.
+	ServesReceipts atomic.Bool
 }
 
 // New starts an agent, which lasts as long as the test.
@@ -33,32 +35,19 @@ func New(t testing.TB, chain message.ChainID) *Agent {
 	t.Helper()
 	var key config.AgentKey
 	rand.Read(key[:])
-	listener, err := agentlink.Listen("127.0.0.1:0", key)
+	listener, err := testnet.Listen("127.0.0.1:0")
+	if err == nil {
+		listener, err = agentlink.Secure(listener, key)
+	}
 	if err != nil {
 		t.Fatal(err)
 	}
 	a := &Agent{Config: key.ChainAgent(listener.Addr().String()), Paths: http.NewServeMux()}
-	a.Paths.HandleFunc(agentlink.StatusPath, a.serveStatus)
+	a.Paths.HandleFunc(agentlink.StatusPath, func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = fmt.Fprintf(w, formerStatus, a.ServesReceipts.Load())
+	})
 	server := &http.Server{Handler: agentlink.Guard(chain, key, a.Paths), ErrorLog: log.New(io.Discard, "", 0)}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { server.Close() })
 	return a
-}
-
-// Release makes the agent say that the batcher has had the blocks up to a height.
-func (a *Agent) Release(height uint64) { a.released.Store(height) }
-
-// Restart makes the agent speak as a new process.
-func (a *Agent) Restart() { a.process.Add(1) }
-
-// Silence makes the agent take questions, and never answer them.
-func (a *Agent) Silence() { a.silent.Store(true) }
-
-func (a *Agent) serveStatus(w http.ResponseWriter, r *http.Request) {
-	if a.silent.Load() {
-		<-r.Context().Done()
-		return
-	}
-	released := &agentlink.Released{Process: a.process.Load(), Height: a.released.Load(), UptimeSeconds: time.Now().Unix()}
-	_ = json.NewEncoder(w).Encode(agentlink.Status{Released: released})
 }

@@ -1,6 +1,7 @@
 package agenttest
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -28,13 +29,15 @@ type Script struct {
 	Gate    api.Gate
 	Answer  api.Answer
 	Notices []api.Notice
+	// Young has the source blocks whose messages are too young, whatever Answer says.
+	Young []uint64
 	// Former are the notices from before the numbers leapt to Leap.
 	Former []api.Notice
 	Leap   hexutil.Uint64
-	// Nodes are those of chain 901, in the status.
-	Nodes []api.NodeStatus
 	// Blocks has reports by the hash or the number, in hex.
-	Blocks   map[string]api.BlockReport
+	Blocks map[string]api.BlockReport
+	// Record is that of the chain's rebuild.
+	Record   api.RebuildRecord
 	Checks   []api.Check
 	Declared []api.Declaration
 }
@@ -83,7 +86,6 @@ func (b *Belay) handle(c optest.Call) (any, error) {
 		return gate, nil
 	case "belay_status":
 		chain := api.ChainStatus{ChainID: message.ChainIDFromUint64(901), Rebuild: s.Gate.Rebuild}
-		chain.Nodes = s.Nodes
 		status := map[string]any{"chains": []api.ChainStatus{chain}, "oldestNotice": s.Leap + 1}
 		if len(s.Former) > 0 {
 			status["formerNotices"] = []api.NoticeRange{{First: 1, Last: hexutil.Uint64(len(s.Former))}}
@@ -91,6 +93,10 @@ func (b *Belay) handle(c optest.Call) (any, error) {
 		return status, nil
 	case "belay_check":
 		s.Checks, s.Answer.Notice = append(s.Checks, optest.Param[api.Check](c, 0)), notice
+		claims, _ := message.ParseAccessList(s.Checks[len(s.Checks)-1].AccessList)
+		if slices.ContainsFunc(claims, func(c message.Claim) bool { return slices.Contains(s.Young, c.BlockNumber) }) {
+			return api.Answer{Verdict: api.Retry, Reason: api.ReasonTooYoung}, nil
+		}
 		return s.Answer, nil
 	case "belay_notices":
 		after := optest.Param[hexutil.Uint64](c, 0)
@@ -102,6 +108,15 @@ func (b *Belay) handle(c optest.Call) (any, error) {
 		return slices.Clone(s.Former[optest.Param[hexutil.Uint64](c, 0):]), nil
 	case "belay_block":
 		return s.Blocks[optest.Param[string](c, 1)], nil
+	case "belay_rebuildRecord":
+		return s.Record, nil
+	case "belay_setRebuildRecord":
+		change := optest.Param[api.RebuildRecordChange](c, 0)
+		if err := change.Record.Check(); err != nil || change.After != s.Record.Version {
+			return nil, &api.Error{Code: api.CodeRefused, Message: fmt.Sprint("it is stale, or malformed: ", err)}
+		}
+		s.Record = change.Record
+		return nil, nil
 	case "belay_declareLinks":
 		s.Declared = append(s.Declared, optest.Param[api.Declaration](c, 1))
 		return nil, nil

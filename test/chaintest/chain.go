@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -26,9 +27,19 @@ type Chain struct {
 	moving sync.Mutex
 
 	mu                sync.Mutex
+	rollupNodes       []*RollupNode
 	head, safe, final *Block
 	byHash            map[common.Hash]*Block
 	byNumber          map[uint64][]*Block
+	// named counts the blocks that the test has built, by [Block.height].
+	named map[uint64]int
+	// times has a rollup's timestamp for each number.
+	times map[uint64]uint64
+	// consumed has the messages that any of its blocks consume.
+	consumed []message.Message
+	mode     Mode
+
+	paused atomic.Bool
 }
 
 // Block is a block that was built, whether or not it was ever published.
@@ -39,7 +50,10 @@ type Block struct {
 	Time   uint64
 	Logs   []Log
 
-	name    string
+	name string
+	// height is the number that the block would have if there were no fillers.
+	height uint64
+	lineage
 	header  *types.Header
 	receipt *types.Receipt
 	// importedReceipt is kept as it came, since to decode a vast one would hold up its node.
@@ -49,7 +63,7 @@ type Block struct {
 // New returns a chain that has only its genesis.
 func New(name string, id, genesisTime uint64) *Chain {
 	c := Empty(name, id)
-	c.head = c.build(nil, genesisTime, nil)
+	c.head = c.build(nil, genesisTime, nil, false)
 	c.safe, c.final = c.head, c.head
 	return c
 }
@@ -58,6 +72,7 @@ func New(name string, id, genesisTime uint64) *Chain {
 func Empty(name string, id uint64) *Chain {
 	return &Chain{
 		Name: name, ID: message.ChainIDFromUint64(id), byHash: map[common.Hash]*Block{}, byNumber: map[uint64][]*Block{},
+		named: map[uint64]int{}, times: map[uint64]uint64{},
 	}
 }
 
@@ -68,7 +83,7 @@ func (c *Chain) Import(header *types.Header, receipt []byte) *Block {
 	id := api.Block{Number: header.Number.Uint64(), Hash: header.Hash()}
 	b := &Block{
 		Block: id, Chain: c, Parent: c.byHash[header.ParentHash], Time: header.Time,
-		name: c.nextName(id.Number), header: header, receipt: &types.Receipt{TxHash: id.Hash}, importedReceipt: receipt,
+		name: c.nextName(id.Number), height: id.Number, header: header, receipt: &types.Receipt{TxHash: id.Hash}, importedReceipt: receipt,
 	}
 	return c.keep(b)
 }
@@ -94,15 +109,8 @@ func (c *Chain) moveFrom(next func(head *Block) *Block) *Block {
 	head := next(c.Head())
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.head = head
+	c.publish(head)
 	return head
-}
-
-// MakeSafe moves the safe tag. With nil, no block has it.
-func (c *Chain) MakeSafe(b *Block) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.safe = b
 }
 
 // Finalize moves the finalized tag.
@@ -112,12 +120,14 @@ func (c *Chain) Finalize(b *Block) {
 	c.final = b
 }
 
-// Forget makes blocks unknown to every endpoint, as if lost or pruned.
+// Forget makes blocks, and their fillers, unknown to every endpoint, as if lost or pruned.
 func (c *Chain) Forget(blocks ...*Block) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, b := range blocks {
-		delete(c.byHash, b.Hash)
+		for ; b != nil; b = b.filler {
+			delete(c.byHash, b.Hash)
+		}
 	}
 }
 
@@ -138,20 +148,38 @@ func (c *Chain) NameOf(b api.Block) string {
 	return c.Name + b.String()
 }
 
-// Child builds on a block, and publishes nothing. The timestamp is the earliest
-// that its parent, and the messages that it consumes, allow.
+// Child builds on a block, and publishes nothing. The timestamp goes by the chain's [Mode], but is never before that of
+// a message that the block consumes.
 func (b *Block) Child(logs ...Log) *Block {
-	time := b.Time + 1
-	for _, log := range logs {
-		if m, consumes, _ := message.ParseEvent(log.Address, log.Topics, log.Data); consumes {
-			time = max(time, m.Identifier.Timestamp)
-		}
+	var earliest uint64
+	for _, m := range consumedBy(logs) {
+		earliest = max(earliest, m.Identifier.Timestamp)
 	}
-	return b.ChildAt(time, logs...)
+	b.Chain.mu.Lock()
+	defer b.Chain.mu.Unlock()
+	parent := b.last()
+	return b.Chain.build(parent, max(earliest, parent.childTime(now())), logs, false)
 }
 
 // ChildAt is [Block.Child] with a given timestamp.
-func (b *Block) ChildAt(time uint64, logs ...Log) *Block { return b.Chain.build(b, time, logs) }
+func (b *Block) ChildAt(time uint64, logs ...Log) *Block {
+	b.Chain.mu.Lock()
+	defer b.Chain.mu.Unlock()
+	parent := b.last()
+	if parent.isFiller {
+		time = max(time, parent.Time)
+	}
+	return b.Chain.build(parent, time, logs, false)
+}
+
+func consumedBy(logs []Log) (messages []message.Message) {
+	for _, log := range logs {
+		if m, consumes, _ := message.ParseEvent(log.Address, log.Topics, log.Data); consumes {
+			messages = append(messages, m)
+		}
+	}
+	return messages
+}
 
 // ChildRepeating is [Block.Child] with the transaction of another block, as when one that was undone is included again.
 func (b *Block) ChildRepeating(undone *Block) *Block {
@@ -160,18 +188,22 @@ func (b *Block) ChildRepeating(undone *Block) *Block {
 	return child
 }
 
-func (c *Chain) build(parent *Block, time uint64, logs []Log) *Block {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+func (c *Chain) build(parent *Block, time uint64, logs []Log, filler bool) *Block {
 	b := &Block{Chain: c, Parent: parent, Time: time, Logs: logs, receipt: &types.Receipt{Type: types.DynamicFeeTxType, Status: 1}}
+	c.consumed = append(c.consumed, consumedBy(logs)...)
 	for i, log := range logs {
 		b.receipt.Logs = append(b.receipt.Logs, &types.Log{Address: log.Address, Topics: log.Topics, Data: log.Data, Index: uint(i)})
 	}
 	b.header = &types.Header{Time: time, Difficulty: new(big.Int), ReceiptHash: types.DeriveSha(types.Receipts{b.receipt}, trie.NewStackTrie(nil))}
 	if parent != nil {
 		b.Number, b.header.ParentHash = parent.Number+1, parent.Hash
+		b.height, parent.closed = parent.height+1, true
 	}
-	b.name = c.nextName(b.Number)
+	if b.isFiller = filler; filler {
+		b.name, b.height, parent.filler = strings.TrimSuffix(parent.name, "+")+"+", parent.height, b
+	} else {
+		b.name = c.nextName(b.height)
+	}
 	b.header.Number, b.header.Extra = new(big.Int).SetUint64(b.Number), []byte(b.name)
 	b.Hash = b.header.Hash()
 	b.receipt.TxHash, b.receipt.BlockHash = b.Hash, b.Hash
@@ -181,8 +213,9 @@ func (c *Chain) build(parent *Block, time uint64, logs []Log) *Block {
 	return c.keep(b)
 }
 
-func (c *Chain) nextName(number uint64) string {
-	return fmt.Sprintf("%s%d%s", c.Name, number, strings.Repeat("'", len(c.byNumber[number])))
+func (c *Chain) nextName(height uint64) string {
+	c.named[height]++
+	return fmt.Sprintf("%s%d%s", c.Name, height, strings.Repeat("'", c.named[height]-1))
 }
 
 func (c *Chain) keep(b *Block) *Block {
@@ -191,6 +224,7 @@ func (c *Chain) keep(b *Block) *Block {
 }
 
 // String gives the chain's name and the block's number, with a prime for each earlier block of that number.
+// Fillers are not counted, and each has its parent's name with a plus: A1, A1+, A1+, A2.
 func (b *Block) String() string { return b.name }
 
 // Message returns the message that one of the block's logs makes.
@@ -200,5 +234,9 @@ func (b *Block) Message(index uint32) message.Message {
 
 // Foresee returns the message that a log will make in a child of the block, one second later.
 func (b *Block) Foresee(index uint32, log Log) message.Message {
-	return log.at(message.Position{ChainID: b.Chain.ID, BlockNumber: b.Number + 1, LogIndex: index, Timestamp: b.Time + 1})
+	b.Chain.mu.Lock()
+	defer b.Chain.mu.Unlock()
+	b = b.last()
+	b.closed = true
+	return log.at(message.Position{ChainID: b.Chain.ID, BlockNumber: b.Number + 1, LogIndex: index, Timestamp: b.childTime(b.Time + 1)})
 }

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/meridian-network/belay/test/testnet"
 )
 
 // Calls picks the requests whose text holds it. A block's hash in hex will do as well as these.
@@ -55,7 +57,7 @@ type fault struct {
 func (c *Chain) Serve(t testing.TB) *Endpoint {
 	e := &Endpoint{own: c, methods: standardMethods()}
 	e.chain.Store(c)
-	e.server = httptest.NewServer(http.HandlerFunc(e.serve))
+	e.server = testnet.NewServer(http.HandlerFunc(e.serve))
 	e.URL = e.server.URL
 	t.Cleanup(func() { e.Heal(); e.server.Close() })
 	return e
@@ -125,11 +127,11 @@ func (e *Endpoint) replaceFault(f *fault) {
 }
 
 // Lag makes a block the endpoint's head, and higher ones unknown to it. With nil it catches up.
-func (e *Endpoint) Lag(at *Block) { e.lag.Store(&lag{at: at}) }
+func (e *Endpoint) Lag(at *Block) { e.lag.Store(&lag{at: at.Last()}) }
 
 // LagFor is [Endpoint.Lag] for a while. A story that slept and then ended it might oversleep, and make a healthy node a faulty one.
 func (e *Endpoint) LagFor(while time.Duration, at *Block) {
-	e.lag.Store(&lag{at, time.Now().Add(while)})
+	e.lag.Store(&lag{at.Last(), time.Now().Add(while)})
 }
 
 func (e *Endpoint) stuckAt() *Block {
@@ -155,6 +157,12 @@ func (e *Endpoint) Polls() int64 { return e.polls.Load() }
 
 // Faulty reports whether some calls are being held or tampered with, or another chain is served than at first.
 func (e *Endpoint) Faulty() bool { return e.fault.Load() != nil || e.chain.Load() != e.own }
+
+// servesHeads reports whether a request for the head gets a true and prompt reply, whatever other calls get.
+func (e *Endpoint) servesHeads() bool {
+	f := e.fault.Load()
+	return e.chain.Load() == e.own && (f == nil || !strings.Contains(`eth_getBlockByNumber `+string(Heads), string(f.calls)))
+}
 
 // Faulted counts the requests that met a fault.
 func (e *Endpoint) Faulted() int64 { return e.faulted.Load() }

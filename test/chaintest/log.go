@@ -31,8 +31,9 @@ func Consume(m message.Message) Log {
 	return Log{Address: message.Inbox, Topics: topics, Data: data}
 }
 
-// Post returns settlement's log for a batch of consecutive blocks.
+// Post returns settlement's log for a batch of consecutive blocks. It has the fillers before each of them too.
 func Post(blocks ...*Block) Log {
+	blocks = posting(blocks)
 	first, hashes := blocks[0], make([]common.Hash, len(blocks))
 	for i, b := range blocks {
 		hashes[i] = b.Hash

@@ -18,7 +18,6 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/agent/engine"
-	"github.com/meridian-network/belay/meridian/meridiantest"
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/agenttest"
 	"github.com/meridian-network/belay/test/eventually"
@@ -29,7 +28,7 @@ import (
 // Here the agent cannot stop the sequencer, and its calls to Belay count too. In round k it is stopped after k calls.
 func TestAnAgentThatIsStoppedBesideAFreeSequencerUndoesNoSoundBlock(t *testing.T) {
 	t.Parallel()
-	programs := &network{t: t, bin: meridiantest.Build(t)}
+	programs := &network{t: t, bin: builtPrograms(t)}
 	for work, begin := range map[string]func(*free) task{"rebuilding": (*free).rebuild, "sealing": (*free).sealInAHalt} {
 		for name, signal := range stops {
 			t.Run(name+" while "+work, func(t *testing.T) {
@@ -160,6 +159,8 @@ func (f *free) round(calls int64, begin func(*free) task) bool {
 // rebuild has Belay give an order. The sequencer goes on by dropping the block to rebuild on as well.
 func (f *free) rebuild() task {
 	base, on, invalid := f.blockAt("latest"), f.sealNext(), f.sealNext()
+	f.standBehind()
+	f.guard = nil // The sequencer goes on by another way.
 	f.belay.With(func(s *agenttest.Script) { s.Gate.Rebuild = &api.Rebuild{FirstReplaced: invalid, RebuildOn: on} })
 	return task{func() { f.rewind(base) }, func() bool {
 		left := !f.has(invalid)

@@ -27,15 +27,36 @@ func TestAnAgentThatIsStoppedBeforeAnyCallUndoesNoSoundBlock(t *testing.T) {
 	for name, signal := range stops {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s, rounds := newStoppable(t, signal), 0
-			for s.round() {
-				rounds++
-			}
-			if t.Log("the agent was stopped in", rounds, "places"); rounds < 30 {
-				t.Error("that is too few for a whole rebuild")
+			tried := new(places)
+			t.Cleanup(func() {
+				if t.Log("the agent was stopped in", tried.count.Load(), "places"); tried.count.Load() < 30 {
+					t.Error("that is too few for a whole rebuild")
+				}
+			})
+			for chain := range 3 { // A round takes 3 s, so several chains share the places.
+				t.Run(fmt.Sprint(chain), func(t *testing.T) {
+					t.Parallel()
+					for s := newStoppable(t, signal, tried); s.round(); {
+					}
+				})
 			}
 		})
 	}
+}
+
+// places are those in which an agent has been stopped.
+type places struct {
+	seen  sync.Map
+	count atomic.Int64
+}
+
+// claim reports whether a place is new.
+func (p *places) claim(place string) bool {
+	_, seen := p.seen.LoadOrStore(place, true)
+	if !seen {
+		p.count.Add(1)
+	}
+	return !seen
 }
 
 var stops = map[string]syscall.Signal{"paused": syscall.SIGSTOP, "killed": syscall.SIGKILL}
@@ -63,15 +84,15 @@ type stoppable struct {
 
 	mu sync.Mutex
 	// A place is a call, and the last before it that changed something. A read that is repeated has one place.
-	tried             map[string]bool
+	tried             *places
 	lastChange, place string
 }
 
-func newStoppable(t *testing.T, signal syscall.Signal) *stoppable {
+func newStoppable(t *testing.T, signal syscall.Signal, tried *places) *stoppable {
 	n := newNetwork(t)
 	n.startCluster("--settlement", n.settlement.wsURL(), "--sequencer", n.one.wsURL(), "--sequencer", n.two.wsURL())
-	n.meanwhile = every(500*time.Millisecond, func() { n.seal(n.settlement); n.seal(n.one) })
-	s := &stoppable{network: n, signal: signal, tried: map[string]bool{}, file: filepath.Join(t.TempDir(), "agent.yaml")}
+	n.meanwhile = every(100*time.Millisecond, func() { n.tick(n.one) })
+	s := &stoppable{network: n, signal: signal, tried: tried, file: filepath.Join(t.TempDir(), "agent.yaml")}
 	s.forged = n.seal(n.one, send(n.two, "genuine")).messages[0]
 	s.forged.PayloadHash[0]++
 
@@ -97,10 +118,12 @@ func newStoppable(t *testing.T, signal syscall.Signal) *stoppable {
 chain: 902
 node: %s
 rollup_node: %s
-belay: {urls: ["http://%s"]}
-engine: {url: %q, jwt_secret_file: %q}
+block_time: 2s
+belay: {urls: ["http://%s"], key: %s}
+engine: {url: %q, jwt_secret_file: %q, listen: "%s:9659"}
 obey: {batcher: %q, batch_wait: 1ms, conductors: [%q]}
-`, n.two.httpURL(), s.sequencer.URL, n.validator(1), node.URL, n.two.secretFile, s.batcher.URL, conductor.URL), 0o600))
+`, n.two.httpURL(), s.sequencer.URL, n.validator(1), n.issueKey(n.two), node.URL, n.two.secretFile, n.two.host,
+		s.batcher.URL, conductor.URL), 0o600))
 	s.startItsAgent()
 	return s
 }
@@ -118,8 +141,8 @@ func (s *stoppable) count(c optest.Call, next optest.Handler) (any, error) {
 	defer s.mu.Unlock()
 	tag, _, _ := strings.Cut(optest.Param[string](c, 0), "0x")
 	place := fmt.Sprintf("%s(%s) after %s", c.Method, tag, s.lastChange)
-	if s.lastChange != "" && !s.tried[place] && !s.stopped.Load() {
-		s.tried[place], s.place = true, place
+	if s.lastChange != "" && !s.stopped.Load() && s.tried.claim(place) {
+		s.place = place
 		stopWith(s.signal, s.agent.Load())
 		s.stopped.Store(true)
 	}
@@ -153,6 +176,7 @@ func (s *stoppable) round() bool {
 	s.mu.Unlock()
 	parent := s.two.blockAt("latest")
 	invalid := sure(s.sealNext(consume(s.forged))).Block()
+	s.two.standBehind() // The sequencer's own calls go round the agent, so that it can go on while that is stopped.
 	has := func(b api.Block) bool { return s.two.blockAt(hexutil.Uint64(b.Number)) == b }
 	s.until(func() error {
 		switch {
@@ -206,12 +230,12 @@ func (s *stoppable) atRest() error {
 	if s.paused.Load() {
 		_, _ = s.sealNext() // The conductor waits for the chain to pass its old head.
 	}
-	plan, _ := os.ReadFile(filepath.Join(filepath.Dir(s.file), "data/obey/plan"))
-	if strings.Contains(string(plan), "owed") || time.Since(time.Unix(0, s.lastCall.Load())) < 150*time.Millisecond {
-		return fmt.Errorf("the agent is at work, with the plan %s", plan)
+	record, err := s.belay.RebuildRecord(s.t.Context(), s.two.id)
+	if running, _ := s.batcher.State(); running && record.Stage == api.StageRunning && record.AwaitsPosting() {
+		_ = s.sequencer.DeriveIfHeld(s.two.blockAt(hexutil.Uint64(record.RebuildOn.Number + 1))) // It is tried again.
 	}
-	if strings.Contains(string(plan), "batcherUnsure") { // It has asked for this.
-		_ = optest.Dial(s.t, s.batcher.URL).Call(nil, "admin_startBatcher")
+	if err != nil || record.Open() || time.Since(time.Unix(0, s.lastCall.Load())) < 150*time.Millisecond {
+		return errors.Join(fmt.Errorf("the agent is at work, with the record %+v", record), err)
 	}
 	if running, _ := s.batcher.State(); !running || !s.sequencer.Active() || s.paused.Load() {
 		return errors.New("a program is still stopped")

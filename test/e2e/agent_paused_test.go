@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -20,9 +21,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/agent/engine"
-	"github.com/meridian-network/belay/test/optest"
 )
 
 // In these tests chain two goes on while its agent, or one of the agent's calls, is held up.
@@ -39,16 +38,18 @@ engine: {url: %q, jwt_secret_file: %q, plain_geth: true, listen: "%s:9659"}
 obey: {inbox: true}
 `, n.two.httpURL(), n.validator(1), n.validator(2), engineURL, n.two.secretFile, n.two.host), 0o600))
 	cmd := n.program("belay", "agent", "--config", file)
-	start(t, cmd).says(t, "obeying Belay")
+	start(t, cmd)
+	n.two.standBehind()
 	return cmd.Process
 }
 
-// tapEngine returns another way to a node's Engine API. Each call is shown to tap, and then passed on unchanged.
-func (g *geth) tapEngine(t *testing.T, tap func(call string)) string {
-	forward := httputil.NewSingleHostReverseProxy(sure(url.Parse(g.engineURL())))
+// tap returns another way to a URL. Each call is shown to see, and then passed on unchanged.
+func tap(t *testing.T, target string, see func(call string)) string {
+	forward := httputil.NewSingleHostReverseProxy(sure(url.Parse(target)))
+	forward.ErrorLog = log.New(io.Discard, "", 0)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
-		tap(string(body))
+		see(string(body))
 		r.Body = io.NopCloser(bytes.NewReader(body))
 		forward.ServeHTTP(w, r)
 	}))
@@ -58,6 +59,7 @@ func (g *geth) tapEngine(t *testing.T, tap func(call string)) string {
 
 // outlives has chain two make a sound block, and chain one consume from it. Both must stand after wake.
 func (n *network) outlives(t *testing.T, wake func()) {
+	n.two.guard = nil // Its sequencer turns away from the agent.
 	sound := n.seal(n.two, send(n.one, "meanwhile"))
 	n.reaches(api.CrossUnsafe, sound.messages[0])
 	consumer := n.seal(n.one, consume(sound.messages[0]))
@@ -71,17 +73,19 @@ func (n *network) outlives(t *testing.T, wake func()) {
 	n.reaches(api.CrossUnsafe, consumer.messages[0])
 }
 
-// fellABlockOfTwo rolls back a block of chain one that chain two has consumed from, and waits for an event.
-func (n *network) fellABlockOfTwo(happened *atomic.Bool) {
+// invalidateABlockOfTwo rolls back a block of chain one that chain two has consumed from, and waits for an event.
+func (n *network) invalidateABlockOfTwo(happened *atomic.Bool) {
 	base, sent := n.seal(n.one), n.seal(n.one, send(n.two, "doomed"))
 	n.reaches(api.CrossUnsafe, sent.messages[0])
 	n.reaches(api.CrossUnsafe, n.seal(n.two, consume(sent.messages[0])).messages[0])
 	n.one.rewind(base.Block)
 	n.seal(n.one)
+	n.seal(n.one)
 	n.until(func() error { return shows(fmt.Sprint(happened.Load()), "true") })
 }
 
 func TestAnAgentThatIsHeldUpUndoesNoSoundBlock(t *testing.T) {
+	t.Parallel()
 	for name, story := range map[string]func(*network, *testing.T){
 		"it is paused in mid-rebuild":         (*network).pausedInMidRebuild,
 		"its forkchoice is held on the way":   (*network).forkchoiceHeldOnTheWay,
@@ -91,7 +95,7 @@ func TestAnAgentThatIsHeldUpUndoesNoSoundBlock(t *testing.T) {
 			t.Parallel()
 			n := newNetwork(t)
 			n.startCluster("--settlement", n.settlement.wsURL(), "--sequencer", n.one.wsURL(), "--sequencer", n.two.wsURL())
-			n.meanwhile = every(500*time.Millisecond, func() { n.seal(n.settlement); n.seal(n.one) })
+			n.meanwhile = every(500*time.Millisecond, func() { n.seal(n.one) })
 			story(n, t)
 		})
 	}
@@ -100,14 +104,14 @@ func TestAnAgentThatIsHeldUpUndoesNoSoundBlock(t *testing.T) {
 func (n *network) pausedInMidRebuild(t *testing.T) {
 	var paused atomic.Bool
 	var process atomic.Pointer[os.Process]
-	started := n.agentOfTwo(t, n.two.tapEngine(t, func(call string) {
-		if strings.Contains(call, "engine_newPayload") && !paused.Load() {
+	started := n.agentOfTwo(t, tap(t, n.two.engineURL(), func(call string) {
+		if strings.Contains(call, `"method":"engine_newPayload`) && !paused.Load() {
 			paused.Store(process.Load().Signal(syscall.SIGSTOP) == nil)
 			time.Sleep(time.Second) // Its threads stop one by one.
 		}
 	}))
 	process.Store(started)
-	n.fellABlockOfTwo(&paused)
+	n.invalidateABlockOfTwo(&paused)
 	n.outlives(t, func() { must(t, started.Signal(syscall.SIGCONT)) })
 }
 
@@ -115,24 +119,23 @@ func (n *network) forkchoiceHeldOnTheWay(t *testing.T) {
 	var imported, held atomic.Bool
 	holding, release := context.WithCancel(t.Context())
 	defer release()
-	n.agentOfTwo(t, n.two.tapEngine(t, func(call string) {
-		if strings.Contains(call, "engine_newPayload") {
+	n.agentOfTwo(t, tap(t, n.two.engineURL(), func(call string) {
+		if strings.Contains(call, `"method":"engine_newPayload`) {
 			imported.Store(true)
-		} else if strings.Contains(call, "engine_forkchoiceUpdated") && imported.Load() {
+		} else if strings.Contains(call, `"method":"engine_forkchoiceUpdated`) && imported.Load() {
 			time.Sleep(2 * time.Second) // For so long its token holds.
 			held.Store(true)
 			<-holding.Done()
 		}
 	}))
-	n.fellABlockOfTwo(&held)
+	n.invalidateABlockOfTwo(&held)
 	n.outlives(t, release)
 }
 
 // The sequencer's calls time out, and it is given the node's URL.
 func (n *network) wakesToAbandonedCalls(t *testing.T) {
 	process := n.agentOfTwo(t, n.two.engineURL())
-	token := engine.Authenticate(sure(client.ReadSecret(n.two.secretFile)))
-	sequencer := optest.Dial(t, "http://"+n.two.host+":9659", token)
+	sequencer := n.two.dialGuard()
 	choose := func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 		defer cancel()

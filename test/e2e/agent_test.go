@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/ethclient"
@@ -22,7 +21,7 @@ import (
 func (n *network) startAgents() {
 	for chain, hold := range n.holds {
 		file := filepath.Join(n.dir, "agent-"+chain.id.String(), "agent.yaml")
-		text := strings.Replace(string(sure(os.ReadFile(file))), "sole_source: false", "sole_source: true\n  hold: "+hold, 1)
+		text := strings.Replace(string(sure(os.ReadFile(file))), "batcher:", "batcher:\n  hold: "+hold, 1)
 		must(n.t, os.WriteFile(file, []byte(text), 0o600))
 		start(n.t, n.program("belay", "agent", "--config", file))
 	}
@@ -45,13 +44,15 @@ func (n *network) blocksFromAgents() (sum int) {
 
 // Chain one's node has raw receipts and a WebSocket. Chain two's is given neither.
 func TestAgentsBesideRealNodes(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t)
 	n.holds = map[*geth]string{n.one: "10m", n.two: "1ms"}
 	n.initAndServe("--settlement", n.settlement.wsURL(), "--chain", n.one.wsURL(), "--sequencer", n.one.wsURL(),
 		"--sequencer", n.two.httpURL(), "--agent", "901="+n.one.host, "--agent", "902="+n.two.host)
 	waiting, eager := n.one.batcher(), n.two.batcher()
-	n.command(0, "Agents: 2 of 2 well, and 2 can say", "status")
-	n.now = uint64(time.Now().Unix()) + 1 // An agent gives no word on blocks that are dated before its start.
+	n.seal(n.one)
+	n.seal(n.two)
+	n.command(0, "Agents: 2 of 2 well", "status")
 
 	t.Log("validators get each chain's receipts from its agent")
 	for _, chain := range []*geth{n.one, n.two} {
@@ -82,6 +83,7 @@ func TestAgentsBesideRealNodes(t *testing.T) {
 	t.Log("the held block is rolled back, with its consumer")
 	n.reaches(api.CrossUnsafe, consumer.messages[0])
 	n.one.rewind(kept.Block)
+	n.seal(n.one)
 	n.seal(n.one)
 	wantNotice(t, n.notice(1), api.CauseRollback, fall(n.one, lost, kept), fall(n.two, consumer, base))
 }

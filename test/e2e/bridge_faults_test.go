@@ -16,6 +16,7 @@ import (
 )
 
 func TestTheExchangeCreditsOnlyWhatStands(t *testing.T) {
+	t.Parallel()
 	project, n := newProject(t), startChains(t)
 	n.startValidators()
 	exchange := func(deposit common.Hash, level api.Level) daemon {

@@ -22,7 +22,7 @@ var (
 	transactionHash = regexp.MustCompile("0x[0-9a-f]{64}")
 )
 
-// newProject packs the TypeScript client, installs it into a new project, and compiles the programs of docs/bridge.md there.
+// newProject packs the TypeScript client, installs it into a new project, and compiles the programs of docs/using/bridge.md there.
 func newProject(t *testing.T) (dir string) {
 	dir, client := t.TempDir(), sure(filepath.Abs(moduleRoot+"/clients/typescript"))
 	in := func(name string, args ...string) string {
@@ -41,7 +41,7 @@ func newProject(t *testing.T) (dir string) {
 	}
 	in("npm", install...)
 
-	page := string(sure(os.ReadFile(moduleRoot + "/docs/bridge.md")))
+	page := string(sure(os.ReadFile(moduleRoot + "/docs/using/bridge.md")))
 	programs := bridgeProgram.FindAllStringSubmatch(page, -1)
 	if all := strings.Count(page, "```ts"); len(programs) != all {
 		t.Fatalf("%d of the page's %d programs have a name", len(programs), all)
@@ -54,6 +54,7 @@ func newProject(t *testing.T) (dir string) {
 }
 
 func TestTheWalkThroughABridge(t *testing.T) {
+	t.Parallel()
 	project, n := newProject(t), startChains(t)
 	n.startValidators()
 	program := func(name string, args ...any) *exec.Cmd {
@@ -91,6 +92,7 @@ func TestTheWalkThroughABridge(t *testing.T) {
 	// The destination rolls back, and its new block spends the delivery's nonce.
 	n.two.rewind(n.two.genesis)
 	n.seal(n.two, send(n.three, "something else"))
+	n.seal(n.two)
 	hasty.says(t, "credit withdrawn by notice 1 notice 1 undid the deposit")
 	relayer.says(t, "notice 1 undid the delivery")
 	second := delivers(relayer, 2)
@@ -99,7 +101,7 @@ func TestTheWalkThroughABridge(t *testing.T) {
 	rival := start(t, program("relayer", 901, sent.transactions[1], n.two.httpURL()))
 	rival.says(t, "the delivery is "+second.transactions[0].Hex())
 
-	postsBatch(n.two, "the batch is at risk until chain 901 posts block 1\nposted up to block 2")
+	postsBatch(n.two, "the batch is at risk until chain 901 posts block 1\nposted up to block 3")
 	if said := careful.output(); said != "" {
 		t.Fatalf("while the source is unposted, the exchange says %s", said)
 	}
@@ -116,6 +118,7 @@ func TestTheWalkThroughABridge(t *testing.T) {
 	hasty.says(t, "credited at cross-unsafe")
 	n.one.rewind(sent.Block)
 	n.seal(n.one)
+	n.seal(n.one)
 	hasty.says(t, "credit withdrawn by notice 2 notice 2 undid the deposit")
 	relayer.says(t, "notice 2 undid the delivery notice 2 undid the transfer")
 }
@@ -124,6 +127,7 @@ func TestTheWalkThroughABridge(t *testing.T) {
 func (n *network) include(chain *geth, hash string) block {
 	transaction, _, err := chain.TransactionByHash(n.t.Context(), common.HexToHash(hash))
 	must(n.t, err)
-	n.now++
-	return chain.sealSigned(n.now, []hexutil.Bytes{sure(transaction.MarshalBinary())})
+	chain.moving.Lock()
+	defer chain.moving.Unlock()
+	return chain.sealSigned(n.nextTimestamp(chain), []hexutil.Bytes{sure(transaction.MarshalBinary())})
 }

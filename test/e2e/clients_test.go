@@ -14,6 +14,7 @@ import (
 	"github.com/meridian-network/belay/test/eventually"
 )
 
+// It runs alone. A low head gets no notice if its node is unheard for a second, as when many programs start at once.
 func TestRealClients(t *testing.T) {
 	n := startChains(t)
 	n.startValidators()

@@ -25,6 +25,7 @@ import (
 
 // Here go-ethereum builds from its own pool, with nothing between it and the agent.
 func TestAnAgentOnTheEngineAPIOfPlainGeth(t *testing.T) {
+	t.Parallel()
 	g, belay := startGeth(t, 901, loopback.Host(t), "eth"), agenttest.NewBelay(t)
 	cfg := sure(config.ParseAgent(fmt.Appendf(nil, `
 chain: 901

@@ -17,6 +17,7 @@ import (
 // Stock geth keeps its recent state in memory. After SIGKILL it comes back on a far older
 // head, and returns to the same blocks as its consensus client gives them to it again.
 func TestRealNodeIsKilledAndComesBackBehind(t *testing.T) {
+	t.Parallel()
 	n := startChains(t)
 	settled := []block{n.seal(n.one, send(n.two, "old"))}
 	n.one.saveState()
@@ -60,17 +61,10 @@ func TestRealNodeIsKilledAndComesBackBehind(t *testing.T) {
 // The OP Stack rewinds by making a made-up sibling of its target the head, and then the
 // target. For those few milliseconds, the target itself seems to have been rolled back.
 func TestRealNodeRewindsByWayOfASibling(t *testing.T) {
-	const (
-		// briefly is how long a rival may stand with no notice. The OP Stack's stands for up to 29 ms.
-		briefly           = 50 * time.Millisecond
-		wanted, maxRounds = 5, 100
-	)
+	t.Parallel()
 	n := startChains(t)
 	n.startValidators()
-	for judged, round := 0, 1; judged < wanted; round++ {
-		if round > maxRounds {
-			t.Fatalf("this machine made only %d of %d rewinds within %v", judged, maxRounds, briefly)
-		}
+	for range 5 {
 		target := n.seal(n.two, send(n.three, "innocent"))
 		n.reaches(api.CrossUnsafe, target.messages[0])
 		innocent := n.seal(n.three, consume(target.messages[0]))
@@ -79,35 +73,26 @@ func TestRealNodeRewindsByWayOfASibling(t *testing.T) {
 		n.reaches(api.CrossUnsafe, dropped.messages[0])
 		before := uint64(sure(n.belay.Status(t.Context())).Notice)
 
-		took := n.two.rewindByWayOfASibling(target.Block)
-		n.reaches(api.CrossUnsafe, n.seal(n.two, send(n.three, "instead")).messages[0])
-		if took >= briefly {
-			// The machine stalled, so the sibling may truly have stood long enough to count. Start afresh.
-			t.Logf("round %d is not judged: the rewind took %v", round, took)
-			n.three.rewind(n.three.blockAt(fmt.Sprintf("%#x", innocent.Number-1)))
-			n.reaches(api.CrossUnsafe, n.seal(n.three, send(n.one, "afresh")).messages[0])
-			continue
-		}
+		n.two.rewindByWayOfASibling(target.Block)
+		instead := n.seal(n.two, send(n.three, "instead"))
+		n.seal(n.two)
+		n.reaches(api.CrossUnsafe, instead.messages[0])
 		wantNotice(t, n.notice(before+1), api.CauseRollback, fall(n.two, dropped, target))
 		n.reaches(api.CrossUnsafe, innocent.messages[0])
 		if latest := uint64(sure(n.belay.Status(t.Context())).Notice); latest != before+1 {
 			t.Fatalf("one rewind gave %d notices", latest-before)
 		}
-		judged++
 	}
 }
 
-// rewindByWayOfASibling returns a time longer than the sibling was the head.
-func (g *geth) rewindByWayOfASibling(target api.Block) time.Duration {
+func (g *geth) rewindByWayOfASibling(target api.Block) {
 	original := g.wholeBlock(target.Number)
 	header := original.Header()
 	header.Extra = []byte("a sibling")
 	sibling := g.execute(original.WithSeal(header))
-	began := time.Now()
 	g.forkchoice(sibling, api.Block{})
 	time.Sleep(3 * time.Millisecond) // the least that the OP Stack takes
 	g.forkchoice(target, api.Block{})
-	return time.Since(began)
 }
 
 // every returns a function that does something, unless it has within a while.

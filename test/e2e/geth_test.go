@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
@@ -51,10 +52,14 @@ type geth struct {
 	secretFile string
 	engine     *rpc.Client
 	genesis    api.Block
-	command    []string
-	process    *os.Process
+	// moving is held to move the head or change the replicas, while settlement builds by itself.
+	moving  sync.Mutex
+	command []string
+	process *os.Process
 	// replicas are given each block that this node seals.
 	replicas []*geth
+	// guard, unless nil, is an agent's engine.listen. Each head that this node seals is then chosen through that.
+	guard *rpc.Client
 }
 
 // block is one that a node has sealed, with the transaction and the message of each call.
@@ -64,7 +69,8 @@ type block struct {
 	messages     []message.Message
 }
 
-func startGeth(t *testing.T, id uint64, host, namespaces string) *geth {
+// startGeth takes the names of forks to turn on, besides those of go-ethereum's development network.
+func startGeth(t *testing.T, id uint64, host, namespaces string, forks ...string) *geth {
 	path, err := gethPath()
 	must(t, err)
 	dir, secret := t.TempDir(), randomHash()
@@ -74,7 +80,7 @@ func startGeth(t *testing.T, id uint64, host, namespaces string) *geth {
 	}
 	g := &geth{t: t, id: message.ChainIDFromUint64(id), host: host, secretFile: write("jwt.hex", []byte(secret.Hex()))}
 	g.command = []string{path, "--datadir", dir, "--datadir.minfreedisk", "0", "--cache", "16", "--ipcdisable", "--verbosity", "2",
-		"--override.genesis", write("genesis.json", genesis(path, id)), "--networkid", fmt.Sprint(id), "--syncmode", "full",
+		"--override.genesis", write("genesis.json", genesis(path, id, forks)), "--networkid", fmt.Sprint(id), "--syncmode", "full",
 		"--config", write("config.toml", []byte("[Node.P2P]\nListenAddr = ''")), "--nodiscover", "--maxpeers", "0", "--nat", "none",
 		"--http", "--http.addr", host, "--http.api", namespaces + ",testing",
 		"--ws", "--ws.addr", host, "--ws.api", namespaces,
@@ -114,11 +120,14 @@ func (g *geth) kill() {
 }
 
 // genesis is that of go-ethereum's development network, with the contracts and a user who can pay.
-func genesis(gethPath string, id uint64) []byte {
+func genesis(gethPath string, id uint64, forks []string) []byte {
 	var g map[string]any
 	sure(0, json.Unmarshal(sure(exec.Command(gethPath, "--dev", "dumpgenesis").Output()), &g))
 	g["config"].(map[string]any)["chainId"], g["gasLimit"] = id, hexutil.Uint64(60e6)
 	delete(g["config"].(map[string]any), "bogotaTime") // No version of the Engine API takes that fork's blocks yet.
+	for _, fork := range forks {
+		g["config"].(map[string]any)[fork+"Time"] = 0
+	}
 	accounts := g["alloc"].(map[string]any)
 	accounts[user.Hex()] = types.Account{Balance: new(big.Int).Lsh(common.Big1, 100)}
 	for _, c := range []contract{emitter, inbox} {
@@ -137,8 +146,17 @@ func (g *geth) blockAt(name any) (b api.Block) {
 	return b
 }
 
-func (g *geth) rewind(to api.Block)      { g.choose(to, api.Block{}) }
-func (g *geth) finalize(final api.Block) { g.choose(g.blockAt("latest"), final) }
+func (g *geth) rewind(to api.Block) {
+	g.moving.Lock()
+	defer g.moving.Unlock()
+	g.choose(to, api.Block{})
+}
+
+func (g *geth) finalize(final api.Block) {
+	g.moving.Lock()
+	defer g.moving.Unlock()
+	g.choose(g.blockAt("latest"), final)
+}
 
 func (g *geth) choose(head, final api.Block) {
 	g.forkchoice(head, final)
@@ -152,8 +170,21 @@ func (g *geth) forkchoice(head, final api.Block) {
 	must(g.t, g.engine.Call(nil, "engine_forkchoiceUpdatedV3", forkchoice, nil))
 }
 
+// standBehind has the node's blocks pass through an agent on its host, from its present head on.
+func (g *geth) standBehind() {
+	g.guard = g.dialGuard()
+	eventually.Succeeds(g.t, func() error { return g.chooseThroughGuard(g.blockAt("latest")) })
+}
+
+func (g *geth) chooseThroughGuard(head api.Block) error {
+	if g.guard == nil {
+		return nil
+	}
+	return g.guard.Call(nil, "engine_forkchoiceUpdatedV3", map[string]common.Hash{"headBlockHash": head.Hash}, nil)
+}
+
 func (g *geth) wholeBlock(number uint64) *types.Block {
-	return sure(g.BlockByNumber(g.t.Context(), new(big.Int).SetUint64(number)))
+	return sure(g.BlockByNumber(context.Background(), new(big.Int).SetUint64(number)))
 }
 
 // execute gives the node a block over the Engine API, as a consensus client does. Its head stays where it is.
@@ -187,7 +218,7 @@ func (g *geth) catchUp(with *geth) {
 
 // seal executes the calls in a new block.
 func (g *geth) seal(timestamp uint64, calls ...call) block {
-	nonce := sure(g.NonceAt(g.t.Context(), user, nil))
+	nonce := sure(g.NonceAt(context.Background(), user, nil))
 	signed := []hexutil.Bytes{}
 	for i, c := range calls {
 		signed = append(signed, sure(g.sign(nonce+uint64(i), c).MarshalBinary()))
@@ -196,14 +227,26 @@ func (g *geth) seal(timestamp uint64, calls ...call) block {
 }
 
 func (g *geth) sealSigned(timestamp uint64, signed []hexutil.Bytes) (b block) {
-	ctx := g.t.Context()
+	ctx := context.Background() // Settlement may be building as the test ends.
 	attributes := map[string]any{
 		"timestamp": hexutil.Uint64(timestamp), "prevRandao": randomHash(), "suggestedFeeRecipient": user,
 		"withdrawals": []any{}, "parentBeaconBlockRoot": common.Hash{},
 	}
+	if sure(g.HeaderByNumber(ctx, nil)).SlotNumber != nil {
+		attributes["slotNumber"], attributes["targetGasLimit"] = hexutil.Uint64(timestamp), hexutil.Uint64(60e6)
+	}
 	must(g.t, g.Client.Client().Call(&b.Hash, "testing_commitBlockV1", attributes, signed, nil))
-	b.Number = g.blockAt("latest").Number
-	for _, receipt := range sure(g.BlockReceipts(ctx, rpc.BlockNumberOrHashWithHash(b.Hash, true))) {
+	// From here on an agent may replace an invalid block, and then refuses to go back to it.
+	b.Number = sure(g.HeaderByHash(ctx, b.Hash)).Number.Uint64()
+	if err := g.chooseThroughGuard(b.Block); err != nil {
+		eventually.Succeeds(g.t, func() error {
+			if g.blockAt("latest") == b.Block {
+				return err
+			}
+			return nil
+		})
+	}
+	for _, receipt := range sure(g.BlockReceipts(ctx, rpc.BlockNumberOrHashWithHash(b.Hash, false))) {
 		if receipt.Status != types.ReceiptStatusSuccessful {
 			g.t.Fatalf("a call in block %v of chain %v reverted", b.Block, g.id)
 		}

@@ -81,6 +81,7 @@ func (g *geth) wantRevert(reason string, from common.Address, c call) {
 }
 
 func TestTheReferenceInboxLetsOnlyAChainsBatcherPost(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t)
 	l1, stranger := n.settlement, common.Address{1}
 	batch := post(n.one, n.one.genesis, n.seal(n.one))
@@ -102,11 +103,12 @@ func TestTheReferenceInboxLetsOnlyAChainsBatcherPost(t *testing.T) {
 }
 
 func TestDoctorFailsAWrongInboxAndANodeWithoutReceipts(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t)
 	// This node's proxy, like Hardhat 2, knows neither method for receipts. Its chain has only empty blocks.
 	proxy := withoutMethods(t, n.two.httpURL(), "debug_getRawReceipts", "eth_getBlockReceipts")
 	initWith := func(inbox common.Address) error {
-		_, err := run(n.program("belay", "init", n.dir, "--inbox", inbox, "--settlement", n.settlement.wsURL(), "--chain", n.one.wsURL()+","+proxy))
+		_, err := run(n.program("belay", "init", n.dir, "--no-archive", "--inbox", inbox, "--settlement", n.settlement.wsURL(), "--chain", n.one.wsURL()+","+proxy))
 		return err
 	}
 	wrong := common.Address{1}
@@ -116,7 +118,9 @@ func TestDoctorFailsAWrongInboxAndANodeWithoutReceipts(t *testing.T) {
 	// So it gets into the file only by an edit.
 	err := initWith(batchInbox)
 	if err == nil {
-		err = config.References{}.EditNetwork(n.config(0), func(network *config.Network) error { network.Settlement.Inbox = wrong; return nil })
+		cfg := sure(config.Load(n.config(0)))
+		cfg.Network.Settlement.Inbox = wrong
+		err = config.ReplaceFile(n.config(0), sure(cfg.Marshal()))
 	}
 	if err != nil {
 		t.Fatal(err)

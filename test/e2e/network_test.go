@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +14,6 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
-	"github.com/meridian-network/belay/meridian/meridiantest"
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/eventually"
 	"github.com/meridian-network/belay/test/loopback"
@@ -24,7 +24,7 @@ type network struct {
 	t                           *testing.T
 	subnet, bin, dir            string
 	settlement, one, two, three *geth
-	// now is the timestamp of the latest block of any chain.
+	// now is the timestamp of the latest block of any rollup.
 	now uint64
 	// belay asks any validator, and each of each asks only one.
 	belay *client.Client
@@ -43,7 +43,7 @@ func newNetwork(t *testing.T) *network { return newNetworkWith(t, deployInbox(90
 func newNetworkWith(t *testing.T, first ...call) *network {
 	n := &network{t: t, subnet: loopback.Subnet(t), dir: filepath.Join(t.TempDir(), "cluster"), now: uint64(time.Now().Unix()) - 1000}
 	n.meanwhile = func() {}
-	n.bin = meridiantest.Build(t)
+	n.bin = builtPrograms(t)
 	n.settlement = startGeth(t, 900, n.subnet+"100", "eth,debug")
 	n.settlement.finalize(n.seal(n.settlement, first...).Block)
 	n.one = startGeth(t, 901, n.subnet+"101", "eth,debug")
@@ -59,22 +59,20 @@ func startChains(t *testing.T) *network {
 
 // startValidators follows settlement and the three chains, each through its one node.
 func (n *network) startValidators() {
-	n.initAndServe("--settlement", n.settlement.wsURL(), "--chain", n.one.wsURL(), "--chain", n.two.wsURL(), "--chain", n.three.httpURL())
+	n.initAndServe("--settlement", n.settlement.wsURL(), "--sequencer", n.one.wsURL(), "--sequencer", n.two.wsURL(), "--sequencer", n.three.httpURL())
 }
 
-// initAndServe starts a cluster and its agents, and waits until all is well.
+// initAndServe starts a cluster and its agents.
 func (n *network) initAndServe(nodes ...any) {
 	n.startCluster(nodes...)
 	n.startAgents()
-	for i := range 3 {
-		n.until(func() error { _, err := run(n.program("belay", "status", "--config", n.config(i))); return err })
-	}
 }
 
 // startCluster does as an operator would: init, doctor, serve.
 func (n *network) startCluster(nodes ...any) {
 	t := n.t
-	sure(run(n.program("belay", append([]any{"init", n.dir, "--inbox", batchInbox, "--voter", fmt.Sprintf("%[1]s1,%[1]s2,%[1]s3", n.subnet)}, nodes...)...)))
+	n.keepSettling()
+	sure(run(n.program("belay", append([]any{"init", n.dir, "--no-archive", "--inbox", batchInbox, "--voter", fmt.Sprintf("%[1]s1,%[1]s2,%[1]s3", n.subnet)}, n.withBlockTimes(nodes)...)...)))
 	n.command(0, "the anchor matches", "doctor")
 	var urls []string
 	for i := range 3 {
@@ -83,6 +81,18 @@ func (n *network) startCluster(nodes ...any) {
 		urls = append(urls, "http://"+n.validator(i))
 	}
 	n.belay = n.client(urls...)
+	// A head counts only once it has been seen to change.
+	for _, validator := range n.each {
+		n.until(func() error {
+			status, err := validator.Status(t.Context())
+			for _, chain := range status.Chains {
+				if slices.ContainsFunc(chain.Nodes, func(node api.NodeStatus) bool { return node.Head == nil }) {
+					return fmt.Errorf("a node of chain %v is yet to be read", chain.ChainID)
+				}
+			}
+			return err
+		})
+	}
 }
 
 func (n *network) client(urls ...string) *client.Client {
@@ -137,17 +147,13 @@ func (n *network) obey(chain *geth) daemon {
 chain: %v
 node: %s
 belay: {urls: ["http://%s", "http://%s"]}
-engine: {url: %q, jwt_secret_file: %q, plain_geth: true}
+engine: {url: %q, jwt_secret_file: %q, plain_geth: true, listen: "%s:9659"}
+block_time: 2s
 obey: {inbox: true}
-`, chain.id, chain.httpURL(), n.validator(1), n.validator(2), chain.engineURL(), chain.secretFile), 0o600))
+`, chain.id, chain.httpURL(), n.validator(1), n.validator(2), chain.engineURL(), chain.secretFile, chain.host), 0o600))
 	d := start(n.t, n.program("belay", "agent", "--config", file))
-	d.says(n.t, "obeying Belay")
+	chain.standBehind()
 	return d
-}
-
-func (n *network) seal(chain *geth, calls ...call) block {
-	n.now++
-	return chain.seal(n.now, calls...)
 }
 
 func (n *network) question(m message.Message, level api.Level) api.Check {

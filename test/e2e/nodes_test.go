@@ -25,16 +25,17 @@ func (n *network) relay(text string) (h hops) {
 }
 
 func TestRealNodes(t *testing.T) {
+	t.Parallel()
 	n := startChains(t)
 	// Chain one has a past, in which init must find its anchor. The others start from genesis.
 	ancient, anchor := n.seal(n.one, send(n.two, "before Belay")), n.seal(n.one)
 	n.settlement.finalize(n.seal(n.settlement, post(n.one, n.one.genesis, ancient, anchor)).Block)
 	n.startValidators()
-	n.command(0, "certificate … has posted a batch … settlement at … 901 at … 902 at … 903 at … it offers receipts", "doctor")
 	n.reaches(api.Finalized, ancient.messages[0])
 
 	t.Log("a message crosses two hops, and finalizes only when its source does")
 	final := n.relay("hello")
+	n.command(0, "certificate … has posted a batch … settlement at … 901 at … 902 at … 903 at … match its header", "doctor")
 	n.command(0, "valid at cross-unsafe", "check", 901, final.sent.transactions[1], 1)
 	n.settlement.finalize(n.seal(n.settlement, post(n.three, n.three.genesis, final.arrived), post(n.two, n.two.genesis, final.relayed)).Block)
 	n.command(0, "cross-unsafe … 901", "why", 903, final.arrived.Number)
@@ -50,7 +51,7 @@ func TestRealNodes(t *testing.T) {
 	innocent := n.seal(n.two, send(n.one, "innocent"))
 	doomed := n.relay("doomed")
 	n.one.rewind(final.sent.Block)
-	replacement := n.seal(n.one, send(n.two, "instead"))
+	replacement, child := n.seal(n.one, send(n.two, "instead")), n.seal(n.one)
 	wantNotice(t, n.notice(1), api.CauseRollback,
 		fall(n.one, doomed.sent, final.sent), fall(n.two, doomed.relayed, innocent), fall(n.three, doomed.arrived, final.arrived))
 	n.command(exitInvalid, "invalid: invalid-block", "check", 903, doomed.arrived.transactions[0], 0)
@@ -66,7 +67,7 @@ func TestRealNodes(t *testing.T) {
 	t.Log("the rebuilt chains carry a message again, through a reorganization of settlement")
 	again := n.relay("again")
 	batches := []call{
-		post(n.one, final.sent.Block, replacement, again.sent),
+		post(n.one, final.sent.Block, replacement, child, again.sent),
 		post(n.two, final.relayed.Block, innocent, emptyTwo, again.relayed),
 		post(n.three, final.arrived.Block, emptyThree, again.arrived),
 	}
@@ -83,12 +84,14 @@ func TestRealNodes(t *testing.T) {
 	forgery := again.sent.messages[1]
 	forgery.PayloadHash[0]++
 	forged := n.seal(n.two, consume(forgery))
+	n.meanwhile = func() { n.tick(n.one) }
 	wantNotice(t, n.notice(3), api.CauseInvalidMessage, fall(n.two, forged, again.relayed))
 	two.says(t, fmt.Sprint("rebuilt on ", again.relayed.Block))
 }
 
 // Chain one reorganizes faster than it can be followed, so its node is asked about blocks that it has just dropped.
 func TestRealNodesInChurn(t *testing.T) {
+	t.Parallel()
 	n := startChains(t)
 	n.startValidators()
 	random := rand.New(rand.NewPCG(1, 1))

@@ -1,9 +1,7 @@
 package e2e
 
 import (
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -12,6 +10,7 @@ import (
 
 // Chain one leaves two blocks whose batch then lands. It is sent back to the second, which is later than the block that it must leave.
 func TestAnAgentGoesBackToPostedBlocks(t *testing.T) {
+	t.Parallel()
 	n := startChains(t)
 	n.startValidators()
 	agent := n.obey(n.one)
@@ -27,14 +26,11 @@ func TestAnAgentGoesBackToPostedBlocks(t *testing.T) {
 
 	n.seal(n.settlement, post(n.one, n.one.genesis, first, second))
 	n.notice(2)
-	for deadline := time.Now().Add(15 * time.Second); !strings.Contains(agent.output(), "rebuilt on "+second.String()); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("the agent has not rebuilt on %v. It said:\n%s", second.Block, agent.output())
-		}
-	}
+	agent.says(t, "rebuilt on "+second.String())
 }
 
 func TestAnAgentLeavesNoSafeBlockOnTheBranchThatWent(t *testing.T) {
+	t.Parallel()
 	n := startChains(t)
 	n.startValidators()
 	agent := n.obey(n.one)
@@ -42,9 +38,10 @@ func TestAnAgentLeavesNoSafeBlockOnTheBranchThatWent(t *testing.T) {
 	n.reaches(api.CrossUnsafe, posted.messages[0])
 	n.one.rewind(n.one.genesis)
 	rival := n.seal(n.one, send(n.two, "rival"))
+	child := n.seal(n.one)
 	n.notice(1)
 	n.reaches(api.CrossUnsafe, rival.messages[0])
-	forkchoice := map[string]common.Hash{"headBlockHash": rival.Hash, "safeBlockHash": rival.Hash, "finalizedBlockHash": {}}
+	forkchoice := map[string]common.Hash{"headBlockHash": child.Hash, "safeBlockHash": rival.Hash, "finalizedBlockHash": {}}
 	must(t, n.one.engine.Call(nil, "engine_forkchoiceUpdatedV3", forkchoice, nil))
 
 	n.seal(n.settlement, post(n.one, n.one.genesis, posted))

@@ -27,8 +27,9 @@ func run(cmd *exec.Cmd) (string, error) {
 
 // daemon runs until its test ends, and keeps its output in a file.
 type daemon struct {
-	log  string
-	stop func()
+	log     string
+	process *os.Process
+	stop    func()
 }
 
 func start(t *testing.T, cmd *exec.Cmd) daemon {
@@ -37,7 +38,7 @@ func start(t *testing.T, cmd *exec.Cmd) daemon {
 	must(t, err)
 	defer file.Close()
 	proctest.Start(t, cmd, file)
-	d := daemon{file.Name(), sync.OnceFunc(func() {
+	d := daemon{file.Name(), cmd.Process, sync.OnceFunc(func() {
 		cmd.Process.Signal(syscall.SIGTERM)
 		defer time.AfterFunc(30*time.Second, func() { cmd.Process.Kill() }).Stop()
 		cmd.Wait()

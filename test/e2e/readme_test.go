@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/meridian-network/belay/meridian/meridiantest"
 	"github.com/meridian-network/belay/test/eventually"
 	"github.com/meridian-network/belay/test/loopback"
 )
@@ -20,10 +19,10 @@ var (
 )
 
 // TestREADME types each console line of the README, and then of the page on setting up a cluster, into a shell beside
-// the demo. It expects what those pages show.
+// the demo. It expects what those pages show. It runs alone, as the demo is a whole network under load.
 func TestREADME(t *testing.T) {
 	dir := t.TempDir()
-	must(t, os.Symlink(meridiantest.Build(t), filepath.Join(dir, "bin")))
+	must(t, os.Symlink(builtPrograms(t), filepath.Join(dir, "bin")))
 	sourced := ""
 	shell := func(line string) *exec.Cmd {
 		cmd := exec.Command("bash", "-euc", sourced+line)
@@ -34,7 +33,7 @@ func TestREADME(t *testing.T) {
 	start(t, shell("exec bin/meridian up")).says(t, "notice 1, rollback")
 
 	pages := string(sure(os.ReadFile(moduleRoot + "/README.md")))
-	pages += string(sure(os.ReadFile(moduleRoot + "/docs/deployment.md")))
+	pages += string(sure(os.ReadFile(moduleRoot + "/docs/running/deployment.md")))
 	pages = strings.ReplaceAll(pages, "127.0.0.", loopback.Subnet(t))
 	curls := 0
 	for _, block := range consoleBlock.FindAllStringSubmatch(pages, -1) {

@@ -2,13 +2,16 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/agent/engine"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/test/agenttest"
 	"github.com/meridian-network/belay/test/eventually"
 	"github.com/meridian-network/belay/test/loopback"
 )
@@ -33,6 +36,7 @@ func (g *geth) buildsReplacement(first api.Block, changes ...func(*engine.Recipe
 }
 
 func TestAllAgentsBuildTheSameReplacement(t *testing.T) {
+	t.Parallel()
 	sequencer, replica := startGeth(t, 901, loopback.Host(t), "eth"), startGeth(t, 901, loopback.Host(t), "eth")
 	sequencer.command = append(sequencer.command, "--miner.gaslimit", "100000000")
 	sequencer.saveState()
@@ -54,6 +58,7 @@ func TestAllAgentsBuildTheSameReplacement(t *testing.T) {
 
 // That release's recipe has no gas limit, so its node takes a step towards its own setting.
 func TestAnAgentBuildsTheSameReplacementAsOneOf659892ff(t *testing.T) {
+	t.Parallel()
 	upgraded, old := startGeth(t, 901, loopback.Host(t), "eth"), startGeth(t, 901, loopback.Host(t), "eth")
 	for _, g := range []*geth{upgraded, old} {
 		g.command = append(g.command, "--miner.gaslimit", "100000000")
@@ -68,6 +73,7 @@ func TestAnAgentBuildsTheSameReplacementAsOneOf659892ff(t *testing.T) {
 }
 
 func TestARebuildOutlastsARestartOfTheNode(t *testing.T) {
+	t.Parallel()
 	g := startGeth(t, 901, loopback.Host(t), "eth")
 	first := g.seal(1)
 	must(t, g.process.Signal(os.Interrupt))
@@ -77,4 +83,31 @@ func TestARebuildOutlastsARestartOfTheNode(t *testing.T) {
 	if _, err := g.buildsReplacement(first.Block); err != nil {
 		t.Errorf("no replacement is built: %v", err)
 	}
+}
+
+func TestAnAgentRebuildsAfterAmsterdam(t *testing.T) {
+	t.Parallel()
+	n := &network{t: t, bin: builtPrograms(t)}
+	g, belay := startGeth(t, 901, loopback.Host(t), "eth", "amsterdam"), agenttest.NewBelay(t)
+	on, invalid := g.seal(1).Block, g.seal(2, send(g, "invalid")).Block
+	g.seal(3)
+	file := filepath.Join(t.TempDir(), "agent.yaml")
+	must(t, os.WriteFile(file, fmt.Appendf(nil, `
+chain: 901
+node: %s
+belay: {urls: [%q]}
+engine: {url: %q, jwt_secret_file: %q, plain_geth: true, listen: "%s:9659"}
+block_time: 2s
+obey: {inbox: true}
+`, g.httpURL(), belay.URL, g.engineURL(), g.secretFile, g.host), 0o600))
+	belay.With(func(s *agenttest.Script) { s.Gate.Rebuild = &api.Rebuild{FirstReplaced: invalid, RebuildOn: on} })
+	agent := start(t, n.program("belay", "agent", "--config", file))
+	agent.says(t, "no rebuild begins, as the node's blocks do not pass through this agent")
+	g.standBehind()
+	agent.says(t, "rebuilt on "+on.String())
+	if got := g.wholeBlock(2); g.blockAt("latest").Hash != got.Hash() || len(got.Transactions()) > 0 {
+		t.Errorf("the node is at %v, and block 2 is %+v", g.blockAt("latest"), got.Header())
+	}
+	report, _ := run(n.program("belay", "doctor", "agent", "--config", file))
+	must(t, shows(report, "the agent knows its fork (engine_newPayloadV5)"))
 }

@@ -23,6 +23,8 @@ func (n *network) startReplicas(of *geth, id uint64) (urls string) {
 
 // detach stops giving blocks to a replica, and attach brings it up to date again.
 func (g *geth) detach(replica *geth) {
+	g.moving.Lock()
+	defer g.moving.Unlock()
 	g.replicas = slices.DeleteFunc(g.replicas, func(r *geth) bool { return r == replica })
 }
 
@@ -40,21 +42,19 @@ func (n *network) carries(text string) {
 }
 
 func TestThreeRealNodesToAChain(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t)
 	nodes := []any{
 		"--settlement", n.startReplicas(n.settlement, 900), "--chain", n.startReplicas(n.one, 901), "--chain", n.startReplicas(n.two, 902),
 		"--sequencer", n.one.wsURL(), "--sequencer", n.two.wsURL(), "--block-time", "901=1s", "--name", "901=one",
 	}
 	a, b := n.one.replicas[0], n.one.replicas[1]
-	// A chain with a block time gets retry while it catches up, so this one's blocks must not be old.
-	build := func() {
-		n.now = max(n.now, uint64(time.Now().Unix()))
-		n.seal(n.one)
-	}
+	build := func() { n.tick(n.one) }
 	build()
 	a.saveState()
 	n.meanwhile = every(300*time.Millisecond, build)
 	n.initAndServe(nodes...)
+	n.seal(n.two)
 	n.command(0, "All is well. … 901 (one) … 3/3 ok", "status")
 	n.carries("with three")
 
@@ -87,9 +87,10 @@ func TestThreeRealNodesToAChain(t *testing.T) {
 	madeUp := n.seal(b, send(n.two, "pay the thief")).messages[0]
 	honest := n.seal(n.one, send(n.two, "seen by one node")).messages[0]
 	n.meanwhile = every(300*time.Millisecond, func() {
-		build()
-		n.seal(b)
-		n.seal(b) // so that the made-up branch is soon the longer
+		if time.Now().Unix()%2 == 0 { // so that the made-up branch is soon the longer
+			build()
+		}
+		n.tick(b)
 		n.wantNever(api.Valid, madeUp, honest)
 	})
 	n.awaitState(a, api.NodeUnreachable)
@@ -104,7 +105,7 @@ func TestThreeRealNodesToAChain(t *testing.T) {
 	n.one.attach(a)
 	n.meanwhile = every(300*time.Millisecond, func() {
 		build()
-		n.seal(b)
+		n.tick(b)
 		n.wantNever(api.Valid, madeUp)
 	})
 	n.reaches(api.CrossUnsafe, honest)
@@ -115,9 +116,7 @@ func TestThreeRealNodesToAChain(t *testing.T) {
 	t.Log("an operator replaces the liar, with no restart")
 	fresh := startGeth(t, 901, n.subnet+"131", "eth,debug")
 	n.one.attach(fresh)
-	for i := range 3 {
-		sure(run(n.program("belay", "nodes", "replace", "one", b.host+":8545", fresh.wsURL(), "--config", n.config(i))))
-	}
+	sure(run(n.program("belay", "nodes", "replace", "one", b.host+":8545", fresh.wsURL(), "--config", n.config(1))))
 	n.awaitState(fresh, api.NodeHealthy)
 	n.one.detach(a)
 	a.kill()

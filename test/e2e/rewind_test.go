@@ -11,6 +11,7 @@ import (
 // Chain one rewinds while its batch is on its way, and its node drops the block. The batch lands, and
 // settlement outranks the sequencer, but nobody can ever read what it posts.
 func TestRealNodeDropsABlockWhoseBatchIsOnItsWay(t *testing.T) {
+	t.Parallel()
 	n := startChains(t)
 	n.startValidators()
 	n.obey(n.two)
@@ -22,6 +23,7 @@ func TestRealNodeDropsABlockWhoseBatchIsOnItsWay(t *testing.T) {
 
 	must(t, n.one.Client.Client().Call(nil, "debug_setHead", fmt.Sprintf("%#x", kept.sent.Number)))
 	n.one.rewind(kept.sent.Block)
+	sibling := n.seal(n.one)
 	published := n.relay("published")
 	wantNotice(t, n.notice(1), api.CauseRollback, fall(n.one, lost, kept.sent))
 	if _, err := n.one.HeaderByHash(t.Context(), lost.Hash); err == nil {
@@ -46,7 +48,7 @@ func TestRealNodeDropsABlockWhoseBatchIsOnItsWay(t *testing.T) {
 	n.command(exitAttention, "belay void 901", "status")
 	n.command(0, "is void", "void", 901, lost.Hash, "--reason", "lost in a rewind", "--yes")
 	next := n.seal(n.one)
-	n.settlement.finalize(n.seal(n.settlement, post(n.one, kept.sent.Block, published.sent, next)).Block)
+	n.settlement.finalize(n.seal(n.settlement, post(n.one, kept.sent.Block, sibling, published.sent, next)).Block)
 	n.reaches(api.Finalized, published.sent.messages[1])
 	n.relay("after")
 }

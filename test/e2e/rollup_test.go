@@ -1,16 +1,24 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/big"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
@@ -49,6 +57,23 @@ func (n *network) newRollupNode(g *geth, sequences bool, replicas ...*optest.Nod
 	return r
 }
 
+// dialGuard connects to the Engine API of an agent on the node's host.
+func (g *geth) dialGuard() *rpc.Client {
+	return optest.Dial(g.t, "http://"+g.host+":9659", engine.Authenticate(sure(client.ReadSecret(g.secretFile))))
+}
+
+// onItsHost serves the op-node on its execution node's host too, by which init tells which node it drives.
+func (r *rollup) onItsHost() string {
+	listener := sure(net.Listen("tcp", r.host+":9545"))
+	server := &httptest.Server{
+		Listener: listener,
+		Config:   &http.Server{Handler: httputil.NewSingleHostReverseProxy(sure(url.Parse(r.node.URL)))},
+	}
+	server.Start()
+	r.t.Cleanup(server.Close)
+	return server.URL
+}
+
 // startAgent edits a file that init wrote, tests it, and runs it. Each pair of edits is an old text and a new one.
 func (n *network) startAgent(r *rollup, folder string, edits ...string) {
 	file := filepath.Join(n.dir, folder, "agent.yaml")
@@ -60,20 +85,27 @@ func (n *network) startAgent(r *rollup, folder string, edits ...string) {
 	start(n.t, n.program("belay", "agent", "--config", file)).says(n.t, "obeying Belay")
 }
 
+func (n *network) issueKey(chain *geth) (key string) {
+	name := fmt.Sprint("agent-", chain.host)
+	n.until(func() error {
+		issued, err := n.program("belay", "keys", "issue", name, "--chain", chain.id, "--config", n.config(0)).Output()
+		key = strings.TrimSpace(string(issued))
+		return err
+	})
+	return key
+}
+
 func (n *network) startSequencersAgent(r *rollup, edits ...string) {
-	key := sure(
-		n.program("belay", "keys", "issue", fmt.Sprint("agent-", r.id), "--chain", r.id, "--config", n.config(0)).Output(),
-	)
 	n.startAgent(r, fmt.Sprint("agent-", r.id), append(edits,
-		"belay:", "belay:\n  key: "+strings.TrimSpace(string(key)),
-		"sole_source: false", "sole_source: true\n  hold: 1ms",
+		"belay:", "belay:\n  key: "+n.issueKey(r.geth),
+		"batcher:", "batcher:\n  hold: 1ms",
 		"dry_run: true", "batch_wait: 100ms\n  batcher: "+r.batcher.URL)...)
 }
 
-// sealNext has the sequencer make its next block, unless it is stopped.
+// sealNext has the sequencer make its next block, unless it is stopped, or its agent is about to stop it.
 func (r *rollup) sealNext(timestamp uint64) (optest.Sealed, bool) {
 	sealed, err := r.node.Seal(timestamp)
-	if !errors.Is(err, optest.ErrStopped) {
+	if !errors.Is(err, optest.ErrStopped) && !strings.Contains(fmt.Sprint(err), "the chain is being rebuilt") {
 		must(r.t, err)
 	}
 	r.pool.Forget(sealed.Transactions)
@@ -129,12 +161,34 @@ func (n *network) transact(r *rollup, c call, consumed ...message.Message) (b bl
 
 // runRollups makes every chain seal blocks while the test waits. After each round it calls batch for each chain.
 func (n *network) runRollups(rollups []*rollup, batch func(*rollup)) {
-	n.meanwhile = every(200*time.Millisecond, func() {
-		n.seal(n.settlement)
+	n.meanwhile = every(time.Second, func() {
+		n.now = max(n.now+1, uint64(time.Now().Unix()))
 		for _, r := range rollups {
 			r.pool.Poll()
 			r.sealNext(n.now)
 			batch(r)
 		}
 	})
+}
+
+// keepPolling has each pool poll once a second, as op-reth's does however long its node takes over a block. To the agent,
+// a pool that polls only in rounds that run late has lost the replies, so its failsafe stays up for 30 more polls.
+func (n *network) keepPolling(rollups []*rollup) (stop func()) {
+	ctx, cancel := context.WithCancel(n.t.Context())
+	var polling sync.WaitGroup
+	for _, r := range rollups {
+		polling.Go(func() {
+			for tick := time.Tick(time.Second); ; {
+				select {
+				case <-tick:
+					r.pool.Poll()
+				case <-ctx.Done():
+					return
+				}
+			}
+		})
+	}
+	stop = func() { cancel(); polling.Wait() }
+	n.t.Cleanup(stop)
+	return stop
 }

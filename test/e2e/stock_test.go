@@ -12,7 +12,7 @@ import (
 	"github.com/meridian-network/belay/api"
 )
 
-// This is what `make demo-stock` shows.
+// This is what `make demo-stock` shows. It runs alone, as its chains count as trailing if they miss their block time.
 func TestStockRollups(t *testing.T) {
 	t.Log(
 		"Three chains and their settlement run on unmodified go-ethereum. There is no inbox, and no sequencer knows of Belay.",
@@ -27,15 +27,19 @@ func TestStockRollups(t *testing.T) {
 		flags = append(flags, "--sequencer", r.wsURL(), "--derived", r.id, "--block-time", fmt.Sprint(r.id, "=2s"),
 			"--agent", fmt.Sprint(r.id, "=", r.host), "--engine", fmt.Sprint(r.id, "=", r.engineAPI))
 	}
-	// Both nodes of 902 must concur, and Belay reads their safe tag. For the other chains it asks their op-nodes.
-	n.startCluster(append(flags, "--chain", replica.wsURL(), "--chain", one.node.URL, "--chain", three.node.URL)...)
+	// Both nodes of 902 must concur, and so must both of its op-nodes.
+	for _, url := range []string{replica.wsURL(), replica.node.URL, one.node.URL, two.onItsHost(), three.node.URL} {
+		flags = append(flags, "--chain", url)
+	}
+	n.startCluster(flags...)
 	sure(run(n.program("belay", "init", "agent", n.dir, replica.host, "--replica",
 		"--node", replica.wsURL(), "--engine", replica.engineAPI, "--rollup-node", replica.node.URL)))
 	n.startAgent(replica, "agent-902-"+replica.host)
 	n.startSequencersAgent(one)
-	n.startSequencersAgent(two, "receipts: true", "receipts: true\nrollup_node: "+two.node.URL)
+	n.startSequencersAgent(two)
 	n.startSequencersAgent(three)
-	n.now = uint64(time.Now().Unix()) + 1 // An agent gives no word on blocks that are dated before its start.
+	n.now = uint64(time.Now().Unix())
+	stopPolling := n.keepPolling(all)
 
 	relay := func(text string) (h hops) {
 		h.sent = n.transact(one, send(n.two, text))
@@ -62,7 +66,10 @@ func TestStockRollups(t *testing.T) {
 	t.Logf("A message went from 901 through 902 to block %v of 903, and is finalized.", final.arrived.Block)
 
 	n.runRollups(all, func(r *rollup) {
-		if r == two {
+		record, _ := n.belay.RebuildRecord(t.Context(), r.id)
+		if record.Stage == api.StageRunning { // The chain goes on only once its replacement is posted.
+			postAtOnce(r)
+		} else if r == two {
 			_ = r.batcher.Load()
 		}
 	})
@@ -99,7 +106,7 @@ func TestStockRollups(t *testing.T) {
 	})
 	again := relay("again")
 	_, stopsOfTwo := two.batcher.State()
-	if _, stopsOfThree := three.batcher.State(); stopsOfTwo != 1 || stopsOfThree != 0 {
+	if _, stopsOfThree := three.batcher.State(); stopsOfTwo != 1 || stopsOfThree != 1 {
 		t.Errorf("the batchers of 902 and 903 were stopped %d and %d times", stopsOfTwo, stopsOfThree)
 	}
 	n.runRollups(all, postAtOnce)
@@ -107,6 +114,7 @@ func TestStockRollups(t *testing.T) {
 	t.Logf("All three chains go on, and a third message is finalized in block %v of 903.", again.arrived.Block)
 
 	m := again.sent.messages[0]
+	stopPolling()
 	n.until(func() error { _, err := two.offer(n.now, consume(m), m); return err })
 	sure(run(n.program("belay", "halt", "--reason", "a drill", "--config", n.config(0))))
 	n.now++
@@ -118,6 +126,7 @@ func TestStockRollups(t *testing.T) {
 		"An operator halts while a message waits in the pool of 902. Its very next block, %v, is sealed without it.",
 		sealed.Block(),
 	)
+	n.keepPolling(all)
 	n.until(func() error {
 		for _, r := range all {
 			if _, err := r.offer(n.now, consume(m), m); err == nil || !r.pool.Poll() {

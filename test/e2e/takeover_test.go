@@ -14,6 +14,7 @@ import (
 
 // The transaction that a restore prints runs on a real EVM, and needs nothing of the inbox.
 func TestAPrintedTakeoverStopsTheOldCluster(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t)
 	n.initAndServe("--settlement", n.settlement.wsURL(), "--chain", n.one.wsURL(), "--chain", n.two.wsURL())
 	dir, host := t.TempDir(), n.subnet+"9"

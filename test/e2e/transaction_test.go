@@ -13,6 +13,7 @@ import (
 )
 
 func TestRealNodeNoLongerServesAnUndoneTransaction(t *testing.T) {
+	t.Parallel()
 	const exitInvalid, exitRetry = 3, 4
 	n := startChains(t)
 	n.startValidators()
@@ -24,6 +25,7 @@ func TestRealNodeNoLongerServesAnUndoneTransaction(t *testing.T) {
 	n.command(exitRetry, "was not found", "tx", randomHash())
 
 	n.one.rewind(n.one.genesis)
+	n.seal(n.one)
 	n.seal(n.one)
 	n.notice(1)
 	n.two.rewind(n.two.genesis)

@@ -1,4 +1,4 @@
-// Package known marks the tests of bugs that are still open. Each has an entry in docs/known-issues.md.
+// Package known marks the tests of bugs that are still open. Each has an entry in docs/guarantees/known-issues.md.
 //
 // A marked test is not skipped. It runs in a process of its own, and it must fail, for the reason that its mark gives.
 package known
@@ -20,7 +20,7 @@ import (
 // showVariable, when it is set, lets marked tests run and fail like any other. That is how to work on a bug.
 //
 // It shows a bug's own failure. It is unset by default, so that open bugs do not fail the build. See
-// journal/switches.md and docs/known-issues.md.
+// journal/switches.md and docs/guarantees/known-issues.md.
 const showVariable = "BELAY_SHOW_BUGS"
 
 // Bug says that t shows the open bug of that name, by failing with output that matches the regular expression failure.
@@ -74,7 +74,7 @@ func (table Table) Bug(t *testing.T) (done bool) {
 func asExpected(failed bool, said string, failure *regexp.Regexp) error {
 	switch {
 	case !failed:
-		return errors.New("it passed. If the bug is cured, remove the mark and its entry in docs/known-issues.md")
+		return errors.New("it passed. If the bug is cured, remove the mark and its entry in docs/guarantees/known-issues.md")
 	case strings.Contains(said, "WARNING: DATA RACE"):
 		return errors.New("it has a data race")
 	case !failure.MatchString(said):

@@ -32,18 +32,18 @@ func TestEveryBugThatWasFoundStillHasItsTest(t *testing.T) {
 
 func TestEveryHardCaseStillHasItsTest(t *testing.T) {
 	root := os.DirFS("../..")
-	page, err := fs.ReadFile(root, "docs/cases.md")
+	page, err := fs.ReadFile(root, "test/cases.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	named := regexp.MustCompile("`(Test\\w+)`").FindAllStringSubmatch(string(page), -1)
 	if len(named) == 0 {
-		t.Fatal("docs/cases.md names no test")
+		t.Fatal("test/cases.md names no test")
 	}
 	tests := testsIn(t, root)
 	for _, name := range named {
 		if !slices.Contains(tests, name[1]) {
-			t.Errorf("docs/cases.md names %s, and there is no such test", name[1])
+			t.Errorf("test/cases.md names %s, and there is no such test", name[1])
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 const module = "github.com/meridian-network/belay/"
 
 // A rule binds the files under some folders, tests aside. Packages of this module go by their folder.
+// A folder with "!" before it is exempt.
 type rule struct {
 	why   string
 	binds []string
@@ -49,6 +50,17 @@ var rules = []rule{
 		func(pkg string) bool { return under(pkg, simulator...) }},
 	{"only the commands use the shell, which joins the other packages", []string{"internal/operator", "internal"},
 		func(pkg string) bool { return pkg == "internal/validator" }},
+	{"only the shell uses the front door", []string{"internal/check", "internal", "!internal/validator", "!internal/rpc"},
+		func(pkg string) bool { return under(pkg, "internal/rpc") }},
+	{"admission and a call's caller stand below all that they serve", []string{"internal/admit", "internal/caller"},
+		func(pkg string) bool { return under(pkg, "internal") && !under(pkg, "internal/base") }},
+	{"the log index's store uses no network",
+		[]string{"internal/logindex", "!internal/logindex/fill", "!internal/logindex/archive", "!internal/logindex/indextest"},
+		func(pkg string) bool { return under(pkg, "internal") && !under(pkg, "internal/base") }},
+	{"the gate looks at no log, and so starts no fetch", []string{"internal/verdict"},
+		func(pkg string) bool { return under(pkg, "internal/logindex", "internal/match") }},
+	{"the archive knows no peer and no chain's node", []string{"internal/logindex/archive"},
+		func(pkg string) bool { return under(pkg, "internal/logindex/fill", "internal/peer", "internal/ethrpc") }},
 	{"the configuration only describes a validator", []string{"internal/config"},
 		func(pkg string) bool { return under(pkg, "internal") && !under(pkg, "internal/base") }},
 	{"side files are kept with no knowledge of what they mean", []string{"internal/notes"},
@@ -119,7 +131,7 @@ func (packages tree) violations() (found []string) {
 	for pkg := range packages {
 		for imported, importer := range packages.reach(pkg, map[string]string{}) {
 			for _, r := range rules {
-				if under(pkg, r.binds...) && r.breaks(imported) {
+				if under(pkg, r.binds...) && !under("!"+pkg, r.binds...) && r.breaks(imported) {
 					found = append(found, importer+" imports "+imported+", but "+r.why)
 				}
 			}
@@ -174,6 +186,10 @@ func TestEachRuleCanBeBroken(t *testing.T) {
 		"the simulator":   {"cmd/belay": imports("internal/rpc"), "internal/rpc": imports("meridian/internal/chain")},
 		"and its API":     {"meridian/internal/entry": imports("internal/safety")},
 		"use the shell":   {"internal/operator": imports("internal/validator")},
+		"the front door":  {"internal/query": imports("internal/rpc"), "internal/validator": imports("internal/rpc")},
+		"stand below":     {"internal/admit": imports("internal/check")},
+		"uses no network": {"internal/logindex": imports("internal/peer")},
+		"knows no peer":   {"internal/logindex/archive": imports("internal/ethrpc")},
 		"only describes":  {"internal/config": imports("internal/provision")},
 		"side files":      {"internal/notes": imports("internal/safety")},
 		"the judge knows": {"meridian/internal/judge": imports("meridian/internal/sequencer")},

@@ -24,13 +24,9 @@ func (m mark) isNamed(name string) bool {
 	return test == m.test && (subtest == "" || m.subtest == "" || subtest == m.subtest)
 }
 
-// The known issues are on one page, and on further ones by subject.
-const (
-	knownIssuesPage      = "docs/known-issues.md"
-	knownIssuesBySubject = "docs/known-issues/*.md"
-)
+const knownIssuesPage = "docs/guarantees/known-issues.md"
 
-// A knownIssue is an entry of those pages, under a heading such as "### C1: a notice is late".
+// A knownIssue is an entry of that page, under a heading such as "### C1: a notice is late".
 type knownIssue struct {
 	bug   string
 	tests []string
@@ -43,15 +39,7 @@ func (issue knownIssue) names(m mark) bool {
 }
 
 func knownIssues(t *testing.T, root fs.FS) (issues []knownIssue) {
-	pages, _ := fs.Glob(root, knownIssuesBySubject) // The pattern is sound.
-	for _, name := range append(pages, knownIssuesPage) {
-		issues = append(issues, knownIssuesOn(t, root, name)...)
-	}
-	return issues
-}
-
-func knownIssuesOn(t *testing.T, root fs.FS, name string) (issues []knownIssue) {
-	page, err := fs.ReadFile(root, name)
+	page, err := fs.ReadFile(root, knownIssuesPage)
 	if err != nil {
 		t.Fatal(err)
 	}

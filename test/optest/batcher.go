@@ -17,6 +17,12 @@ import (
 // It refuses to stop or to start twice. Its traps for a proxy are in the tests of internal/agent/holdback.
 type Batcher struct {
 	*Server
+	// Repeats lets it stop or start twice with no error, and HasStatus gives it admin_getBatcherStatus. Base's does both.
+	// Set them before the first call.
+	Repeats, HasStatus bool
+	// Flushed, unless nil, is called after each flush that it accepts.
+	Flushed func()
+
 	rollup, node *rpc.Client
 	deriving     []*Node
 
@@ -39,6 +45,13 @@ func (b *Batcher) State() (running bool, stops int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return !b.stopped, b.stops
+}
+
+// Restart has the batcher come back running, with nothing loaded.
+func (b *Batcher) Restart() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.stopped, b.loaded = false, api.Block{}
 }
 
 // Load reads the newest blocks.
@@ -81,10 +94,21 @@ func (b *Batcher) Land() (err error) {
 }
 
 func (b *Batcher) handle(c Call) (any, error) {
+	result, err := b.administer(c)
+	if err == nil && c.Method == "admin_flushBatcher" && b.Flushed != nil {
+		b.Flushed()
+	}
+	return result, err
+}
+
+func (b *Batcher) administer(c Call) (any, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	switch {
-	case c.Method == "admin_startBatcher" && !b.stopped:
+	case c.Method == "admin_getBatcherStatus" && b.HasStatus:
+		return map[string]any{"stopped": b.stopped, "in_flight": 0}, nil
+	case c.Method == "admin_stopBatcher" && b.stopped && b.Repeats:
+	case c.Method == "admin_startBatcher" && !b.stopped && !b.Repeats:
 		return nil, errors.New("batcher is already running")
 	case c.Method == "admin_startBatcher":
 		b.stopped = false

@@ -1,8 +1,6 @@
 package optest
 
 import (
-	"errors"
-	"slices"
 	"sync"
 	"testing"
 )
@@ -10,23 +8,28 @@ import (
 // Conductor stands in for op-conductor.
 //
 // Its record of the head only rises. Unless it is paused, it gives up on a sequencer that is stopped, or below that.
-// So it starts none after a rebuild. It stops one that it does not lead for. Only the leader can pass the lead on.
+// So it starts none after a rebuild. It stops one that it does not lead for.
 type Conductor struct {
 	*Server
 	node *Node
-	// all has its own node, and those of the other conductors.
-	all []*Node
 
 	mu             sync.Mutex
 	paused, gaveUp bool
 	highest        uint64
 }
 
-// NewConductor starts a conductor of a sequencer, given the chain's others. See [Node.SetLeader].
-func NewConductor(t testing.TB, node *Node, others ...*Node) *Conductor {
-	c := &Conductor{node: node, all: append(others, node)}
+// NewConductor starts a conductor of a sequencer. See [Node.SetLeader].
+func NewConductor(t testing.TB, node *Node) *Conductor {
+	c := &Conductor{node: node}
 	c.Server = Serve(t, c.handle)
 	return c
+}
+
+// Restart has the conductor forget its pause.
+func (c *Conductor) Restart() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.paused = false
 }
 
 // Look makes one health check. It reports whether the conductor is paused, and whether it has ever given up.
@@ -58,25 +61,16 @@ func (c *Conductor) handle(call Call) (any, error) {
 	case "conductor_pause", "conductor_resume":
 		c.paused = call.Method == "conductor_pause"
 		return nil, nil
-	case "conductor_leaderWithID":
-		if i := slices.IndexFunc(c.all, (*Node).Leads); i >= 0 {
-			return map[string]any{"id": c.all[i].URL, "addr": raftAddress, "suffrage": 0}, nil
-		}
-		return map[string]any{"id": "", "addr": ""}, nil
-	case "conductor_transferLeaderToServer":
-		return nil, c.transfer(Param[string](call, 0), Param[string](call, 1))
 	}
 	return nil, ErrNoMethod
 }
 
-const raftAddress = "raft:50050"
-
-func (c *Conductor) transfer(id, address string) error {
-	i := slices.IndexFunc(c.all, func(n *Node) bool { return n.URL == id })
-	if !c.node.Leads() || i < 0 || address != raftAddress {
-		return errors.New("node is not the leader, or knows no such server")
+// Conduct does what a conductor that is not paused does next: it stops a sequencer that it does not lead for, and
+// starts one that it does, if that may start.
+func (c *Conductor) Conduct(mayStart bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.look(); !c.paused {
+		c.node.SetActive(c.node.Leads() && (mayStart || c.node.Active()))
 	}
-	c.node.SetLeader(false)
-	c.all[i].SetLeader(true)
-	return nil
 }

@@ -1,16 +1,19 @@
 package optest
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/big"
 	"slices"
 	"sync"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rpc"
 
@@ -51,9 +54,21 @@ func (p Payload) Block() api.Block { return api.Block{Number: uint64(p.Number), 
 // With returns the same block with other transactions.
 func (p Payload) With(transactions ...hexutil.Bytes) Payload {
 	p.Transactions, p.NoTxPool, p.Hash = transactions, false, common.Hash{}
-	text, _ := json.Marshal(p)
-	p.Hash = crypto.Keccak256Hash(text)
+	p.Hash = p.header().Hash()
 	return p
+}
+
+// header has a hash of the whole payload in the place of the state's root.
+func (p Payload) header() *types.Header {
+	p.Hash = common.Hash{}
+	text, _ := json.Marshal(p)
+	return &types.Header{
+		Number: new(big.Int).SetUint64(uint64(p.Number)), ParentHash: p.Parent, Time: uint64(p.Timestamp),
+		MixDigest: p.PrevRandao, Coinbase: p.FeeRecipient, GasLimit: uint64(p.GasLimit), Root: crypto.Keccak256Hash(text),
+		Extra:      binary.BigEndian.AppendUint64(append([]byte{1}, p.EIP1559Params...), p.MinBaseFee),
+		Difficulty: common.Big0, BaseFee: common.Big0, WithdrawalsHash: &types.EmptyWithdrawalsHash,
+		BlobGasUsed: new(uint64), ExcessBlobGas: new(uint64), ParentBeaconRoot: &p.BeaconRoot, RequestsHash: &common.Hash{1},
+	}
 }
 
 // Execution stands in for op-reth's Engine API. It executes nothing, and asks for no token.
@@ -63,12 +78,14 @@ type Execution struct {
 	*Server
 	// Pooled returns what the next block takes from the pool. Set it before the first block.
 	Pooled func() []hexutil.Bytes
+	// Strict has it refuse a forkchoice with a zero hash once a block is finalized, as the Engine API allows.
+	Strict bool
 
-	mu       sync.Mutex
-	blocks   map[common.Hash]Payload
-	branch   []Payload
-	safe     common.Hash
-	building map[string]Payload
+	mu              sync.Mutex
+	blocks          map[common.Hash]Payload
+	branch          []Payload
+	safe, finalized common.Hash
+	building        map[string]Payload
 }
 
 // NewExecution starts a node. All have the same first block.
@@ -89,6 +106,13 @@ func (e *Execution) Head() Payload {
 	return e.branch[len(e.branch)-1]
 }
 
+// At returns the block of the node's branch at a height, or the zero block.
+func (e *Execution) At(number uint64) api.Block {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.blocks[e.hashAt(rpc.BlockNumber(number))].Block()
+}
+
 // FallBack drops the blocks above a height, as a restart can. go-ethereum also does so when it builds on an ancestor.
 func (e *Execution) FallBack(height uint64) {
 	e.mu.Lock()
@@ -104,6 +128,8 @@ func (e *Execution) handle(c Call) (any, error) {
 	switch c.Method {
 	case "eth_chainId":
 		return hexutil.Uint64(901), nil
+	case "engine_exchangeCapabilities":
+		return []string{"engine_forkchoiceUpdatedV3", "engine_getPayloadV5", "engine_newPayloadV4"}, nil
 	case "eth_getBlockByHash":
 		return e.header(Param[common.Hash](c, 0)), nil
 	case "eth_getBlockByNumber":
@@ -133,6 +159,8 @@ func (e *Execution) hashAt(number rpc.BlockNumber) common.Hash {
 		return e.branch[len(e.branch)-1].Hash
 	case number == rpc.SafeBlockNumber:
 		return e.safe
+	case number == rpc.FinalizedBlockNumber:
+		return e.finalized
 	case number >= 0 && int(number) < len(e.branch):
 		return e.branch[number].Hash
 	}
@@ -144,12 +172,7 @@ func (e *Execution) header(hash common.Hash) any {
 	if !known {
 		return nil
 	}
-	extra := binary.BigEndian.AppendUint64(append([]byte{1}, p.EIP1559Params...), p.MinBaseFee)
-	return map[string]any{
-		"number": p.Number, "hash": p.Hash, "parentHash": p.Parent, "timestamp": p.Timestamp, "mixHash": p.PrevRandao,
-		"miner": p.FeeRecipient, "gasLimit": p.GasLimit, "extraData": hexutil.Bytes(extra),
-		"parentBeaconBlockRoot": p.BeaconRoot, "requestsHash": common.Hash{1},
-	}
+	return p.header()
 }
 
 func (e *Execution) choose(choice forkchoice, attributes *Attributes) (any, error) {
@@ -157,15 +180,17 @@ func (e *Execution) choose(choice forkchoice, attributes *Attributes) (any, erro
 	if !known {
 		return nil, errors.New("unknown head")
 	}
+	hasZero := choice.Safe == common.Hash{} || choice.Finalized == common.Hash{}
+	if e.Strict && hasZero && e.finalized != (common.Hash{}) {
+		return nil, &api.Error{Code: -38002, Message: "a zero hash is allowed only until a block is finalized"}
+	}
 	if e.hashAt(rpc.BlockNumber(head.Number)) != head.Hash {
 		e.branch = make([]Payload, head.Number+1)
 		for p, found := head, true; found; p, found = e.blocks[p.Parent] {
 			e.branch[p.Number] = p
 		}
 	}
-	if choice.Safe != (common.Hash{}) {
-		e.safe = choice.Safe
-	}
+	e.safe, e.finalized = cmp.Or(choice.Safe, e.safe), cmp.Or(choice.Finalized, e.finalized)
 	if attributes == nil {
 		return map[string]any{"payloadStatus": valid}, nil
 	}

@@ -13,10 +13,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/test/eventually"
+	"github.com/meridian-network/belay/test/fakeclock"
 	"github.com/meridian-network/belay/test/proctest"
 )
 
@@ -50,13 +52,14 @@ type Server struct {
 	t          testing.TB
 	root, addr string
 	cmd        *exec.Cmd
+	stopRelay  func()
 }
 
 // Start starts a server on loopback, which ends with the test.
 func Start(t testing.TB) *Server {
 	t.Helper()
 	dir := t.TempDir()
-	s := &Server{t: t, root: filepath.Join(dir, "buckets"), addr: freeAddress(t)}
+	s := &Server{t: t, root: filepath.Join(dir, "buckets"), addr: freeAddress(t), stopRelay: func() {}}
 	s.Archive = config.Archive{
 		URL: "s3://" + bucketName + "/belay", Endpoint: "http://" + s.addr, Region: "us-east-1", CredentialsFile: filepath.Join(dir, "credentials"),
 	}
@@ -84,16 +87,29 @@ func freeAddress(t testing.TB) string {
 func (s *Server) Restart() {
 	s.t.Helper()
 	s.cmd = exec.Command(Program(s.t), "--port", s.addr, "--access", accessKey, "--secret", secretKey, "--keep-alive", "--quiet", "posix", "--nometa", s.root)
-	proctest.Start(s.t, s.cmd, new(proctest.Transcript))
-	eventually.Holds(s.t, "the S3 server listens", func() bool {
-		conn, err := net.Dial("tcp", s.addr)
-		return err == nil && conn.Close() == nil
-	})
+	proctest.Start(s.t, s.cmd, nil)
+	// The server starts in real time, whichever clock the test is on.
+	const pause, patience = 5 * time.Millisecond, time.Minute
+	for waited := time.Duration(0); !s.listens(); waited += pause {
+		if waited > patience {
+			s.t.Fatal("the S3 server does not listen")
+		}
+		_ = syscall.Nanosleep(new(syscall.NsecToTimespec(int64(pause))), nil)
+	}
+	if fakeclock.On() {
+		s.startRelay()
+	}
+}
+
+func (s *Server) listens() bool {
+	conn, err := net.Dial("tcp", s.addr)
+	return err == nil && conn.Close() == nil
 }
 
 // Kill ends the server with SIGKILL.
 func (s *Server) Kill() {
 	if s.cmd != nil {
+		s.stopRelay()
 		_ = s.cmd.Process.Kill()
 		_ = s.cmd.Wait()
 		s.cmd = nil
@@ -104,9 +120,25 @@ func (s *Server) Kill() {
 func (s *Server) Folder() string { return filepath.Join(s.root, bucketName, "belay") }
 
 // Objects returns the file of each object, in the order of their names. It leaves out the copy of the agreed log.
-func (s *Server) Objects() []string { return slices.DeleteFunc(s.files(), isOfLogCopy) }
+func (s *Server) Objects() []string {
+	return slices.DeleteFunc(s.files(), func(path string) bool {
+		return isOfLogCopy(path) || strings.Contains(path, singlesFolder) || strings.Contains(path, transactionsFolder)
+	})
+}
 
-// LogCopy returns the files that [Server.Objects] leaves out.
+const singlesFolder, transactionsFolder = "/blocks/", "/transactions/"
+
+// Singles returns the files of the blocks that are archived singly.
+func (s *Server) Singles() []string { return s.filesIn(singlesFolder) }
+
+// Transactions returns the files of blocks' transactions.
+func (s *Server) Transactions() []string { return s.filesIn(transactionsFolder) }
+
+func (s *Server) filesIn(folder string) []string {
+	return slices.DeleteFunc(s.files(), func(path string) bool { return !strings.Contains(path, folder) })
+}
+
+// LogCopy returns the files of the agreed log's copy.
 func (s *Server) LogCopy() []string {
 	return slices.DeleteFunc(s.files(), func(path string) bool { return !isOfLogCopy(path) })
 }

@@ -2,7 +2,7 @@ package main
 
 import "time"
 
-// Each allowance that the judge gives is here, once, with the words of docs/promises.md that give it.
+// Each allowance that the judge gives is here, once, with the words of docs/guarantees/promises.md that give it.
 const (
 	// Cascade: "within 10 s of a source's rollback", and "no check that rests on the rollback is valid after 10 s".
 	cascadeWithin = 10 * time.Second
@@ -22,6 +22,8 @@ const (
 	frozenAfterBlocks, frozenAfterAtLeast = 4, 8 * time.Second
 	// Nodes: one is healthy that is honest, heard, and "has shown every block published over 1 s ago".
 	healthyWithin = time.Second
+	// Premises: where nodes trail, "most voters' clocks are right" within 2 s.
+	clocksRightWithin = 2 * time.Second
 	// Nodes: those "that lie in turn count together only if their lies are under 1 s apart".
 	liesApart = time.Second
 	// Nodes: a sequencer's node that "stays for 8 s, without rising, below a head that it had shown" shows a rollback.

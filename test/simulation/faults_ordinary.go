@@ -129,7 +129,7 @@ func (w *world) stayThenTurn(head, next *block) {
 // trailRebuild has a chain's replicas keep the old branch, though its sequencer obeys.
 func (w *world) trailRebuild() bool {
 	c := pick(w, w.chains...)
-	return len(c.nodes) > 1 && !c.unsteady && w.causeRebuild(c, func(*block) bool {
+	return len(c.nodes) > 1 && w.causeRebuild(c, func(*block) bool {
 		if len(w.someNodes(c, 1)) > 0 && w.afflict(c.nodes[1:], "keeps the old branch", keepHead) {
 			w.count("path: replicas keep a branch that their sequencer was told to leave")
 		}

@@ -18,10 +18,10 @@ func (w *world) postInstead(c *chain, batch func() []*block) bool {
 	return true
 }
 
-// stayAstray keeps a chain on its own branch for a while, whatever is settled.
-func (w *world) stayAstray(c *chain) {
+// stayOffBranch keeps a chain on its own branch for a while, whatever is settled.
+func (w *world) stayOffBranch(c *chain) {
 	d := w.duration(pick(w, 100*ms, 6*time.Second, 20*time.Second))
-	c.astrayUntil = max(c.astrayUntil, now()+d)
+	c.offBranchUntil = max(c.offBranchUntil, now()+d)
 	sched.At(d, func() { w.build(c) })
 }
 
@@ -54,7 +54,7 @@ func (w *world) rivalOn(parent *block) *block {
 	// A chain that is ahead of its time makes no block until that has passed, and that is part of the fault.
 	w.storm.endsAt = max(w.storm.endsAt, time.Duration(rival.Number)*c.blockTime)
 	w.beforeChange(c)
-	w.stayAstray(c)
+	w.stayOffBranch(c)
 	return rival
 }
 
@@ -169,8 +169,9 @@ func (w *world) dropSentAnd(first *block, then func(last *block)) bool {
 		return false
 	}
 	w.note("%s drops %v, whose batch it has sent", c.name, first)
-	w.stayAstray(c)
+	w.stayOffBranch(c)
 	w.rewind(c, first.parent)
+	c.droppedSent = first
 	then(last)
 	return true
 }

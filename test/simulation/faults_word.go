@@ -6,7 +6,7 @@ import (
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
-// firstWordSeed is the first seed in which chains and agents say that blocks are unsent.
+// firstWordSeed is the first seed in which chains say that blocks are unsent.
 const firstWordSeed = 8_000_000
 
 // wordFaults aim at the notices that do not wait for settlement.
@@ -17,11 +17,9 @@ var wordFaults = []fault{
 	{"word: brief rival", (*world).showRivalBriefly},
 	{"word: consumer sealed as its source falls", (*world).sealAsSourceFalls},
 	{"word: consumer flaps", (*world).flapAsSourceFalls},
-	{"word: agent dies", (*world).agentDies},
-	{"word: agent is paused", (*world).agentPauses},
 }
 
-// drawWords gives some chains an agent, and has some sequencers say unsent.
+// drawWords has some sequencers say unsent.
 func (w *world) drawWords() {
 	if w.seed < firstWordSeed {
 		return
@@ -29,10 +27,7 @@ func (w *world) drawWords() {
 	for _, c := range w.chains {
 		c.saysUnsent = w.oneIn(2)
 		c.declares = c.declares || c.saysUnsent
-		if c.followed && !w.oneIn(3) {
-			c.agent = new(agent)
-		}
-		w.note("%s says unsent: %t; it has an agent: %t", c.name, c.saysUnsent, c.agent != nil)
+		w.note("%s says unsent: %t", c.name, c.saysUnsent)
 	}
 	if mix := few(w, wanted(wordFaults), pick(w, 2, 4, len(wordFaults))); len(mix) > 0 {
 		w.every(pick(w, time.Second, 3*time.Second), func() { w.begin(pick(w, mix...)) })
@@ -175,4 +170,11 @@ func (w *world) flapAsSourceFalls() bool {
 			return true
 		})
 	})
+}
+
+// giveToBatcher is called before blocks can be posted.
+func giveToBatcher(batch []*block) {
+	for _, b := range batch {
+		b.sent = true
+	}
 }

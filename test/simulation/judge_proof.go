@@ -39,7 +39,7 @@ func (n *node) noteAnswer(head *block) {
 	last.block, last.broken = head, false
 }
 
-// judgeProof holds that a notice fells no block which was only in doubt.
+// judgeProof holds that a notice invalidates no block which was only in doubt.
 func (w *world) judgeProof(k claim) {
 	for _, f := range k.falls {
 		b, rule := f.first, ""

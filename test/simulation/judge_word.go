@@ -10,8 +10,7 @@ import (
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
-// This file judges what a chain's word allows, and what it demands. An agent's word allows nothing: what it infers
-// "binds no chain, and is judged as Belay's own act".
+// This file judges what a chain's word allows, and what it demands.
 
 // countsAsUnposted applies "unsent" to the newest notice. The blocks "count as unposted unless Belay has already read
 // their batch, even if that word is false". Belay has read a batch if a status from before that notice showed it.

@@ -9,7 +9,7 @@ import (
 // one only if it shows that bug's cause, and breaks the promise by no more than that cause explains. Such a run goes on, and is
 // counted under the bug's name. It is not clean. The files listed_*.go, and derived.go, have the test of each cause.
 
-// listedBug is an entry of docs/known-issues.md. test/lint holds these against it: when a bug is cured, its test here goes too.
+// listedBug is an entry of docs/guarantees/known-issues.md. test/lint holds these against it: when a bug is cured, its test here goes too.
 type listedBug string
 
 const (
@@ -24,10 +24,11 @@ const (
 	bugOverdue        listedBug = "settlement-overdue"
 	bugChildlessRival listedBug = "childless-rival"
 	bugTrailingRollup listedBug = "trailing-rollup-node"
-	bugLateCredit     listedBug = "late-credit"
 	bugSlowDerived    listedBug = "slow-derived-chain"
 	bugAnnouncedSafe  listedBug = "announced-safe-block"
-	bugFastClock      listedBug = "fast-clock"
+	bugUnprovenPosted listedBug = "unproven-posted-block"
+	bugOldBranch      listedBug = "C-old-branch"
+	bugSoleVoter      listedBug = "sole-voter"
 	bugRestoredRivals listedBug = "A-reprieve-waits"
 	bugDeadDerived    listedBug = "restored-derived-chain"
 )

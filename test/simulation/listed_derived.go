@@ -6,12 +6,8 @@ import (
 	"github.com/meridian-network/belay/api"
 )
 
-const (
-	// maxWaitsInARow bounds the blocks of a slow chain for which a recovery may wait, or notices without end would pass for that.
-	maxWaitsInARow = 4
-	// nextBatchWithin bounds the wait for a batch after the last fault. A chain posts every 12 s or sooner, on average.
-	nextBatchWithin = time.Minute
-)
+// maxWaitsInARow bounds the blocks of a slow chain for which a recovery may wait, or notices without end would pass for that.
+const maxWaitsInARow = 4
 
 // putsOffRecovery returns the listed bug for which a lack outlasts a recovery that may take so long, or none.
 func (m *machine) putsOffRecovery(l *lack, takes time.Duration) listedBug {
@@ -22,6 +18,9 @@ func (m *machine) putsOffRecovery(l *lack, takes time.Duration) listedBug {
 	if turned := m.settlement.reorganizedAt; turned > 0 && now() <= m.settlementGrewAfter(turned)+takes {
 		return bugOverdue
 	}
+	if m.soleVoterAwaitsSettlement() {
+		return bugSoleVoter
+	}
 	for _, c := range m.chains {
 		switch {
 		case !c.derived || !l.restsOn(c):
@@ -29,23 +28,20 @@ func (m *machine) putsOffRecovery(l *lack, takes time.Duration) listedBug {
 			return c.awaited
 		case m.awaitsNextBlock(c):
 			return bugSlowDerived
-		case !c.dead() && now() <= min(c.safeTooSoonUntil(), m.storm.endsAt+nextBatchWithin)+takes:
-			return bugLateCredit
 		}
 	}
-	return m.awaitsSettlementsPace()
+	return ""
 }
 
-// safeTooSoonUntil returns when a chain's safe head was last a block that was posted before its own time. Its nodes
-// then look as they do after an execution-layer sync, and Belay "does not count the node until its safe head moves".
-func (c *chain) safeTooSoonUntil() time.Duration {
-	until := now()
-	for b := c.settled; b != nil; until, b = b.settledAt, b.parent {
-		if b.level < api.Finalized && b.firstPostedAt < time.Duration(b.Number)*c.blockTime {
-			return until
-		}
+// soleVoterAwaitsSettlement reports whether settlement has yet to build since a sole voter's last judgment. The chains
+// that it sent back have new blocks, and those refute nothing until settlement is read.
+func (w *world) soleVoterAwaitsSettlement() bool {
+	judged := w.judge.judgedAt
+	inTime := now() <= w.storm.endsAt+maxWaitsInARow*w.settlement.blockTime+afterSign
+	if len(w.voters()) > 1 || judged <= w.storm.endsAt || !inTime {
+		return false
 	}
-	return 0
+	return now() <= lateness{world: w}.signOfLife(w.settlement, judged)+afterSign
 }
 
 // awaitsNextBlock reports whether a slow chain has yet to build since Belay's last judgment, which may have laid bare a
@@ -58,22 +54,23 @@ func (w *world) awaitsNextBlock(c *chain) bool {
 	return now() <= lateness{world: w}.signOfLife(c, judged)+afterSign
 }
 
-// noteDerivationAwaited follows a notice that waits until a derived chain's nodes have borne out a block of settlement.
+// noteDerivationAwaited follows a notice that waits until a derived chain's nodes have read a block of settlement, and
+// so name the one after it.
 // That wait begins again with a reorganization, or with a fault of the cluster.
 func (w *world) noteDerivationAwaited(c *chain, problems []api.Problem) {
 	for _, p := range problems {
-		if !c.derived || w.borneOutWithin(c) == 0 || p.Kind != api.ProblemAwaitsSettlement || p.Block == nil {
+		if !c.derived || p.Kind != api.ProblemAwaitsSettlement || p.Block == nil {
 			continue
 		}
 		b, again := w.byName[*p.Block], max(w.settlement.reorganizedAt, w.storm.clusterTroubledUntil)
 		until := func(began time.Duration) time.Duration {
-			return min(now(), w.settlementGrewAfter(max(began, again))+w.borneOutWithin(c))
+			return min(now(), w.settlementGrewAfter(max(began, again))+w.borneOutWithin(c)+w.settlement.blockTime)
 		}
 		switch {
 		case b == nil:
 		case b.announcedAt > 0 && c.settled.holds(b):
 			c.awaited, c.awaitedUntil = bugAnnouncedSafe, until(b.settledAt)
-		case c.byStatus && (b.announcedAt > 0 || b.rewoundAt > 0 && c.rewound):
+		case b.announcedAt > 0 || (b.rewoundAt > 0 && c.rewound):
 			c.awaited, c.awaitedUntil = bugTrailingRollup, until(max(b.announcedAt, b.rewoundAt+dipLasts))
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/meridian-network/belay/api"
 )
 
 const (
@@ -29,7 +31,8 @@ type lateness struct {
 // explained returns the listed bug for which the notice may be as late as it is now, or none.
 func (l lateness) explained() listedBug {
 	return cmp.Or(l.awaitsSettlement(), l.afterRestart(), l.afterLostWitness(), l.afterFurtherFall(),
-		l.awaitsChain(), l.behindUnreadBatch(), l.awaitsReading(), l.awaitsDerivation(), l.awaitsSafeSource(), l.awaitsChild())
+		l.awaitsChain(), l.behindUnreadBatch(), l.awaitsReading(), l.awaitsDerivation(), l.awaitsSafeSource(), l.awaitsChild(),
+		l.awaitsSoleVoter(), l.awaitsPostedBlocksSources(), l.amongAnnouncedBlocks())
 }
 
 // grows reports whether the clock ran in the last tick. If not, a lateness that was explained stays so.
@@ -56,7 +59,7 @@ func (l lateness) begunAgain(bug listedBug, at, takes time.Duration) listedBug {
 // awaitsSettlement covers a batch that its chain does not follow, until just after settlement's next block. A chain that goes to the batch ends the wait too.
 func (l lateness) awaitsSettlement() listedBug {
 	for _, c := range l.chains {
-		if l.concerns(c) && c.astrayAboveUntil > l.began && l.within(afterSign, min(l.signOfLife(l.settlement, l.began), c.astrayAboveUntil)) {
+		if l.concerns(c) && c.offBranchAboveUntil > l.began && l.within(afterSign, min(l.signOfLife(l.settlement, l.began), c.offBranchAboveUntil)) {
 			return bugSlowSettlement
 		}
 	}
@@ -73,9 +76,68 @@ func (l lateness) awaitsReading() listedBug {
 	return l.begunAgain(bugOverdue, time.Duration(k)*tick, l.restTakes(afterReading))
 }
 
+// awaitsSoleVoter covers the notices of a sole voter, which wait for a block of settlement whenever they must know
+// what is posted. That block may have to come after a rival's child, or a source's sign of life.
+func (l lateness) awaitsSoleVoter() listedBug {
+	if len(l.voters()) > 1 && l.changing == nil {
+		return ""
+	}
+	l.longer += l.settlement.blockTime
+	behindANotice := slices.ContainsFunc(l.fallen, (*block).needsRefuting) && l.soleVoterAwaitsSettlement()
+	if l.within(cascadeWithin+l.longer, l.began) || behindANotice {
+		return bugSoleVoter
+	}
+	return ""
+}
+
+// awaitsPostedBlocksSources covers a chain that has left a posted block, while a chain on which that block rests is not
+// reached. The block cannot be found sound until it is.
+func (l lateness) awaitsPostedBlocksSources() listedBug {
+	var need needs
+	seen := map[*block]bool{}
+	var follow func(*block)
+	follow = func(b *block) {
+		if b.parent == nil || b.level == api.Finalized || seen[b] {
+			return
+		}
+		seen[b], need = true, need|b.chain.is(serving)
+		for _, next := range append(b.sources(), b.parent) {
+			follow(next)
+		}
+	}
+	for _, b := range l.fallen {
+		if c := b.chain; c.head.holds(b) && !b.holds(c.settled) && !c.settled.holds(b) {
+			follow(c.settled.at(c.settled.fork(b).Number + 1))
+		}
+	}
+	k := len(l.machines[0].met) - 1
+	for k > 0 && l.clockRan(need&^l.needs, k) {
+		k--
+	}
+	return l.begunAgain(bugUnprovenPosted, time.Duration(k)*tick, cascadeWithin+l.longer)
+}
+
+// amongAnnouncedBlocks covers a chain that is back on a block which it has announced, and whose batch is skipped. It
+// shows nothing new for as long as it announces each block that it builds there.
+func (l lateness) amongAnnouncedBlocks() listedBug {
+	var until time.Duration
+	for _, b := range l.fallen {
+		if b.announcedUntil != never || !b.everPosted || b.chain.settled.holds(b) || !b.chain.head.holds(b) {
+			continue
+		}
+		above := b.chain.head.above(b)
+		if k := slices.IndexFunc(above, func(later *block) bool { return later.announcedAt == 0 }); k >= 0 {
+			until = max(until, above[k].born)
+		} else {
+			until = now()
+		}
+	}
+	return l.begunAgain(bugOldBranch, until, cascadeWithin+l.longer)
+}
+
 // restTakes returns how long a notice may take after some wait: a plain time, unless it then needs a sign of life.
 func (l lateness) restTakes(plain time.Duration) time.Duration {
-	needsSignOfLife := func(b *block) bool { return b.needsRefuting() || b.chain.astrayAboveUntil > l.began }
+	needsSignOfLife := func(b *block) bool { return b.needsRefuting() || b.chain.offBranchAboveUntil > l.began }
 	if slices.ContainsFunc(l.fallen, needsSignOfLife) {
 		return cascadeWithin + l.longer
 	}
@@ -87,7 +149,7 @@ func (l lateness) awaitsChain() listedBug {
 	for _, b := range l.fallen {
 		c, further := b.chain, b.chain.settled.firstPostedAt
 		sentBack := b.offSince != never && c.head.holds(b) && !c.head.holds(c.settled)
-		if sentBack && further > max(l.began, c.astraySince) && l.within(afterSign, l.signOfLife(c, further)) {
+		if sentBack && further > max(l.began, c.offBranchSince) && l.within(afterSign, l.signOfLife(c, further)) {
 			return bugFurtherBatch
 		}
 		idle := b.announcedUntil == never && c.nodes[0].faultyUntil > l.began && slices.ContainsFunc(l.fallen, (*block).needsRefuting)
@@ -136,29 +198,19 @@ func (l lateness) afterRestart() listedBug {
 			at = min(at, max(m.startedAt, m.wokeAt))
 		}
 	}
-	astray := func(b *block) bool { return b.chain.astrayAboveUntil > l.began }
+	offBranch := func(b *block) bool { return b.chain.offBranchAboveUntil > l.began }
 	switch ended := l.lowHeadUntil(); {
 	case ended > l.began:
 		at, takes = max(at, min(ended, l.root.chain.unwatchedAt)), cascadeWithin+l.longer
 	case slices.ContainsFunc(l.fallen, (*block).needsRefuting):
 		takes = cascadeWithin + l.longer // It waits for a sign of life.
-	case !slices.ContainsFunc(l.fallen, astray):
+	case !slices.ContainsFunc(l.fallen, offBranch):
 	case !slices.ContainsFunc(l.machines, l.resumesWait):
 		takes = cascadeWithin + l.longer
 	case !l.within(takes, at) && (lateness{l.world, l.concern, at}).awaitsChain() == "":
 		return "" // It must not wait for a further block of settlement.
 	}
 	return l.begunAgain(bugRestart, at, takes)
-}
-
-// awaitsSettlementsPace covers a validator that has started with its wall clock ahead. Settlement's heads look old to it
-// until two have come at their pace.
-func (m *machine) awaitsSettlementsPace() listedBug {
-	second := m.settlementGrewAfter(m.settlementGrewAfter(m.startedAt))
-	if m.wallClockAhead > m.settlement.blockTime && now() <= second+afterSign {
-		return bugFastClock
-	}
-	return ""
 }
 
 // resumesWait reports whether a validator's last process had waited long enough to note that, and the present one has the note.
@@ -214,14 +266,14 @@ func (l lateness) behindUnreadBatch() listedBug {
 	return l.begunAgain(bugDeadRival, last, cascadeWithin+l.longer)
 }
 
-// awaitsChild covers a block that has had a child, while its chain's head is a sibling of it that is not posted.
+// awaitsChild covers a block while its chain's head is a sibling of it that is not posted.
 func (l lateness) awaitsChild() listedBug {
 	until := now()
 	for _, m := range slices.Backward(l.moments) {
 		onSibling := func(b *block) bool {
 			head := m.heads[b.chain.index]
 			unposted := !head.everPosted || head.firstPostedAt > m.at
-			return b.offSince != never && len(b.children) > 0 && head != b && head.parent == b.parent && unposted
+			return b.offSince != never && head != b && head.parent == b.parent && unposted
 		}
 		if until <= l.began || slices.ContainsFunc(l.fallen, onSibling) {
 			break

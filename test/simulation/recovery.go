@@ -38,6 +38,7 @@ func (l *lack) restsOn(c *chain) bool {
 func (w *world) endStorm() {
 	w.storm.over, w.storm.endsAt = true, max(w.storm.endsAt, now())
 	w.note("no more faults")
+	w.setLastClocks()
 	w.demandRecovery()
 }
 
@@ -87,6 +88,7 @@ func (w *world) lookForRecovery(lacking map[*machine][]*lack) (recovered bool) {
 
 // judgeLack ends the run if a validator has had time to recover, unless a listed bug explains the delay.
 func (m *machine) judgeLack(l *lack) {
+	m.storm.endsAt = max(m.storm.endsAt, m.storm.clocksSetAt) // A restore may have set it back.
 	takes := recoveryWithin + m.creditPutsOff(l)
 	if now() <= m.storm.endsAt+takes {
 		return
@@ -153,6 +155,8 @@ func (w *world) compareChain(c *chain, reported api.ChainStatus) *lack {
 		return w.compareDeadDerived(c, reported)
 	case c.dead() && !reported.Abandoned:
 		return &lack{"a dead chain is not abandoned", c.name, c, nil}
+	case c.dead() && reported.Retired:
+		return w.compareHeads(c, c.lastReadable(), reported, api.CrossSafe)
 	case c.dead():
 		return w.compareHeads(c, c.settled, reported, api.CrossSafe)
 	case c.stuck():
@@ -162,6 +166,18 @@ func (w *world) compareChain(c *chain, reported api.ChainStatus) *lack {
 		return &lack{"a chain is doomed, owes a rebuild, or stays abandoned", detail, c, []*block{c.head}}
 	}
 	return w.compareHeads(c, c.head, reported, api.LocalUnsafe)
+}
+
+// lastReadable returns a dead chain's settled head, less the blocks that Belay knows only from their batches.
+// An operator may retire the chain with those unread, and no node is left to serve them.
+func (c *chain) lastReadable() *block {
+	last := c.settled
+	for b := c.settled; b.Number > 0; b = b.parent {
+		if b.level == 0 {
+			last = b.parent
+		}
+	}
+	return last
 }
 
 // compareHeads holds a chain's heads, from a level up, against the branch that ends in top.

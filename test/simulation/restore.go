@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/notes"
 	"github.com/meridian-network/belay/internal/provision"
 	"github.com/meridian-network/belay/internal/recovery"
 	"github.com/meridian-network/belay/test/losses"
@@ -24,6 +25,8 @@ const quorumLapses = 3 * time.Second
 // restoration is a seed's return to a backup. It comes once the cluster has recovered from
 // the storm, for the promises about a restore hold only if the chains have obeyed their notices.
 type restoration struct {
+	// planned is set if the seed takes backups.
+	planned bool
 	// backups has all that were taken, and from is the last that was restored.
 	backups []backup
 	from    backup
@@ -98,8 +101,19 @@ func (w *world) restore() {
 		}
 	}
 	r.at = at
+	at.getChainsNote()
 	w.forgetSinceBackup()
 	sched.At(wait, at.runRestore)
+}
+
+// getChainsNote has the operator copy another validator's note of the added chains, if this one has none.
+func (m *machine) getChainsNote() {
+	name := string(notes.Of(&m.config).Chains())
+	for _, other := range m.machines {
+		if m.ReadNote(name) == nil && other.ReadNote(name) != nil {
+			m.notesAt(name)[name] = other.notesAt(name)[name]
+		}
+	}
 }
 
 // runThroughRestore leaves a voter running. It may be paused meanwhile.
@@ -125,7 +139,6 @@ func (m *machine) runRestore() {
 	})
 	m.process.Go(func() {
 		r := recovery.Restoration{Config: m.configured(), Logger: slog.New(tracer{m: m}), Approve: w.approveVoids, Skipped: w.deadChains()}
-		r.SameSecret = true // Most simulated clusters have no takeover secret, and none changes its own.
 		err := w.goBack(r)
 		for err != nil && w.overcome(err) {
 			err = w.goBack(r)
@@ -175,6 +188,7 @@ func (m *machine) stopForRestore(restores bool) {
 	if m.oneIn(4) {
 		m.count("path: a wall clock is set wrong at a restore")
 		m.wallClockAhead += pick(m.world, -24*time.Hour, -time.Hour, -time.Minute, time.Hour)
+		m.setClocksLater(m.between(0, time.Minute))
 	}
 }
 

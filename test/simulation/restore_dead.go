@@ -13,7 +13,7 @@ import (
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
-// abandonActsWithin is long enough for an abandon to fell all that it will, even what waits for logs that cannot be had.
+// abandonActsWithin is long enough for an abandon to invalidate all that it will, even what waits for logs that cannot be had.
 const abandonActsWithin = 8 * time.Second
 
 // deadLogsWaitShows is how long a chain is given that may need a dead one's logs, before the operator steps in. It leaves time for one more look.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
 )
@@ -15,10 +17,11 @@ const firstRouteSeed = 7_000_000
 
 func (w *world) hasRoutes() bool { return firstRouteSeed <= w.seed && w.seed < firstWordSeed }
 
-// routeLevel is an operator's attempt to give a route a level.
+// routeLevel is an operator's attempt to give a route a level, or else an age.
 type routeLevel struct {
 	route api.Route
 	level api.Level
+	age   *hexutil.Uint64
 	// ackedAt is when it was acknowledged, and endedAt when another attempt on its route began, or a restore lost it.
 	ackedAt, endedAt time.Duration
 }
@@ -57,21 +60,26 @@ func (w *world) setRoute() bool {
 	if len(w.judge.routes) > 0 && w.oneIn(2) {
 		set.route = pick(w, w.judge.routes...).route
 	}
-	w.judge.endRoutes(func(earlier *routeLevel) bool { return earlier.route == set.route })
+	if set.age = w.drawAge(); set.age != nil {
+		set.level = 0
+	}
+	w.judge.endRoutes(func(earlier *routeLevel) bool {
+		return earlier.route == set.route && (earlier.age == nil) == (set.age == nil)
+	})
 	w.judge.routes = append(w.judge.routes, set)
 	w.anyVoter().client(func(m *machine) {
 		listed, err := m.validator.Routes(context.Background(), &set.route)
 		if err != nil || set.endedAt != never {
 			return
 		}
-		request := api.RouteRequest{From: set.route.From, To: set.route.To, MinLevel: set.level}
+		request := api.RouteRequest{From: set.route.From, To: set.route.To, MinLevel: set.level, MinAge: set.age}
 		request.After = &listed[0].Changes
 		if m.validator.SetRoute(context.Background(), request) != nil {
 			return
 		}
 		set.ackedAt = now()
 		w.judge.ackedRoutes = append(w.judge.ackedRoutes, set)
-		w.note("%s acknowledges %v for the route %v", m.name, set.level, set.route)
+		w.note("%s acknowledges the level %q or the age %v for the route %v", m.name, set.level, set.age, set.route)
 		w.count("path: a route's level is acknowledged")
 		w.askAll(w.interestingBlock())
 		w.aftershock()

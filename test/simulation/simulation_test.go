@@ -45,7 +45,7 @@ func TestSimulation(t *testing.T) {
 			"notice: abandoned", "notice: voided", "fault: records are held", "fault: a log reappears", "path: a check is held", "path: a block's links are declared",
 			"path: a block that a notice rolled back returns", "path: a chain is added", "path: the voters change", "path: a backup is restored",
 			"path: the horizons are small", "fault: one validator alone reads a chain",
-			"path: a chain is on a sibling of its target", "path: a chain shows a dropped branch, and builds nothing",
+			"path: a chain is on a sibling of its target",
 			"path: replicas keep a branch that their sequencer was told to leave", "path: a takeover is posted",
 			"path: a status has a halt from before a restore",
 		}
@@ -59,7 +59,15 @@ func TestSimulation(t *testing.T) {
 		wantOften(t, report, wanted)
 	})
 
-	t.Run("so do those whose chains and agents say that blocks are unsent", func(t *testing.T) {
+	t.Run("so do those whose chains turn to a dropped branch", func(t *testing.T) {
+		t.Parallel()
+		report := string(run(t, "-only", "turns to a dropped branch", "-seeds", "20", "-cores", cores))
+		t.Log("\n" + report)
+		wantMostlyClean(t, report, 19)
+		wantOften(t, report, []string{"path: a chain shows a dropped branch, and builds nothing"})
+	})
+
+	t.Run("so do those whose chains say that blocks are unsent", func(t *testing.T) {
 		t.Parallel()
 		report := string(run(t, "-seed", fmt.Sprint(firstWordSeed), "-seeds", "60", "-cores", cores))
 		t.Log("\n" + report)
@@ -72,9 +80,9 @@ func TestSimulation(t *testing.T) {
 
 	t.Run("so do those whose log index has files, which are damaged and lack room", func(t *testing.T) {
 		t.Parallel()
-		report := string(run(t, "-seed", fmt.Sprint(firstIndexSeed), "-seeds", "40", "-cores", cores))
+		report := string(run(t, "-seed", fmt.Sprint(firstIndexSeed), "-seeds", "60", "-cores", cores))
 		t.Log("\n" + report)
-		wantMostlyClean(t, report, 35)
+		wantMostlyClean(t, report, 55)
 		wantOften(t, report, []string{
 			"path: a sealed segment is read by address", "path: a page comes from a peer", "path: a spare copy makes room",
 			"path: a run of blocks comes from a peer", "fault: " + indexFaults[0].name,
@@ -95,6 +103,25 @@ func TestSimulation(t *testing.T) {
 		t.Log("\n" + report)
 		wantMostlyClean(t, report, 12)
 		wantOften(t, report, []string{"path: a route's level is acknowledged", "answer: retry, halted"})
+	})
+
+	t.Run("so do those whose routes are given ages", func(t *testing.T) {
+		t.Parallel()
+		report := string(run(t, "-seed", fmt.Sprint(firstAgeSeed), "-seeds", "16", "-cores", cores))
+		t.Log("\n" + report)
+		wantMostlyClean(t, report, 12)
+		wantOften(t, report, []string{"path: a log that is not cross-safe is valid under an age", "answer: retry, too-young"})
+	})
+
+	t.Run("so do those whose clients follow streams of blocks", func(t *testing.T) {
+		t.Parallel()
+		report := string(run(t, "-seed", fmt.Sprint(firstStreamSeed), "-seeds", "16", "-cores", cores))
+		t.Log("\n" + report)
+		wantMostlyClean(t, report, 12)
+		wantOften(t, report, []string{
+			"path: an event of blocks is pushed", "path: a stream undoes blocks at cross-unsafe", "path: a follower holds the head",
+			"path: a wait for a block ends as live", "path: a wait for a block ends as rolled-back",
+		})
 	})
 
 	t.Run("a seed gives the same trace twice", func(t *testing.T) {

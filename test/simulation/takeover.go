@@ -24,9 +24,9 @@ type takeover struct {
 
 func (w *world) endsInTakeover() bool { return w.seed%8 == 2 }
 
-// AdminSecret is what the key that signs a takeover comes from.
-func (m *machine) AdminSecret() (secret [32]byte) {
-	if m.endsInTakeover() {
+// TakeoverSecret is what the key that signs a takeover comes from. A restore refuses a saved log that names none.
+func (m *machine) TakeoverSecret() (secret [32]byte) {
+	if m.endsInTakeover() || m.restoration.planned {
 		secret[0] = 1
 	}
 	return secret
@@ -47,7 +47,7 @@ func (w *world) giveUp() {
 		case 0:
 			w.cut(s, w.machines, forGood)
 		case 1:
-			_ = !s.unsteady && w.afflictFor(forGood, s.nodes, "is frozen", keepHead)
+			w.afflictFor(forGood, s.nodes, "is frozen", keepHead)
 		case 2:
 			w.afflictFor(forGood, s.nodes, "refuses requests as too many", throttle)
 		case 3:

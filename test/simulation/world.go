@@ -59,6 +59,7 @@ func simulate(seed uint64, trace io.Writer) *result {
 	w.drawRoutes()
 	w.drawLastingHalt()
 	w.drawIndexFaults()
+	w.drawStreams()
 	w.every(60*ms, w.askSomething)
 	w.readClocks()
 	sched.Run()

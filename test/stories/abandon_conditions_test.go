@@ -153,7 +153,7 @@ func TestAbandon_NoChainIsAbandonedBeforeSettlementIsSeenToMove(t *testing.T) {
 	v.reboot()
 	v.endpoints[n.A].Hold(chaintest.Everything)
 	v.start().refusesToAbandon(n.A, "yet to read settlement")
-	n.S.Add()
+	n.S.KeepFilling(t)
 	v.told("abandoned A0:")
 }
 

@@ -86,7 +86,7 @@ func TestAbandon_AForcedAbandonOnAnOldDiskIsRefusedUntilSettlementIsReadAgain(t 
 }
 
 // The old disk has an abandon. It lacks the readmission, and the batches that followed.
-func TestAbandon_AnOldDisksAbandonFellsNoConsumerUntilSettlementIsReadAgain(t *testing.T) {
+func TestAbandon_AnOldDisksAbandonInvalidatesNoConsumerUntilSettlementIsReadAgain(t *testing.T) {
 	v, consumer := withOldDisk(t, func(v *node) { must(t, v.abandonByForce(v.A)) }, func(v *node) {
 		request := api.ReadmitRequest{ChainID: v.A.ID}
 		waitFor(t, "the readmission", func() bool { return v.admin.ReadmitChain(t.Context(), request) == nil })

@@ -144,6 +144,7 @@ func TestAbandonedChainsFrozenNodeAnswersAgain(t *testing.T) {
 	n := newNetwork(t)
 	v := n.configure("validator-0")
 	v.follows(n.A).BlockTime = 12 * time.Second
+	n.A.Pause()
 	v.start().shows("cross-unsafe", n.A.Add(hello))
 	v.abandonsOnceSilent(n.A)
 	v.reboot()

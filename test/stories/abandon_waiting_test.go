@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/known"
+	"github.com/meridian-network/belay/test/testnet"
 )
 
 func TestAbandon_NoBlockWaitsForAnAbandonedChain(t *testing.T) {
@@ -101,7 +101,7 @@ func TestAbandonedChainIsToldOfItsBlocksThatConsumedWhatFell(t *testing.T) {
 // receiptsDrip puts a relay before a chain's node. Once drip is set it answers for receipts with a space a second, and counts those replies.
 func (v *node) receiptsDrip(c *chain, drip *atomic.Bool) (replies *atomic.Int64) {
 	replies = new(atomic.Int64)
-	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	relay := testnet.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		request, _ := io.ReadAll(r.Body)
 		if drip.Load() && bytes.Contains(request, []byte(chaintest.Receipts)) {
 			for replies.Add(1); drip.Load() && r.Context().Err() == nil; time.Sleep(time.Second) {
@@ -124,8 +124,9 @@ func TestAbandon_AVoidEndsTheWaitForAnAbandonedChainToDripASecondReading(t *test
 	replies := v.receiptsDrip(n.A, drip)
 	a1 := n.A.Add(hello)
 	v.start().shows("cross-unsafe", a1)
-	n.S.Add(post(replace(a1)))
-	v.shows("cross-safe", n.A.Head())
+	rival := replace(a1)
+	n.S.Add(post(rival))
+	v.shows("cross-safe", rival)
 	drip.Store(true)
 	b1 := n.B.Add(consume(a1.Message(0)))
 	waitFor(t, "the second reading", func() bool { return replies.Load() > 0 })
@@ -156,6 +157,7 @@ func answersAgain(t *testing.T, age time.Duration) (v *node, b1 *block) {
 	n := newNetwork(t)
 	v = n.configure("validator-0")
 	v.follows(n.A).BlockTime = 4 * time.Second
+	n.A.Pause()
 	v.start().shows("cross-unsafe", n.A.Add(hello))
 	v.abandonsDead(n.A)
 	v.reboot()
@@ -172,7 +174,7 @@ func TestAbandon_NoBlockWaitsForWhatAnAbandonedChainsFrozenNodeShows(t *testing.
 		return
 	}
 	v, b1 := answersAgain(t, 16*time.Second)
-	v.fellsNewBlock(b1)
+	v.invalidatesNewBlock(b1)
 }
 
 // The node's head is new, and the next comes in under four block times. So the chain has returned.

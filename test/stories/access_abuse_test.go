@@ -4,18 +4,19 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"testing"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/testnet"
 )
 
 // stall announces the largest body allowed, and sends one byte of it.
 func (v *node) stall() {
-	conn, err := net.Dial("tcp", v.config.Listen.RPC)
+	needsRealProcesses("sockets that are abused")
+	conn, err := testnet.Dial(v.config.Listen.RPC)
 	must(v.t, err)
 	v.t.Cleanup(func() { _ = conn.Close() })
 	_, err = io.WriteString(conn, "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 4194304\r\n\r\n[")
@@ -24,7 +25,7 @@ func (v *node) stall() {
 
 // flood sends forgeries of every kind, each different, and demands that none is valid.
 func (v *node) flood(real []*block, batches int) {
-	attacker, err := client.New([]string{"http://" + v.config.Listen.RPC}, client.Options{Timeout: patience})
+	attacker, err := newClient([]string{"http://" + v.config.Listen.RPC}, client.Options{Timeout: patience})
 	if err != nil {
 		v.t.Error(err)
 		return
@@ -78,7 +79,7 @@ func TestAccess_AbuseLeavesHonestAnswersRightAndMemoryBounded(t *testing.T) {
 		v.says(history[150].Message(0), "valid finalized")
 		v.says(consumer.Message(0), "valid cross-unsafe")
 		replace(source)
-		notices = append(notices, fmt.Sprintf("rollback %v: %v B0", source, source.Parent))
+		notices = append(notices, fmt.Sprintf("rollback %v: %v B0", source, nameOfBase(n.A, source.Parent.Block)))
 		v.told(notices...)
 		v.says(source.Message(0), "invalid rolled-back")
 		n.B.Move(consumer.Parent)

@@ -25,7 +25,7 @@ func withOnCall(v *node) {
 }
 
 func (v *node) adminWith(secret config.Secret) *client.Admin {
-	admin, err := client.NewAdmin([]string{"http://" + v.config.Listen.Admin}, secret.Bytes())
+	admin, err := newAdmin([]string{"http://" + v.config.Listen.Admin}, secret.Bytes())
 	must(v.t, err)
 	v.t.Cleanup(admin.Close)
 	return admin
@@ -53,6 +53,7 @@ func TestAccess_EachActIsRecordedWithItsCredentialAndOutlastsCrashesAndARestore(
 	n := newNetwork(t)
 	voters := n.found(3)
 	withOnCall(voters[0])
+	withOnCall(voters[1])
 	start(voters...)
 	halt, err := voters[0].adminWith(onCallSecret).Halt(t.Context(), api.HaltRequest{By: "the-cfo", Reason: "a theft"})
 	must(t, err)

@@ -70,7 +70,7 @@ func TestAccess_AKeyHoldsOnEveryValidatorUntilItIsRevoked(t *testing.T) {
 	source, consumer := n.pair()
 	voters[0].shows("cross-unsafe", consumer)
 	announce := func(v *node, key string) error {
-		return v.withKey(key).AnnounceRewind(t.Context(), n.A.ID, source.Block, source.Block)
+		return v.withKey(key).AnnounceRewind(t.Context(), n.A.ID, source.Block, source.End())
 	}
 	revoked, own := voters[0].issueKey("old", n.A.ID), voters[0].issueKey("new", n.A.ID)
 	must(t, voters[0].admin.RevokeKey(t.Context(), api.KeyRequest{Name: "old"}))

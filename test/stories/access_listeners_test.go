@@ -19,8 +19,8 @@ func TestAccess_BothListenersServeHTTPSAndTakeARenewedCertificate(t *testing.T) 
 	v := n.configure("validator-0")
 	connect := func(trusted *tls.Config) {
 		secret, err1 := client.ReadSecret(v.config.JWTSecretFile)
-		public, err2 := client.New([]string{"https://" + v.config.Listen.RPC}, client.Options{Timeout: patience, TLS: trusted})
-		admin, err3 := client.NewAdminTLS([]string{"https://" + v.config.Listen.Admin}, secret, trusted)
+		public, err2 := newClient([]string{"https://" + v.config.Listen.RPC}, client.Options{Timeout: patience, TLS: trusted})
+		admin, err3 := newAdminTLS([]string{"https://" + v.config.Listen.Admin}, secret, trusted)
 		must(t, errors.Join(err1, err2, err3))
 		t.Cleanup(public.Close)
 		t.Cleanup(admin.Close)
@@ -52,6 +52,7 @@ func TestAccess_BothListenersServeHTTPSAndTakeARenewedCertificate(t *testing.T) 
 // Somebody with no token asks the admin listener for its metrics on a few connections, begins a second request on each
 // before the first is answered, and goes away. That is plain HTTP pipelining.
 func TestAccess_PipelinedScrapesLeaveTheAdminListenerServing(t *testing.T) {
+	needsRealProcesses("sockets that fill")
 	_, v := alone(t)
 	const scrape = "GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n"
 	for round := range 10 {

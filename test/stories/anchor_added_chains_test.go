@@ -56,6 +56,7 @@ func TestAnchor_AChainIsAddedOnlyOnceItsAnchorRestsOnWhatIsFinalized(t *testing.
 	added := *v.follows(n.C)
 	v.config.Network.Chains = v.config.Network.Chains[:2]
 	delete(v.endpoints, n.C)
+	countSeconds(v)
 	v.start()
 	a1 := n.A.Add(hello)
 	c1, c2 := n.C.Add(consume(a1.Message(0))), n.C.Add(hello)
@@ -69,7 +70,7 @@ func TestAnchor_AChainIsAddedOnlyOnceItsAnchorRestsOnWhatIsFinalized(t *testing.
 	n.S.Finalize(n.S.Add(post(a1, n.A.Add()), post(grow(n.B, 2)...)))
 	v.shows("finalized", n.A.Head(), n.B.Head())
 	found := &config.Network{Settlement: v.config.Network.Settlement, Chains: []config.Chain{added}}
-	must(t, provision.FindAnchors(t.Context(), found, n.A.Head().Time, 0, slog.New(slog.DiscardHandler)))
+	must(t, provision.FindAnchors(onNetwork(t.Context()), found, n.A.Head().Time, 0, slog.New(slog.DiscardHandler)))
 	if anchor := found.Chains[0].Anchor; anchor.Hash != c1.Hash {
 		t.Errorf("the anchor is block %d, not C1", anchor.Number)
 	}
@@ -95,7 +96,7 @@ func TestAnchor_AnAddedChainIsAnchoredNoLaterThanEveryFinalizedHead(t *testing.T
 	var finalizedTime hexutil.Uint64
 	must(t, v.admin.Call(t.Context(), &finalizedTime, "admin_finalizedTime"))
 	found := &config.Network{Settlement: v.config.Network.Settlement, Chains: []config.Chain{added}}
-	if provision.FindAnchors(t.Context(), found, uint64(finalizedTime), 0, slog.New(slog.DiscardHandler)) != nil {
+	if provision.FindAnchors(onNetwork(t.Context()), found, uint64(finalizedTime), 0, slog.New(slog.DiscardHandler)) != nil {
 		return // To refuse is right too.
 	}
 	anchor := found.Chains[0].Anchor

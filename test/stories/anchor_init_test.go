@@ -13,7 +13,7 @@ import (
 // anchored configures a validator as `belay init` would.
 func (n *network) anchored() *node {
 	v := n.configure("validator-0")
-	must(n.t, provision.FindAnchors(n.t.Context(), &v.config.Network, provision.AnyTime, 0, slog.New(slog.DiscardHandler)))
+	must(n.t, provision.FindAnchors(onNetwork(n.t.Context()), &v.config.Network, provision.AnyTime, 0, slog.New(slog.DiscardHandler)))
 	return v
 }
 
@@ -71,7 +71,7 @@ func TestAnchor_InitFinalizesNoConsumerOfAnUnpostedLogOnAChainThatHasYetToPost(t
 	c1 := n.C.Add(consume(a4.Message(0)))
 	n.C.Finalize(n.C.Add(hello))
 	v := n.configure("validator-0")
-	if provision.FindAnchors(t.Context(), &v.config.Network, provision.AnyTime, 0, slog.New(slog.DiscardHandler)) != nil {
+	if provision.FindAnchors(onNetwork(t.Context()), &v.config.Network, provision.AnyTime, 0, slog.New(slog.DiscardHandler)) != nil {
 		return // To refuse is right too.
 	}
 	v.start().keeps("cross-unsafe", a4)

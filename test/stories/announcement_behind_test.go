@@ -39,7 +39,7 @@ func TestAnnouncement_ASequencerThatIsBehindAnnouncesNothingWhileSettlementIsUnh
 			for _, voter := range voters {
 				urls = append(urls, "http://"+voter.config.Listen.RPC)
 			}
-			sequencer, err := client.New(urls, client.Options{Key: v.issueKey("sequencer", n.A.ID)})
+			sequencer, err := newClient(urls, client.Options{Key: v.issueKey("sequencer", n.A.ID)})
 			must(t, err)
 			defer sequencer.Close()
 			for _, voter := range voters[:cutOff] {

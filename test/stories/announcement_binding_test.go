@@ -53,6 +53,7 @@ func TestAnnouncementCountsThoughItIsTakenBack(t *testing.T) {
 				n.A.Move(a1.Parent)
 				v.announces(a1, a3)
 				goBack(a1, a3)
+				n.A.Pause() // A block above A3 could bring A1 back before C1 is refuted, and C1 might then stand.
 				v.hears(n.A)
 				if restart {
 					killAll(voters...)
@@ -62,6 +63,8 @@ func TestAnnouncementCountsThoughItIsTakenBack(t *testing.T) {
 				v.shows("needs source A1", c1)
 				release()
 				v.shows("invalid", b1, c1)
+				v.shows("rolled-back", a1)
+				n.A.Resume()
 
 				// A1 returns under a block above A3, and only a new consumer stands.
 				v.shows("cross-unsafe", grow(n.A, 2)[1], a1)
@@ -72,7 +75,29 @@ func TestAnnouncementCountsThoughItIsTakenBack(t *testing.T) {
 	}
 }
 
-func TestAnnouncementFellsNothingOnceItsLastBlockHasAChild(t *testing.T) {
+// The same, but A's new branch has passed A3 before the notice. So A1 returns, and B1 falls all the same.
+func TestAnnouncementCountsThoughANewBranchHasPassedItsLastBlock(t *testing.T) {
+	n, voters := threeVoters(t)
+	v := voters[0]
+	refusesAll(voters[2].endpoints[n.A])
+	a1, b1 := n.pair()
+	a3 := grow(n.A, 2)[1]
+	v.shows("cross-unsafe", b1, a3)
+	release := n.withholdSettlement(voters...)
+	n.A.Move(a1.Parent)
+	v.announces(a1, a3)
+	n.A.Move(a1.Child())
+	grow(n.A, 2)
+	v.hears(n.A)
+	killAll(voters...)
+	start(voters...)
+	release()
+	v.shows("invalid", b1)
+	v.shows("cross-unsafe", n.A.Add(), a1)
+	v.shows("invalid", b1)
+}
+
+func TestAnnouncementInvalidatesNothingOnceItsLastBlockHasAChild(t *testing.T) {
 	n, v := alone(t)
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
@@ -128,13 +153,13 @@ func TestAnnouncement_ASecondAnnouncementOfABlockThatHasReturnedCounts(t *testin
 	a1 := n.A.Add(hello)
 	v.shows("cross-unsafe", a1)
 	sequencer := v.sequencerOf(n.A)
-	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.End()))
 	batch := n.S.Add(post(a1))
 	v.shows("cross-safe", a1)
 	b1 := n.B.Add(consume(a1.Message(0)))
 	replace(batch)
 	v.shows("cross-unsafe", a1, b1)
-	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.End()))
 	if got := v.standing(b1); got != "invalid" {
 		t.Fatalf("the call has returned, and B1 is %s", got)
 	}
@@ -152,7 +177,7 @@ func TestAnnouncementCountsUnderABlockThatIsInvalid(t *testing.T) {
 	n.A.Move(a1)
 	v.hears(n.A)
 	n.A.Move(a1.Parent)
-	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.End()))
 	if got := v.standing(b1); got != "invalid" {
 		t.Fatalf("the call has returned, and B1 is %s", got)
 	}
@@ -166,11 +191,11 @@ func TestAnnouncementCountsThoughItsLastBlockHasFallenBefore(t *testing.T) {
 	v.shows("cross-unsafe", b1, a2)
 	sequencer := v.sequencerOf(n.A)
 	n.A.Move(a1)
-	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a2.Block, a2.Block))
+	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a2.Block, a2.End()))
 	n.A.Move(a2)
 	v.hears(n.A)
 	n.A.Move(a1.Parent)
-	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a2.Block))
+	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a2.End()))
 	if got := v.standing(b1); got != "invalid" {
 		t.Fatalf("the call has returned, and B1 is %s", got)
 	}
@@ -184,7 +209,7 @@ func TestAnnouncementCountsThoughItsLastBlockIsARivalThatIsNotYetAgreed(t *testi
 	v.shows("cross-unsafe", b1, above[1])
 	sequencer, rival := v.sequencerOf(n.A), replace(above[0])
 	n.A.Move(a1.Parent)
-	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, rival.Block))
+	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, rival.End()))
 	if got := v.standing(b1); got != "invalid" {
 		t.Fatalf("the call has returned, and B1 is %s", got)
 	}
@@ -203,7 +228,7 @@ func TestAnnouncementCountsThoughItsNodeOnceRestartedBelowItsBlock(t *testing.T)
 	time.Sleep(11 * time.Second) // No notice can be true of a moment that is so old.
 	refusesAll(nodes[0])
 	rewind(nodes, a1, a1.Parent)
-	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.End()))
 	if got := v.standing(b1); got == "cross-unsafe" || got == "not vouched for" {
 		t.Fatalf("the call has returned, and B1 is %s", got)
 	}
@@ -223,7 +248,7 @@ func TestAnnouncementOutlivesItsCallAndItsValidator(t *testing.T) {
 	waitFor(t, "the announcement to be recorded", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if sequencer.AnnounceRewind(ctx, n.A.ID, a1.Block, a1.Block) == nil {
+		if sequencer.AnnounceRewind(ctx, n.A.ID, a1.Block, a1.End()) == nil {
 			t.Fatal("the call returned before the notice")
 		}
 		return voters[1].ask(checkOf(a1.Message(0), api.LocalUnsafe)) == "retry not-seen"
@@ -246,12 +271,12 @@ func backOnFallen(t *testing.T) (v *node, sequencersNode *chaintest.Endpoint, b1
 	v.shows("cross-unsafe", b1, a2)
 	sequencer := v.sequencerOf(n.A)
 	n.A.Move(a1)
-	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a2.Block, a2.Block))
+	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a2.Block, a2.End()))
 	n.A.Move(a2)
 	return v, nodes[0], b1, func(limit time.Duration) error {
 		ctx, cancel := context.WithTimeout(t.Context(), limit)
 		defer cancel()
-		return sequencer.AnnounceRewind(ctx, n.A.ID, a1.Block, a2.Block)
+		return sequencer.AnnounceRewind(ctx, n.A.ID, a1.Block, a2.End())
 	}
 }
 

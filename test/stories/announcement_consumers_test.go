@@ -14,7 +14,7 @@ func TestAnnouncement_ALateConsumerOfAnAnnouncedRewindWaitsUntilTheReplicasShowA
 	a1 := n.A.Add(hello)
 	v.shows("cross-unsafe", a1)
 	nodes[0].Lag(a1.Parent)
-	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.End()))
 	v.told("rollback A1: A0")
 	nodes[0].Hold(chaintest.Everything)
 
@@ -68,7 +68,7 @@ func TestAnnouncement_ADeadNodeRefutesNoConsumerOfABlockThatWasBuiltOnAnAnnounce
 				isReadAgain()
 				nodes[0].Hold(chaintest.Everything)
 			}
-			must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a[0].Block, a[5].Block))
+			must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a[0].Block, a[5].End()))
 			v.told("rollback A1: A0")
 			if c.stuck {
 				nodes[0].Lag(a[0])
@@ -112,10 +112,10 @@ func TestAnnouncement_ReplicasThatAreLeftAmongAnnouncedBlocksHoldUpNoLateConsume
 	}
 	later := grow(n.A, 3)
 	nodes[0].Lag(a1.Parent)
-	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, later[2].Block))
+	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, later[2].End()))
 	nodes[1].Lag(later[1])
 	nodes[2].Lag(later[1])
-	v.fellsNewBlock(n.B.Add(consume(a1.Message(0))))
+	v.invalidatesNewBlock(n.B.Add(consume(a1.Message(0))))
 }
 
 func TestAnnouncement_AnAnnouncedRewindIsNotUndoneByReplicasThatTrail(t *testing.T) {
@@ -126,10 +126,10 @@ func TestAnnouncement_AnAnnouncedRewindIsNotUndoneByReplicasThatTrail(t *testing
 	// The replicas deliver the old branch's last block only after the announcement.
 	a2 := a1.Child(hello)
 	rewind(nodes, a1, a1.Parent)
-	if v.sequencerOf(n.B).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a2.Block) == nil {
+	if v.sequencerOf(n.B).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a2.End()) == nil {
 		t.Error("another chain's key was accepted")
 	}
-	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a2.Block))
+	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a2.End()))
 	v.shows("invalid", b1)
 	rewind(nodes, a2, a1.Parent)
 	v.keeps("rolled-back", a1)
@@ -147,7 +147,7 @@ func TestAnnouncement_AnAnnouncedRewindIsNotUndoneByReplicasThatTrail(t *testing
 func TestAnnouncement_AnAnnouncedRewindToABlockRefutesNoConsumerOfIt(t *testing.T) {
 	n, v, nodes, a1, sequencer := wentBack(t)
 	a2 := a1.Child()
-	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a2.Block, a2.Block))
+	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a2.Block, a2.End()))
 	nodes[0].Hold(chaintest.Everything)
 	rewind(nodes, a2, a1)
 	v.sees(n.A, "unreachable healthy healthy")

@@ -40,7 +40,7 @@ func TestAnnouncement_ABlockThatWasAnnouncedWhilePostedFallsAtItsFirstRival(t *t
 	v.shows("cross-unsafe", b1)
 	dead(nodes[0])
 	rewind(nodes, a1, a1.Parent)
-	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.End()))
 	v.outlasts(2*time.Second, b1)
 	replace(batch)
 	v.shows("cross-unsafe", a1)
@@ -65,13 +65,13 @@ func TestAnnouncementCountsThoughItsBatchWasDroppedUnseen(t *testing.T) {
 	dead(v.endpoints[n.S])
 	replace(batch)
 	rewind(nodes, a1, a1.Parent)
-	announce := func() bool { return sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block) == nil }
+	announce := func() bool { return sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.End()) == nil }
 	acknowledged := announce()
 	if v.endpoints[n.S].Heal(); !acknowledged {
 		waitFor(t, "the announcement to be acknowledged", announce)
 	}
 	cause := time.Now()
-	v.fellsInTime(b1, cause)
+	v.invalidatesInTime(b1, cause)
 	v.isNotValidBy(cause, b1)
 }
 
@@ -121,7 +121,7 @@ func TestAnnouncementComesJustAfterItsBatchWasDropped(t *testing.T) {
 	replace(batch)
 	rewind(nodes, a1, a1.Parent)
 	cause := time.Now()
-	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.End()))
 	v.isInvalidBy(cause, b1)
 }
 
@@ -163,12 +163,12 @@ func TestAnnouncementIsLeftToAVoterThatWaitsForADistantReader(t *testing.T) {
 			rewind(nodes[v], a1, a1.Parent)
 		}
 		waitFor(n.t, "the nodes to be missed", voters[0].hadItsChance())
-		go voters[0].sequencerOf(n.A).AnnounceRewind(n.t.Context(), n.A.ID, a1.Block, a1.Block) //nolint:errcheck // The story watches what comes of it.
+		go voters[0].sequencerOf(n.A).AnnounceRewind(n.t.Context(), n.A.ID, a1.Block, a1.End()) //nolint:errcheck // The story watches what comes of it.
 		voters[0].waitsForSettlement(b1)
 		for _, v := range all {
 			v.endpoints[n.S].Heal()
 		}
-		voters[0].fellsAtAll(b1)
+		voters[0].invalidatesAtAll(b1)
 	})
 }
 
@@ -199,7 +199,7 @@ func TestAnnouncementIsTakenBackAndTheSequencerDies(t *testing.T) {
 	n, v, nodes := replicated(t)
 	a1 := n.A.Add(hello)
 	v.shows("cross-unsafe", a1)
-	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.End()))
 	dead(nodes[0])
 	time.Sleep(1500 * time.Millisecond)
 	v.withholds(a1.Message(0))

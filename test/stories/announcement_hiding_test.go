@@ -21,7 +21,7 @@ func TestAnnouncement_BlocksBetweenAPostedOneAndAnUnseenOneDoNotStayValid(t *tes
 	a3 := n.A.Add(hello)
 	n.A.Move(a1.Parent)
 	nodes[0].Lag(nil)
-	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a3.Block))
+	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a3.End()))
 	time.Sleep(10 * time.Second)
 	v.neverSays(2*time.Second, "valid", a2.Message(0), api.LocalUnsafe)
 	v.neverSays(2*time.Second, "valid", b1.Message(0), api.LocalUnsafe)

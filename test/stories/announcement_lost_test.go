@@ -38,7 +38,7 @@ func TestAnnouncement_ASequencerAnnouncesTheBlocksThatItLostInACrash(t *testing.
 		return err == nil && status.Chains[0].Heads.LocalUnsafe == nil
 	})
 	lost, err := sequencer.AnnounceLost(t.Context(), n.A.ID, upTo(kept))
-	if want := (client.Rewind{First: first.Block, Last: last.Block}); lost == nil || *lost != want {
+	if want := (client.Rewind{First: first.Block, Last: last.End()}); lost == nil || *lost != want {
 		t.Fatalf("got %+v, %v; want %+v", lost, err, want)
 	}
 	v.told("rollback A2: A1")

@@ -16,7 +16,7 @@ func TestAnnouncementsNumberWorksOnceAndOutlastsARestart(t *testing.T) {
 	replies := func(b *block, number uint64, want api.AnnounceReply) {
 		t.Helper()
 		var got api.AnnounceReply
-		must(t, sequencer.Call(t.Context(), &got, "belay_announceRewind", announcement(n.A, b.Block, b.Block, number)...))
+		must(t, sequencer.Call(t.Context(), &got, "belay_announceRewind", announcement(n.A, b.Block, b.End(), number)...))
 		if got != want {
 			t.Fatalf("number %d got %+v, want %+v", number, got, want)
 		}
@@ -39,7 +39,7 @@ func TestAnnouncementsNumberWorksOnceAndOutlastsARestart(t *testing.T) {
 	}
 
 	n.A.Move(a1.Parent)
-	got, err := sequencer.Announce(t.Context(), n.A.ID, client.Rewind{First: rival.Block, Last: rival.Block, Unsent: true})
+	got, err := sequencer.Announce(t.Context(), n.A.ID, client.Rewind{First: rival.Block, Last: rival.End(), Unsent: true})
 	if want := (api.AnnounceReply{Outcome: api.OutcomeRolledBack, Notice: 2, LastAnnouncement: 6}); err != nil || got != want {
 		t.Errorf("the client's own number got %+v, %v", got, err)
 	}
@@ -53,7 +53,7 @@ func TestAnnouncement_NoAnnouncementsNumberSilencesItsChainEvenAcrossARestore(t 
 		dropped := n.A.Add(hello)
 		v.shows("cross-unsafe", dropped)
 		n.A.Move(dropped.Parent)
-		got, err := sequencer.Announce(t.Context(), n.A.ID, client.Rewind{First: dropped.Block, Last: dropped.Block})
+		got, err := sequencer.Announce(t.Context(), n.A.ID, client.Rewind{First: dropped.Block, Last: dropped.End()})
 		if err != nil || got.Outcome != api.OutcomeRolledBack || got.Notice == 0 {
 			t.Fatalf("the announcement got %+v, %v", got, err)
 		}

@@ -19,7 +19,7 @@ func TestAnnouncementOfAPostedBlockDoesNothing(t *testing.T) {
 
 	v.endpoints[n.S].Tamper(chaintest.Receipts, func(reply string) string { time.Sleep(300 * time.Millisecond); return reply })
 	n.S.Finalize(n.S.Add(post(a1), post(b1)))
-	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.End()))
 	v.shows("finalized", a1, b1)
 	v.told()
 }
@@ -35,9 +35,10 @@ func TestAnnouncementOfABlockWhoseBatchWaitsDoesNotKeepItOut(t *testing.T) {
 	n.S.Add(post(forgery), post(a1))
 	v.told("settlement-conflict A1: A1'")
 
-	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.End()))
 	v.withholds(a1.Message(0))
 	v.endpoints[n.A].Heal()
+	n.C.KeepFilling(t)
 	v.shows("cross-safe", a1)
 	v.told("settlement-conflict A1: A1'", "invalid-message A1': A0")
 }
@@ -48,9 +49,9 @@ func TestAnnouncementIsTakenWhileSettlementIsDown(t *testing.T) {
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
 	v.endpoints[n.S].Hold(chaintest.Everything)
-	go sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block) //nolint:errcheck // The story watches what comes of it.
-	v.fellsOnceSettlementIsBack(b1)
-	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	go sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.End()) //nolint:errcheck // The story watches what comes of it.
+	v.invalidatesOnceSettlementIsBack(b1)
+	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.End()))
 	v.told("rollback A1: A0 B0")
 }
 
@@ -63,9 +64,9 @@ func TestAnnouncement_TheUnpostedPartOfAnAnnouncementWaitsWhileSettlementIsUnrea
 	v.shows("cross-safe", a1)
 	v.shows("cross-unsafe", b2)
 	refusesAll(v.endpoints[n.S])
-	go v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a2.Block) //nolint:errcheck // The story watches what comes of it.
+	go v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a2.End()) //nolint:errcheck // The story watches what comes of it.
 	replace(batch)
-	v.fellsOnceSettlementIsBack(b2)
+	v.invalidatesOnceSettlementIsBack(b2)
 	v.shows("invalid", b1)
 	v.told("settlement-reorg S1:", "rollback A1: A0 B0")
 }
@@ -76,7 +77,7 @@ func TestAnnouncementBelowTheFinalizedHeadSaysWhetherItsBlockIsTheFinalOne(t *te
 	n.S.Finalize(n.S.Add(post(a...)))
 	v.shows("finalized", a[2])
 	for b, want := range map[*block]api.AnnounceOutcome{a[0]: api.OutcomePosted, a[0].Parent.Child(): api.OutcomeRolledBack} {
-		reply, err := sequencer.Announce(t.Context(), n.A.ID, client.Rewind{First: b.Block, Last: b.Block})
+		reply, err := sequencer.Announce(t.Context(), n.A.ID, client.Rewind{First: b.Block, Last: b.End()})
 		if err != nil || reply.Outcome != want {
 			t.Errorf("for %v the outcome is %q, and not %s: %v", b, reply.Outcome, want, err)
 		}
@@ -85,7 +86,7 @@ func TestAnnouncementBelowTheFinalizedHeadSaysWhetherItsBlockIsTheFinalOne(t *te
 }
 
 // A drops A1 and A2, and says so. A1's batch has just landed, so only A2 is rolled back.
-func TestAnnouncementFellsThoseOfItsBlocksThatAreUnposted(t *testing.T) {
+func TestAnnouncementInvalidatesThoseOfItsBlocksThatAreUnposted(t *testing.T) {
 	n, v := alone(t)
 	a1 := n.A.Add(hello)
 	a2, b1 := n.pair()
@@ -93,7 +94,7 @@ func TestAnnouncementFellsThoseOfItsBlocksThatAreUnposted(t *testing.T) {
 	sequencer := v.sequencerOf(n.A)
 	n.S.Add(post(a1))
 	n.A.Move(a1.Parent)
-	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a2.Block))
+	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a2.End()))
 	v.shows("invalid", b1)
 }
 
@@ -110,9 +111,9 @@ func TestAnnouncementCountsThoughTheBatchOfItsFirstBlockWasDroppedUnseen(t *test
 	refusesAll(v.endpoints[n.S])
 	replace(batch)
 	rewind(nodes, a2, a1.Parent)
-	err := sequencer.Call(t.Context(), nil, "belay_announceRewind", announcement(n.A, a1.Block, a2.Block, 1)...)
+	err := sequencer.Call(t.Context(), nil, "belay_announceRewind", announcement(n.A, a1.Block, a2.End(), 1)...)
 	if v.endpoints[n.S].Heal(); err != nil {
-		must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a2.Block))
+		must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a2.End()))
 	}
 	waitFor(t, "the reorganization to be recorded", func() bool {
 		notices, _ := v.client.Notices(t.Context(), 0)
@@ -133,7 +134,7 @@ func TestAnnouncementOfABlockThatProvesPostedIsDroppedForGood(t *testing.T) {
 	v.shows("cross-unsafe", b1)
 	sequencer := v.sequencerOf(n.A)
 	batch := n.S.Add(post(a1))
-	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.End()))
 	v.shows("cross-safe", a1)
 	replace(batch)
 	v.shows("cross-unsafe", a1)

@@ -19,7 +19,7 @@ func TestAnnouncement_OutlastsTheWaitForARestoresConfirmation(t *testing.T) {
 	defer stop()
 	ended := make(chan error, 1)
 	go func() {
-		_, err := sequencer.Announce(ctx, n.A.ID, client.Rewind{First: dropped.Block, Last: dropped.Block})
+		_, err := sequencer.Announce(ctx, n.A.ID, client.Rewind{First: dropped.Block, Last: dropped.End()})
 		ended <- err
 	}()
 	passesUnstalled(t, time.Second)

@@ -10,7 +10,7 @@ import (
 // announcesUnsent demands the outcome of an announcement of blocks that the batcher never had.
 func announcesUnsent(t *testing.T, sequencer *client.Client, first, last *block, want api.AnnounceOutcome) {
 	t.Helper()
-	rewind := client.Rewind{First: first.Block, Last: last.Block, Unsent: true}
+	rewind := client.Rewind{First: first.Block, Last: last.End(), Unsent: true}
 	if got, err := sequencer.Announce(t.Context(), first.Chain.ID, rewind); err != nil || got.Outcome != want {
 		t.Fatalf("the announcement got %+v, %v, want %s", got, err, want)
 	}
@@ -29,7 +29,7 @@ func TestAnnouncement_UnsentBlocksFallWithNoWordFromSettlement(t *testing.T) {
 	voters[1].told("rollback A1: A0 B0")
 }
 
-func TestAnnouncement_AFalseWordFellsNoBlockWhoseBatchWasRead(t *testing.T) {
+func TestAnnouncement_AFalseWordInvalidatesNoBlockWhoseBatchWasRead(t *testing.T) {
 	n, v := alone(t)
 	sequencer := v.sequencerOf(n.A)
 	a1, _ := n.pair()
@@ -74,6 +74,7 @@ func TestAnnouncement_ADoomedBlockThatReturnsIsNeverReportedLive(t *testing.T) {
 		return isRetry(err) || (err == nil && report.Standing != api.Unknown)
 	})
 	n.B.Add()
+	n.A.KeepFilling(t)
 	waitFor(t, "the fall of B1", func() bool {
 		report, err := v.client.BlockByNumber(t.Context(), n.B.ID, b1.Number)
 		if err == nil && report.Standing == api.Live {
@@ -81,4 +82,24 @@ func TestAnnouncement_ADoomedBlockThatReturnsIsNeverReportedLive(t *testing.T) {
 		}
 		return err == nil && report.Standing == api.InvalidBlock
 	})
+}
+
+// A drops A1 before its node has shown it to Belay, so no notice undoes A1. B1 has the same timestamp, and has declared it.
+func TestAnnouncement_AConsumerFallsAtOnceWithADeclaredBlockThatWasNeverAgreed(t *testing.T) {
+	for _, agreed := range []string{"before", "after"} {
+		t.Run("it is agreed "+agreed+" the announcement", func(t *testing.T) {
+			n, v := alone(t)
+			a1 := n.A.Head().Child(hello)
+			b1 := n.B.Head().Child(consume(a1.Message(0)))
+			links := []api.ChainBlock{{ChainID: n.A.ID, Block: a1.Block}}
+			declaration := api.Declaration{Block: b1.Block, Messages: 1, Links: links, NextNotice: 1}
+			must(t, v.sequencerOf(n.B).DeclareLinks(t.Context(), n.B.ID, declaration))
+			if agreed == "before" {
+				v.shows("needs source A1", n.B.Move(b1))
+			}
+			announcesUnsent(t, v.sequencerOf(n.A), a1, a1, api.OutcomeRolledBack)
+			n.B.Move(b1)
+			v.told("rollback A1: B0")
+		})
+	}
 }

@@ -35,6 +35,7 @@ func TestArchive_ANoteOfDigestsServesThoughItsChainFinalizedMoreThanTheBackupHas
 	v.start().notes(last.Hash.Hex())
 	v.stop()
 	defer n.keepProducing(n.S, 300*time.Millisecond)()
+	v.losesTheLogsCopy()
 	v.restoreAndRetireA(backup)
 	v.shows("cross-unsafe", n.B.Add(consume(past[7].Message(0))))
 }

@@ -284,7 +284,7 @@ func TestArchive_ALateConsumerOfAFallenBlockFallsThoughEveryDiskHasBeenReplaced(
 	}
 	n.A.Move(a1.Parent)
 	n.A.Forget(a1)
-	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.End()))
 	replaceDisks(voters)
 	b1 := n.B.Add(consume(a1.Message(0)))
 	v.says(a1.Message(0), "invalid rolled-back") // Only the fallen block's logs show that.
@@ -294,7 +294,7 @@ func TestArchive_ALateConsumerOfAFallenBlockFallsThoughEveryDiskHasBeenReplaced(
 }
 
 // No node will serve a retired chain again, so the validators' indexes are the only copies of its logs. Their disks
-// are replaced as docs/operations.md says: one at a time, and each validator is ready before the next is touched.
+// are replaced as docs/running/members.md says: one at a time, and each validator is ready before the next is touched.
 func TestArchive_ReplacingDisksOneAtATimeKeepsARetiredChainsFinalLogs(t *testing.T) {
 	n, voters := threeVoters(heavy(t))
 	past := voters[0].finalizesInLots(10_000)

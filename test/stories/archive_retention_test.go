@@ -10,7 +10,10 @@ import (
 
 // B consumes a log an hour before it expires, while Belay does not hear B. The others finalize two hours more. Then A dies, and B is heard again.
 func TestArchive_ALogOutlastsAChainThatIsBehindAndMayHaveConsumedIt(t *testing.T) {
-	n, v := alone(t)
+	n := longAgo(t, expiryWindow+2*3600)
+	v := n.configure("validator-0")
+	countSeconds(v)
+	v.start()
 	past := n.finalize(600, hello)
 	v.shows("finalized", past[599])
 	finalizeAt := func(at uint64, chains ...*chain) {

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/s3test"
@@ -40,7 +42,7 @@ func TestArchive_AnEmptyValidatorChecksOldMessagesFromTheArchive(t *testing.T) {
 	reader.endpoints[n.A].Hold(chaintest.Calls(past[len(past)-1].Hash.Hex()))
 	reader.hasFilled()
 	node, err := reader.client.Node(t.Context())
-	if must(t, err); node.History[0].Since != genesisTime {
+	if must(t, err); node.History[0].Since != hexutil.Uint64(genesisTime) {
 		t.Errorf("the history is %+v", node.History)
 	}
 }

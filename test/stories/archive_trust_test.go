@@ -15,7 +15,11 @@ import (
 
 // archivingAlone begins a story with one validator, which has a bucket.
 func archivingAlone(t *testing.T) (*network, *node, *s3test.Server) {
-	n, store := newNetwork(t), s3test.Start(t)
+	return archivingOn(t, newNetwork(t))
+}
+
+func archivingOn(t *testing.T, n *network) (*network, *node, *s3test.Server) {
+	store := s3test.Start(t)
 	v := n.configure("validator-0")
 	v.config.Archive = &store.Archive
 	v.start().status()
@@ -85,7 +89,8 @@ func TestArchive_AStrangerIsNotToldWhereTheStoreIs(t *testing.T) {
 }
 
 func TestArchive_ARetiredChainsObjectsExpire(t *testing.T) {
-	n, v, store := archivingAlone(t)
+	n, v, store := archivingOn(t, longAgo(t, 3*expiryWindow))
+	countSeconds(v)
 	v.shows("finalized", n.finalize(300, hello)[299])
 	waitFor(t, "the object", func() bool { return len(store.Objects()) == 1 })
 	later := n.A.Head().Time + 2*expiryWindow
@@ -104,7 +109,7 @@ func TestArchive_ARetiredChainsObjectsExpire(t *testing.T) {
 // The blocks have expired, so no validator holds them. But whoever asks chooses the executing time.
 func TestArchive_ChecksWithAKeyReachANodeAtASetRate(t *testing.T) {
 	const perSecond = 20 // the default, of which a second's worth may come at once
-	n := newNetwork(t)
+	n := longAgo(t, 3*expiryWindow+100)
 	past := grow(n.A, 50)
 	n.A.Move(n.A.Head().ChildAt(n.A.Head().Time + 3*expiryWindow))
 	n.A.Add()
@@ -114,7 +119,7 @@ func TestArchive_ChecksWithAKeyReachANodeAtASetRate(t *testing.T) {
 	v.start().status()
 	key, err := v.admin.IssueKey(t.Context(), api.KeyRequest{Name: "entry"})
 	must(t, err)
-	entry, err := client.New([]string{"http://" + v.config.Listen.RPC}, client.Options{Key: key.Key, Timeout: patience})
+	entry, err := newClient([]string{"http://" + v.config.Listen.RPC}, client.Options{Key: key.Key, Timeout: patience})
 	must(t, err)
 	defer entry.Close()
 	waitFor(t, "the history", func() bool { node, err := v.client.Node(t.Context()); return err == nil && len(node.Backfill) == 0 })

@@ -61,7 +61,7 @@ func TestBatch_BatchesThatNeedEachOtherOrWhatTheyDisplaceStopNoChain(t *testing.
 		"a consumer of what it displaces": func(a1, b1 *block) []*block { return []*block{a1.Parent.Child(consume(b1.Message(0)))} },
 	} {
 		t.Run(name, func(t *testing.T) {
-			n, v := alone(t)
+			n, v := alone(t, countSeconds)
 			a0, b0 := n.A.Head(), n.B.Head()
 			a1 := n.A.Add(hello, consume(b0.Foresee(0, hello)))
 			b1 := n.B.Add(hello, consume(a1.Message(0)))
@@ -81,6 +81,18 @@ func TestBatch_BatchesThatNeedEachOtherOrWhatTheyDisplaceStopNoChain(t *testing.
 			v.shows("invalid", posted...)
 		})
 	}
+}
+
+// A1 cannot be sound until B1 is judged. B1 names a log that only the sibling of A1 has, which is posted behind it.
+func TestBatch_AConsumerOfAWaitingBatchFallsThoughThePostedBlockDependsOnIt(t *testing.T) {
+	n, v := alone(t, countSeconds)
+	a0, b0 := n.A.Head(), n.B.Head()
+	sibling := a0.Child(emit("sibling"))
+	a1 := n.A.Add(hello, consume(b0.Foresee(0, hello)))
+	n.S.Add(post(a1), post(sibling))
+	v.shows("needs source B1", a1)
+	b1 := n.B.Add(hello, consume(sibling.Message(0)))
+	v.shows("invalid", b1, a1)
 }
 
 // Belay hears of both batches before it hears of the blocks that the chains published.

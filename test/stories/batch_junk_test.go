@@ -19,7 +19,7 @@ func TestBatch_JunkHidesNoBatchFromARollback(t *testing.T) {
 	n.S.Add(post(a1), junk(a2.Child(), fillsBacklog))
 	v.shows("cross-safe", a1)
 	n.S.Add(post(a2), post(b1))
-	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a2.Block, a2.Block))
+	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a2.Block, a2.End()))
 	replace(a2)
 	v.told("settlement-conflict A2': A2")
 	v.keeps("cross-safe", a2, b1)
@@ -27,7 +27,7 @@ func TestBatch_JunkHidesNoBatchFromARollback(t *testing.T) {
 
 // A1 needs B1, which needs A2, so nothing is final until the batch behind the junk is read.
 func TestBatch_JunkHidesNoBatchThatFinalityNeeds(t *testing.T) {
-	n, v := alone(t)
+	n, v := alone(t, countSeconds)
 	a1 := n.A.Add(consume(n.B.Head().Foresee(0, hello)))
 	a2 := n.A.Move(a1.ChildAt(a1.Time, hello))
 	b1 := n.B.Add(hello, consume(a2.Message(0)))

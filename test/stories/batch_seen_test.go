@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
@@ -35,7 +34,13 @@ func (v *node) aloneReads(others []*node, batches ...chaintest.Log) {
 func TestBatch_AVoterPassesOnWhichBatchesItsPeersHaveRead(t *testing.T) {
 	n := newNetwork(t)
 	voters, between := n.foundLinked(3, 0)
-	a1, _ := n.startWithPair(voters...)
+	settlesRarely(voters...)
+	start(voters...)
+	voters[0].seesMove(n.S)
+	a1, b1 := n.pair()
+	for _, v := range voters {
+		v.shows("cross-unsafe", b1)
+	}
 	between.sever(voters[0], voters[2])
 	refusesAll(voters[1].endpoints[n.S])
 	voters[2].aloneReads(voters[:2], post(a1))
@@ -84,7 +89,7 @@ func TestBatchOfItsRivalsDoesNotCountAsABlocksOwn(t *testing.T) {
 	v.readsInVain(post(rival, head))
 	refusesAll(v.endpoints[n.S])
 	n.A.Move(head)
-	v.fellsOnceSettlementIsBack(b1)
+	v.invalidatesOnceSettlementIsBack(b1)
 }
 
 // passesOnASighting reports whether a validator with links says that a peer has read a batch.
@@ -92,8 +97,7 @@ func (v *node) passesOnASighting() bool {
 	var second, third, own int
 	_, err := fmt.Sscanf(v.config.Listen.Peer, linkedHost, &second, &third, &own)
 	must(v.t, err)
-	transport, err := peer.New(v.config.Cluster, nil)
-	must(v.t, err)
+	transport := v.newTransport()
 	request, err := http.NewRequestWithContext(v.t.Context(), http.MethodGet, transport.URL(linkAddress(second, third, own, own).String()+peerPort, "/word"), nil)
 	must(v.t, err)
 	request.Close = true
@@ -127,7 +131,7 @@ func TestBatchThatADeadVoterHadReadIsNotSeenOnceALowerBlockOfSettlementIsReplace
 		v.endpoints[n.S].Lag(nil)
 	}
 	replace(a1)
-	voters[0].fellsAtAll(b1)
+	voters[0].invalidatesAtAll(b1)
 }
 
 // One voter has read A1's batch, has told the others, and dies. So does settlement. A1 falls with its source, and A builds another.
@@ -135,7 +139,9 @@ func TestBatchThatADeadVoterHadReadIsNotSeenOnceALowerBlockOfSettlementIsReplace
 func TestBatchThatADeadVoterHadReadDoesNotCountForABlockThatWasBuiltSince(t *testing.T) {
 	n := newNetwork(t)
 	voters, _ := n.foundLinked(3, 0)
+	settlesRarely(voters...)
 	start(voters...)
+	voters[0].seesMove(n.S)
 	v, c1 := voters[0], n.C.Add(hello)
 	a1 := n.A.Add(consume(c1.Message(0)))
 	voters[2].shows("cross-unsafe", a1)
@@ -156,7 +162,7 @@ func TestBatchThatADeadVoterHadReadDoesNotCountForABlockThatWasBuiltSince(t *tes
 	v.waitsForSettlement(b1)
 	voters[0].endpoints[n.S].Heal() // They still trail, so the batch stays unagreed.
 	voters[1].endpoints[n.S].Heal()
-	v.fellsAtAll(b1)
+	v.invalidatesAtAll(b1)
 }
 
 // One voter has read A1's batch, and has told the others. Settlement's node is back behind, and A leaves A1. That voter then restarts.

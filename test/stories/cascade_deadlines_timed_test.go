@@ -27,7 +27,7 @@ func TestCascade_AConsumerFromJustBeforeARollbackWhileSettlementIsDead(t *testin
 			v.endpoints[n.C].LagFor(900*time.Millisecond, n.C.Head())
 			c1 := n.C.Add(consume(a1.Message(0)))
 			drop(v, a1)
-			v.fellsOnceSettlementIsBack(c1)
+			v.invalidatesOnceSettlementIsBack(c1)
 		})
 	}
 }
@@ -38,8 +38,8 @@ func TestCascade_SplitHearingAndALateConsumer(t *testing.T) {
 	p := newPaced(t, 3).run()
 	a, b := p.source()
 	p.split()
-	p.validators[0].fellsInTime(b, p.rebuilds(a))
+	p.validators[0].invalidatesInTime(b, p.rebuilds(a))
 	var late *block
 	p.do(func() { late = p.C.Add(consume(a.Message(0))) })
-	p.validators[0].fellsInTime(late, time.Now())
+	p.validators[0].invalidatesInTime(late, time.Now())
 }

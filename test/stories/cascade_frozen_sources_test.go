@@ -23,7 +23,7 @@ func freezesAsItRewinds(t *testing.T, lasts time.Duration) {
 	a1 := n.A.Add(hello)
 	v.shows("cross-unsafe", a1)
 	v.endpoints[n.A].Lag(n.A.Move(a1.Parent))
-	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.End()))
 	v.told("rollback A1: A0")
 	b1 := n.B.Add(consume(n.A.Add(hello).Message(0)))
 	v.outlasts(lasts, b1)

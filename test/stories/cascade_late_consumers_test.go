@@ -77,7 +77,7 @@ func TestCascade_ANodeThatCatchesUpBelowALateConsumersBlockRefutesNothing(t *tes
 	a1, a2, a3 := n.A.Add(hello), n.A.Add(hello), n.A.Add(hello)
 	v.shows("cross-unsafe", a3)
 	n.A.Move(a1.Parent)
-	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a3.Block))
+	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a3.End()))
 	v.endpoints[n.A].Lag(a1.Parent)
 	t1 := a1.Parent.ChildRepeating(a1)
 	t2 := t1.ChildRepeating(a2)
@@ -118,7 +118,7 @@ func TestCascade_AConsumerOfARolledBackBlockIsInvalidHoweverLateItReturns(t *tes
 }
 
 // A ignores its order to go back, and builds on. B1 consumes its newest block.
-func TestCascade_AConsumerOfAChainThatHasLongBeenAstrayFalls(t *testing.T) {
+func TestCascade_AConsumerOfAChainThatHasLongBeenOffBranchFalls(t *testing.T) {
 	for name, length := range map[string]int{"briefly": 100, "long": pastWhatIsKept} {
 		t.Run(name, func(t *testing.T) {
 			n, v := alone(heavy(t))
@@ -129,6 +129,7 @@ func TestCascade_AConsumerOfAChainThatHasLongBeenAstrayFalls(t *testing.T) {
 			tip := n.A.Move(extend(a1.Parent, length)[length-1])
 			v.owes(n.A, "A1")
 			b1 := n.B.Add(consume(tip.Message(0)))
+			n.A.KeepFilling(t)
 			inTime(t, "B1 has not fallen", func() (string, bool) { standing := v.standing(b1); return standing, standing == "invalid" })
 		})
 	}
@@ -136,6 +137,7 @@ func TestCascade_AConsumerOfAChainThatHasLongBeenAstrayFalls(t *testing.T) {
 
 func TestCascade_NodesThatHoldALogsBlockRefuteNoConsumer(t *testing.T) {
 	n, v, nodes, a1, _ := wentBack(t)
+	n.A.Pause()
 	nodes[0].Hold(chaintest.Everything)
 	v.sees(n.A, "unreachable healthy healthy")
 	b1 := n.B.Add(consume(a1.Message(0)))
@@ -193,4 +195,32 @@ func TestCascade_AConsumerOfNewBlocksStandsThoughItComesBeforeTheRollback(t *tes
 	v.endpoints[n.A].Heal()
 	v.shows("cross-unsafe", b1)
 	v.told("rollback A1: A0")
+}
+
+// A rebuilds at once, and its new branch consumes from B1, which the notice of its rollback is about to undo. That
+// branch is agreed only after the notice. B builds nothing more.
+func TestCascade_ARivalThatWasShownBeforeTheNoticeFallsWithItsSource(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", a1, b1)
+	n.B.Pause()
+	n.A.Move(a1.Parent.Child(emit("rebuilt")).Child(consume(b1.Message(0))))
+	v.told("rollback A1: A0 B0", "rollback A1: A1'")
+}
+
+// The rebuilt block has the log of the one that falls, and is slow to be read. Its child consumes that log.
+func TestCascade_ARivalDoesNotFallWithTheBlockThatItsParentReplaces(t *testing.T) {
+	n, v := alone(t, countSeconds)
+	b1 := n.B.Add(hello)
+	a1 := n.A.Add(hello, consume(b1.Message(0)))
+	v.shows("cross-unsafe", a1)
+	rebuilt := a1.Parent.Child(hello)
+	v.endpoints[n.A].Tamper(chaintest.Calls(`Receipts","params":["`+rebuilt.Hash.Hex()), func(reply string) string {
+		time.Sleep(4 * time.Second)
+		return reply
+	})
+	child := n.A.Move(rebuilt.Child(consume(rebuilt.Message(0))))
+	v.hears(n.A)
+	announcesUnsent(t, v.sequencerOf(n.B), b1, b1, api.OutcomeRolledBack)
+	v.shows("cross-unsafe", child)
 }

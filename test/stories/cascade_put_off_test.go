@@ -12,11 +12,13 @@ import (
 // C prepares siblings that consume from A, and has them rolled back. Each also names a log that proves absent later.
 // It then posts them all, just before A rolls back.
 func TestCascade_PostedSiblingsPutOffNoOtherChainsRollback(t *testing.T) {
-	n, v := alone(t)
+	n, v := alone(t, countSeconds)
 	a1, b1 := n.pair()
 	base, sequencer, at := n.C.Head(), v.sequencerOf(n.C), a1.Time+45
 	early := b1.Foresee(0, hello)
 	early.Identifier.BlockNumber, early.Identifier.Timestamp = 1<<40, at
+	n.B.Pause()
+	n.C.Pause()
 	var batches []chaintest.Log
 	for range 50 {
 		sibling := n.C.Move(base.ChildAt(at, consume(a1.Message(0)), consume(early)))
@@ -26,6 +28,8 @@ func TestCascade_PostedSiblingsPutOffNoOtherChainsRollback(t *testing.T) {
 		batches = append(batches, post(sibling))
 	}
 	v.shows("cross-unsafe", n.B.Move(b1.ChildAt(at+1)))
+	n.B.Resume()
+	n.B.KeepFilling(t)
 	delay(v.endpoints[n.C], chaintest.Receipts, 200*time.Millisecond)
 	before := v.status().Notice
 	n.S.Add(batches...)
@@ -69,8 +73,9 @@ func TestCascade_AClimbingSafeHeadPutsOffNoNotice(t *testing.T) {
 // fallsSoon demands that a block is invalid within a cascade's 10 s, and half as long again.
 func (v *node) fallsSoon(b *block) {
 	v.t.Helper()
+	build := v.awaitedSourceBuilds(b)
 	for began := time.Now(); v.standing(b) != "invalid"; time.Sleep(lookPace) {
-		if time.Since(began) > 15*time.Second {
+		if build(); time.Since(began) > 15*time.Second {
 			v.t.Fatalf("%v is not invalid after 15 s, but %s", b, v.standing(b))
 		}
 	}

@@ -32,10 +32,11 @@ func TestCascade_AMatchFromBeforeALongPauseFinalizesNoConsumerOfARolledBackLog(t
 	later := append([]*block{replace(a1)}, grow(n.A, 2060)...)
 	awake.shows("rolled-back", a1) // B1 stays, as nobody who is awake has read it.
 	n.S.Finalize(n.S.Add(post(later...), post(n.C.Move(c1)), post(b1)))
-	awake.shows("finalized", n.A.Head(), c1)
+	awake.shows("finalized", later[2060], c1)
 	awake.says(a1.Message(0), "invalid no-such-log")
 
 	sleeper.wake()
+	n.A.KeepFilling(t)
 	eventually(t, "B1", "invalid", func() string {
 		standing := awake.standing(b1)
 		if standing == "finalized" {
@@ -46,7 +47,7 @@ func TestCascade_AMatchFromBeforeALongPauseFinalizesNoConsumerOfARolledBackLog(t
 }
 
 // The twin has the same log, and is named by a notice, but was never live. The real source's receipts are slow.
-func TestCascade_NoConsumerFallsWithABlockThatWasOnlyAstray(t *testing.T) {
+func TestCascade_NoConsumerFallsWithABlockThatWasOnlyOffBranch(t *testing.T) {
 	n, v := alone(t)
 	a1 := n.A.Head().Child(hello)
 	v.endpoints[n.A].Hold(chaintest.Calls(`Receipts","params":["` + a1.Hash.Hex()))
@@ -72,7 +73,7 @@ func dropsUnread(t *testing.T, log chaintest.Log) (n *network, v *node, twin, b1
 	v.shows("needs receipts A1", a1)
 	n.A.Move(a1.Parent)
 	n.A.Forget(a1)
-	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.End()))
 	v.shows("rolled-back", a1)
 	v.endpoints[n.A].Heal()
 	return n, v, twin, b1
@@ -108,7 +109,8 @@ func TestCascade_AWaitingBlockFallsWithItsOtherSource(t *testing.T) {
 }
 
 func TestCascade_ABlockNumberFarBeyondTheHeadDoesNotWaitForEver(t *testing.T) {
-	n, v := alone(t)
+	n, v := alone(t, countSeconds)
+	n.A.Pause()
 	far := n.A.Head().Foresee(0, hello)
 	far.Identifier.BlockNumber = 1 << 62
 	b1 := n.B.Add(consume(far))
@@ -117,6 +119,7 @@ func TestCascade_ABlockNumberFarBeyondTheHeadDoesNotWaitForEver(t *testing.T) {
 	// More blocks may share the message's timestamp. Once the source has passed that, none can have it.
 	n.A.Add()
 	v.keeps("needs source A4611686018427387904", b1)
+	n.A.Resume()
 	n.A.Add()
 	v.told("invalid-message B1: B0")
 	v.says(far, "invalid no-such-log")

@@ -44,12 +44,13 @@ func TestCheck_ASpoiledTimestampMakesNoRealLogInvalid(t *testing.T) {
 	v.neverSays(3*time.Second, "invalid", a1.Message(0), api.LocalUnsafe)
 }
 
+// The only voter hears no other validator, and errs in the same way at every hashing of the log.
 func TestCheck_AFingerprintThatIsSpoiledTwiceAlikeMakesNoRealLogInvalid(t *testing.T) {
 	if known.Bug(t, "spoiled-fingerprint", `WRONG: log 0 .* is invalid`) {
 		return
 	}
 	n := newNetwork(t)
-	v := n.configure("validator-0").start(flipAt("both-hashes"))
+	v := n.configure("validator-0").start(flipAt("log-hash"))
 	a1 := n.A.Add(hello)
 	v.shows("cross-unsafe", a1)
 	v.neverSays(15*time.Second, "invalid", a1.Message(0), api.LocalUnsafe)

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -152,7 +153,8 @@ func TestCheck_AConsumerOutlastsTheSilenceOfItsSourceWithinTheAllowance(t *testi
 
 func TestCheck_ABlockThatWaitsForASilentChainIsNotValid(t *testing.T) {
 	n, v := alone(t)
-	v.hears(n.B)
+	v.seesMove(n.A)
+	v.seesMove(n.B)
 	b1 := n.B.Add(consume(n.A.Head().Foresee(0, hello)))
 	v.says(b1.Message(0), "valid local-unsafe")
 
@@ -261,7 +263,8 @@ func TestCheck_NoUnpostedLogIsValidOnceSettlementIsLongUnheard(t *testing.T) {
 // C's block must not be valid meanwhile.
 func TestCheck_NothingIsVouchedForOnABlockThatWaitsForASourceBlockWhichHasCome(t *testing.T) {
 	n, v := alone(t)
-	v.hears(n.B)
+	v.seesMove(n.A)
+	v.seesMove(n.B)
 	unseen := n.A.Head().Child(hello)
 	b1 := n.B.Add(consume(unseen.Message(0)))
 	c1 := n.C.Add(consume(b1.Message(0)))
@@ -313,4 +316,23 @@ func TestCheck_ARebuiltBlocksLogIsNotInvalidForAnUnreadBlockThatWasVoided(t *tes
 	rewind(nodes, a2, a1)
 	rebuilt := n.A.Move(a1.ChildAt(a2.Time, emit("other")))
 	v.withholds(rebuilt.Message(0))
+}
+
+// A sole voter that was suspended, clocks and all, wakes to just this: by its clocks the last poll was a moment ago.
+func TestCheck_ASoleVoterAsksTheNodesBeforeItSaysValid(t *testing.T) {
+	eachCase(t, []string{"the dropped log", "its consumer"}, func(t *testing.T, name string) {
+		n := newNetwork(t)
+		v := n.configure("alone")
+		source, consumer := n.startWithPair(v)
+		m := consumer.Message(0)
+		if name == "the dropped log" {
+			m = source.Message(0)
+		}
+		v.says(m, "valid cross-unsafe")
+
+		replace(source)
+		if got := v.ask(checkOf(m, api.LocalUnsafe)); strings.HasPrefix(got, "valid") {
+			t.Errorf("it says %s", got)
+		}
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -87,13 +88,45 @@ func TestCheck_AHeldCheckIsAnsweredThoughAnotherOfItsBatchIsInDoubt(t *testing.T
 	}
 }
 
+// A builds nothing for over four block times, so no validator can vouch for B1, which consumes from it.
+func TestCheck_OneThatRestsOnAnOverdueChainIsHeldAndNotSentRound(t *testing.T) {
+	n := newNetwork(t)
+	voters := n.found(3)
+	var urls []string
+	for _, v := range voters {
+		v.follows(n.A).BlockTime, urls = 2*time.Second, append(urls, "http://"+v.config.Listen.RPC)
+	}
+	start(voters...)
+	n.ticks(n.B)
+	b1 := n.B.Add(consume(addNow(n.A, hello).Message(0)))
+	voters[0].says(b1.Message(0), "valid cross-unsafe")
+	time.Sleep(10 * time.Second)
+	voters[0].says(b1.Message(0), "retry unconfirmed")
+
+	var attempts atomic.Int64
+	waiting, err := newClient(urls, client.Options{Timeout: patience, Observe: func(client.Attempt) { attempts.Add(1) }})
+	must(t, err)
+	defer waiting.Close()
+	check, answered := checkOf(b1.Message(0), api.CrossUnsafe), make(chan api.Answer, 1)
+	check.WaitMS = 30_000
+	waiting.Submit(check, nil, func(answer api.Answer, _ error) { answered <- answer })
+	time.Sleep(3 * time.Second)
+	if made := attempts.Load(); made > int64(len(voters)) { // A slow reply may have been hedged.
+		t.Errorf("the check has had %d replies", made)
+	}
+	addNow(n.A)
+	if got := inWords(<-answered); got != "valid cross-unsafe" {
+		t.Errorf("once A has built, it is told %s", got)
+	}
+}
+
 func TestCheckThatWaitsIsAnsweredWhenItsBlockComes(t *testing.T) {
 	n, v := alone(t)
 	coming := n.A.Head().Child(hello)
 	real, forgery := checkOf(coming.Message(0), api.CrossUnsafe), checkOf(forged(coming.Message(0)), api.CrossUnsafe)
 	real.WaitMS, forgery.WaitMS = 60_000, 60_000
 	refused := make(chan struct{}, 100)
-	waiting, err := client.New([]string{"http://" + v.config.Listen.RPC}, client.Options{Timeout: patience, Observe: func(client.Attempt) { refused <- struct{}{} }})
+	waiting, err := newClient([]string{"http://" + v.config.Listen.RPC}, client.Options{Timeout: patience, Observe: func(client.Attempt) { refused <- struct{}{} }})
 	must(t, err)
 	defer waiting.Close()
 	go func() { <-refused; <-refused; n.A.Move(coming) }()

@@ -50,6 +50,7 @@ func TestCheck_SpareNodesThatHangKeepNoOldMessageFromBeingRead(t *testing.T) {
 
 // Each old block takes at least two round trips, four are read at once, and each node has a ration. So a busy machine can only make these times longer.
 func TestChecksOfManyOldMessagesAreQuickAfterAStart(t *testing.T) {
+	needsRealProcesses("the time that a check takes")
 	if known.Bug(t, "E5", `half of the checks took over \d+\.?\d*s,`) {
 		return
 	}
@@ -80,8 +81,10 @@ func TestChecksOfManyOldMessagesAreQuickAfterAStart(t *testing.T) {
 }
 
 func TestCheck_AMessageExpiresOneSecondAfterTheWindow(t *testing.T) {
-	n, v := alone(t)
+	n := longAgo(t, expiryWindow+100)
+	v := n.configure("validator-0")
 	a1 := n.A.Add(hello)
+	v.start()
 	m, last := a1.Message(0), a1.Time+expiryWindow
 	check := checkOf(m, api.CrossUnsafe)
 	for executing, want := range map[api.Executing]string{

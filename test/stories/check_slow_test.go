@@ -22,6 +22,7 @@ func (v *node) takes(m message.Message, want string) time.Duration {
 }
 
 func TestCheckIsQuickThoughTheVotersAreFarApart(t *testing.T) {
+	needsRealProcesses("the time that a check takes")
 	if known.Bug(t, "E5", `SLOW: the quickest of 20 checks took`) {
 		return
 	}
@@ -41,6 +42,7 @@ func TestCheckIsQuickThoughTheVotersAreFarApart(t *testing.T) {
 
 // Settlement makes a block just then. The limit is ten times the promised one, so that no busy machine passes for the bug.
 func TestCheckOfAForgeryIsQuickJustAfterASpareNodeDies(t *testing.T) {
+	needsRealProcesses("the time that a check takes")
 	if known.Bug(t, "E5", `SLOW: just after a node died`) {
 		return
 	}

@@ -48,13 +48,16 @@ func BenchmarkConflict(b *testing.B) {
 			for b.Loop() {
 				n, voters := threeVoters(b)
 				v, known, stalled := voters[0], map[api.Block]*block{}, 0
+				for _, c := range n.rollups() {
+					c.Pause() // Each builds by the ticks below.
+				}
 				var rival *block
 				for tick, ticks := 0, time.Tick(pace); tick < before+after; tick++ {
 					if <-ticks; tick > before && !v.isValid(n.C.Head()) {
 						stalled++
 					}
 					for _, s := range []honest{{n.C, n.B}, {n.B, n.A}, {n.A, nil}} {
-						s.build(v, known, genesisTime+uint64(10*(tick+1)))
+						s.build(v, known, uint64(time.Now().Unix())+1)
 					}
 					if tick == before {
 						rival = postRival(n, kind, depth, known)

@@ -26,19 +26,24 @@ func TestConflict_SplitHearingAndAChainOffItsPostedBlock(t *testing.T) {
 	p.validators[0].sendsBackInTime(a, p.rebuilds(a))
 }
 
-// A restart must not begin a wait again. The only voter is down for a moment, just before settlement's next block.
+// A restart must not begin a wait again. Every voter is down for a moment, just before settlement's next block.
 func TestConflict_ARestartWhileAChainIsOffItsPostedBlock(t *testing.T) {
-	p := newPaced(t, 1).run()
-	v, a := p.validators[0], p.posted()
+	p := newPaced(t, 3).run()
+	p.do(func() { p.stopped[p.S] = true }) // The batch takes settlement's next slot.
+	time.Sleep(settlementPace + 100*time.Millisecond)
+	p.do(func() { p.stopped[p.S] = false })
+	a := p.posted()
 	for head := p.S.Head(); p.S.Head() == head; {
 		time.Sleep(lookPace)
 	}
 	cause := p.rebuilds(a)
 	time.Sleep(settlementPace - 700*time.Millisecond)
-	v.kill()
+	for _, v := range p.validators {
+		v.kill()
+	}
 	down := time.Now()
-	v.start()
-	v.sendsBackInTime(a, cause.Add(time.Since(down)))
+	start(p.validators...)
+	p.validators[0].sendsBackInTime(a, cause.Add(time.Since(down)))
 }
 
 // While A is not heard it replaces A1, and B consumes from the rival. A posts that, and is then heard on A1 again.
@@ -63,9 +68,10 @@ func TestConflict_ADroppedRivalIsPublishedMuchLater(t *testing.T) {
 	n := newNetwork(t)
 	v := n.configure("validator-0")
 	v.follows(n.S).BlockTime = 4 * time.Second
+	v.start().seesMove(n.S)
 	a0, c0, s0 := n.A.Head(), n.C.Head(), n.S.Head()
 	a1, c1 := n.A.Add(hello), n.C.Add(hello)
-	v.start().shows("cross-unsafe", a1, c1)
+	v.shows("cross-unsafe", a1, c1)
 	rival := c0.Child(emit("other"))
 	x := a0.Child(consume(rival.Message(0)))
 	n.S.Add(post(x))

@@ -79,7 +79,7 @@ func withSlowBlocks(t *testing.T, slow func(*network) []*chain) (*network, *node
 	for _, c := range slow(n) {
 		v.follows(c).BlockTime = 12 * time.Second
 	}
-	v.start().hears(n.S)
+	v.start().seesMove(n.S)
 	v.hears(n.A)
 	return n, v
 }

@@ -21,7 +21,7 @@ func TestConflictIsReportedThoughTheVoterThatHearsSettlementIsFarAway(t *testing
 	refusesAll(voters[2].endpoints[n.A])
 	waitFor(t, "the third voter to have lost A", voters[2].hadItsChance())
 	n.S.Add(post(a1.Parent.Child()))
-	voters[0].fellsAtAll(b1)
+	voters[0].invalidatesAtAll(b1)
 }
 
 func TestConflictIsReportedOnceANodeServesItsHeader(t *testing.T) {

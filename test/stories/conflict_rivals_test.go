@@ -114,13 +114,14 @@ func TestConflict_ASecondBatchUndoesNoSettledBlockWhereFinalityIsQuick(t *testin
 	c1 := n.C.Add(consume(b1.Message(0)))
 	n.S.Finalize(n.S.Add(post(b1)))
 	v.shows("cross-unsafe", c1)
-	waitFor(t, "finality", func() bool { return *v.status().Settlement.Finalized == n.S.Head().Block })
+	v.hasFinalized(n.S.Head())
 
 	// The second batch is final by the time that it is first seen.
 	v.kill()
 	sibling := b1.Parent.Child(hello)
 	n.S.Finalize(n.S.Add(post(sibling)))
 	n.B.Move(sibling)
+	n.A.KeepFilling(t) // B1 rests on A1.
 	v.start().told("settlement-conflict B1': B1")
 	n.B.Move(b1)
 	v.shows("cross-unsafe", b1, c1)
@@ -169,12 +170,13 @@ func TestConflict_APostedBlockThatMayBeInvalidProvesNoLogAbsent(t *testing.T) {
 	published := n.A.Move(posted.Parent.Child(hello))
 	v.withholds(published.Message(0))
 	n.B.Add(emit("other"))
+	n.B.KeepFilling(t)
 	v.endpoints[n.A].Heal()
 	v.says(published.Message(0), "valid cross-unsafe")
 }
 
 // No notice has named A2, so it is a new block on top of A1.
-func TestConflict_WhatAChainBuiltWhileAstrayCountsOnceTheBatchIsDropped(t *testing.T) {
+func TestConflict_WhatAChainBuiltWhileOffBranchCountsOnceTheBatchIsDropped(t *testing.T) {
 	n, v := alone(t)
 	a1 := n.A.Add(hello)
 	v.shows("cross-unsafe", a1)

@@ -10,7 +10,7 @@ import (
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
-// Nothing else could fell B1: its receipts are never read, and A's node says no more.
+// Nothing else could invalidate B1: its receipts are never read, and A's node says no more.
 func TestDeclaration_ADeclaredBlockFallsAtOnceIfItWasSealedBeforeItsSourcesNoticeWasSeen(t *testing.T) {
 	n, v := alone(t)
 	sequencer, a1 := v.sequencerOf(n.B), n.A.Add(hello)
@@ -19,7 +19,7 @@ func TestDeclaration_ADeclaredBlockFallsAtOnceIfItWasSealedBeforeItsSourcesNotic
 	must(t, decision.Err)
 
 	n.A.Move(a1.Parent)
-	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block))
+	must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.End()))
 	v.endpoints[n.A].Hold(chaintest.Everything)
 	v.endpoints[n.B].Hold(chaintest.Calls("Receipts"))
 
@@ -73,11 +73,12 @@ func declaredFalsely(t *testing.T) (v *node, a1, b1 *block) {
 func TestDeclaration_ABlockFallsThatFalselyDeclaresAFallenSource(t *testing.T) {
 	v, _, _ := declaredFalsely(t)
 	v.endpoints[v.B].Heal()
+	v.A.KeepFilling(t)
 	v.told("rollback A1: A0", "rollback A1: B0")
 }
 
 // A has gone back to A1, and Belay does not hear of it until B1 has been read.
-func TestDeclaration_AFalseDeclarationFellsNothingIfItsSourcesRollbackIsTakenBack(t *testing.T) {
+func TestDeclaration_AFalseDeclarationInvalidatesNothingIfItsSourcesRollbackIsTakenBack(t *testing.T) {
 	v, a1, b1 := declaredFalsely(t)
 	v.endpoints[v.A].Hold(chaintest.Everything)
 	v.A.Move(a1.Child())
@@ -103,6 +104,7 @@ func TestDeclaration_AFalseDeclarationThatComesBeforeItsBlockIsRecordedAtOnce(t 
 	v.start()
 
 	n.B.Move(b1)
+	n.A.KeepFilling(t)
 	v.told("rollback A1: A0", "rollback A1: B0")
 }
 
@@ -120,6 +122,7 @@ func TestDeclaration_AFalseDeclarationBindsThoughItsValidatorRestartsBeforeItsBl
 	v.told("rollback A1: A0")
 
 	n.B.Move(b1)
+	n.A.KeepFilling(t)
 	var standing string
 	waitFor(t, "B1 to be decided", func() bool { standing = v.standing(b1); return standing == "cross-unsafe" || standing == "invalid" })
 	if standing != "invalid" {

@@ -9,7 +9,7 @@ import (
 )
 
 // A rebuilds a block, and its first log reappears. B's pool has a log of the new block, and that one with the old hash.
-func TestDeclarationOfADraftWithAReappearedLogFellsNothing(t *testing.T) {
+func TestDeclarationOfADraftWithAReappearedLogInvalidatesNothing(t *testing.T) {
 	n, v := alone(t)
 	sequencer, old := v.sequencerOf(n.B), n.A.Add(hello, chaintest.Emit("lost"))
 	v.shows("cross-unsafe", old)
@@ -27,7 +27,7 @@ func TestDeclarationOfADraftWithAReappearedLogFellsNothing(t *testing.T) {
 }
 
 // Belay never reads the block that had the log first. So it cannot know that a declaration of that block is false.
-func TestDeclarationOfAnUnreadBlockWhoseLogReappearedFellsNothing(t *testing.T) {
+func TestDeclarationOfAnUnreadBlockWhoseLogReappearedInvalidatesNothing(t *testing.T) {
 	n, v := alone(t)
 	sequencer := v.sequencerOf(n.B)
 	v.endpoints[n.A].Hold(chaintest.Receipts)

@@ -8,7 +8,7 @@ import (
 )
 
 // B declares a link, with no nextNotice, well before its node shows the block. The node serves no receipts.
-func TestDeclarationThatCameEarlyFellsItsBlock(t *testing.T) {
+func TestDeclarationThatCameEarlyInvalidatesItsBlock(t *testing.T) {
 	n, v := alone(t)
 	a1 := n.A.Add(hello)
 	v.shows("cross-unsafe", a1)

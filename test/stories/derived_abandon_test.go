@@ -76,7 +76,7 @@ func TestDerived_AnAbandonUndoesNoBlockThatBecameSafeUnheard(t *testing.T) {
 }
 
 // A block that needs an abandoned chain's posted logs must wait for them, or for a void.
-func TestDerived_AForcedAbandonFellsNoConsumerOfABlockThatTheNodesCallSafe(t *testing.T) {
+func TestDerived_AForcedAbandonInvalidatesNoConsumerOfABlockThatTheNodesCallSafe(t *testing.T) {
 	t.Parallel()
 	story := func(n *network, v *node, posts func(*block)) {
 		v.shows("cross-unsafe", n.C.Add(hello))
@@ -138,6 +138,7 @@ func TestDerived_NodesThatHaveStoppedDerivingPostAndFinalizeNothing(t *testing.T
 	t.Parallel()
 	paced := func(v *node) { v.follows(v.A).BlockTime, v.follows(v.S).BlockTime = time.Second, time.Second }
 	story := func(n *network, v *node, stall func(at *block)) {
+		v.seesMove(n.S)
 		a1 := n.A.Add(hello)
 		v.shows("cross-unsafe", a1)
 		n.keepProducing(n.A, 500*time.Millisecond)
@@ -157,8 +158,8 @@ func TestDerived_NodesThatHaveStoppedDerivingPostAndFinalizeNothing(t *testing.T
 		n, v, _ := withOpNode(t, chainA, paced)
 		story(n, v, func(*block) { v.hears(n.A); n.A.MakeSafe(n.anchors[n.A]) })
 	})
-	t.Run("tag", func(t *testing.T) {
-		n, v := alone(t, paced, func(v *node) { v.follows(v.A).Derived = true })
+	t.Run("op-node that names settlement's head", func(t *testing.T) {
+		n, v, _ := withOpNode(t, chainA, paced)
 		story(n, v, func(*block) {})
 	})
 	t.Run("op-node that names the dropped block", func(t *testing.T) {

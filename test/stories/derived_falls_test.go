@@ -13,7 +13,9 @@ import (
 func (v *node) comesBack(want string, blocks ...*block) {
 	v.t.Helper()
 	for _, b := range blocks {
-		eventually(v.t, b.String(), want, func() string { return v.standing(b) })
+		sources := v.sourcesBuild()
+		own := atFillPace(b.Chain.Fill) // A block is judged afresh only once its chain has shown a sign of life.
+		v.eventually(b.String(), want, func() { sources(); own() }, func() string { return v.standing(b) })
 	}
 }
 
@@ -33,9 +35,8 @@ func TestDerived_ARivalUnpostsABlock(t *testing.T) {
 }
 
 func TestDerived_ARivalOfAFinalizedBlockHalts(t *testing.T) {
-	n, v, _ := derived(t, 0)
+	n, v, _ := derived(t, 1)
 	a1, c1 := n.A.Add(hello), n.C.Add(hello)
-	n.A.Finalize(a1)
 	n.S.Finalize(n.derive(a1))
 	v.shows("finalized", a1)
 
@@ -56,6 +57,8 @@ func TestDerived_ASafeConsumerStandsIfItsLogReappears(t *testing.T) {
 	v.says(b2.Message(0), "invalid invalid-block")
 
 	n.S.Finalize(n.derive(again, b1))
+	n.A.KeepFilling(t)
+	n.B.KeepFilling(t)
 	v.says(b1.Message(0), "valid finalized")
 	v.keeps("cross-unsafe", b2)
 	v.owes(n.B, "nothing")
@@ -129,6 +132,8 @@ func TestDerived_AnInvalidBlockIsNotShownLiveWhileItIsJudgedAfresh(t *testing.T)
 	v.shows("cross-unsafe", n.A.Move(a1.Parent.Child(hello).Child()))
 
 	n.derive(b1)
+	n.A.KeepFilling(t)
+	n.B.KeepFilling(t)
 	waitFor(t, "B1 to stand, and B2 to fail", func() bool {
 		head := v.status().Chains[1].Heads.LocalUnsafe
 		report, err := v.client.BlockByHash(t.Context(), n.B.ID, b2.Hash)
@@ -179,6 +184,7 @@ func TestDerived_AnAnnouncementWaitsForTheSafeHead(t *testing.T) {
 	rollups[0].Distort(func(s *chaintest.SyncStatus) { s.LocalSafe, s.Safe = nil, nil })
 	n.derive(a1)
 
+	n.ticks(n.S)
 	v.announces(a1, a2)
 	v.withholds(a1.Message(0))
 	waitFor(t, "the validator to have had its chance", v.hadItsChance())
@@ -248,7 +254,7 @@ func TestDerived_AnAbandonAfterARestoreLinksNothingToTheBackupsBranch(t *testing
 
 	v.endpoints[n.A].Heal()
 	v.shows("rolled-back", a1)
-	n.S.Finalize(n.S.Add())
+	n.keepFinalizing()
 	v.neverShowsLess(again, b1)
 }
 

@@ -39,13 +39,11 @@ func TestDerived_AnExecutionLayerSyncPostsNothing(t *testing.T) {
 		v.shows("cross-unsafe", unposted)
 		op.Distort(func(s *chaintest.SyncStatus) { *s = chaintest.SyncStatus{HeadL1: s.HeadL1} })
 		time.Sleep(2 * time.Second)
-		var finalized *block
 		if syncs {
-			finalized = unposted
-			n.A.MakeSafe(unposted)
+			op.SyncTo(unposted)
 			n.A.Finalize(unposted)
 		}
-		op.Distort(func(s *chaintest.SyncStatus) { s.FinalizedL1, s.Finalized = s.HeadL1.Parent, finalized })
+		op.Distort(nil)
 		v.neverSays(10*time.Second, "valid", unposted.Message(0), api.CrossSafe)
 	})
 }
@@ -61,7 +59,7 @@ func TestDerived_AnAnnouncementOfAPostedBlockIsAnswered(t *testing.T) {
 	n.A.MakeSafe(a1.Parent)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	reply, err := sequencer.Announce(ctx, n.A.ID, client.Rewind{First: a1.Block, Last: a1.Block})
+	reply, err := sequencer.Announce(ctx, n.A.ID, client.Rewind{First: a1.Block, Last: a1.End()})
 	if err != nil {
 		t.Fatalf("no outcome in 20 s: %v", err)
 	} else if reply.Outcome != api.OutcomePosted {
@@ -81,11 +79,13 @@ func TestDerived_AStaleHeadOfSettlementStopsNoCredit(t *testing.T) {
 	inTime(t, "A1 is safe", func() (string, bool) { return "A1 is " + v.standing(a1), v.standing(a1) == "finalized" })
 }
 
-// Settlement replaces an empty block. A's node, which has only tags, is then reset below a safe block for a while.
+// Settlement replaces an empty block. A's node is then reset below a safe block for a while.
 func TestDerived_AResetUndoesNoSafeBlockAfterAReorganization(t *testing.T) {
-	n, v := alone(t, func(v *node) { v.follows(v.A).Derived = true })
+	n, v, op := withOpNode(t, chainA)
 	a1, b1 := n.pair()
 	v.keeps("cross-unsafe", b1)
+	before := n.S.Head()
+	op.Distort(func(s *chaintest.SyncStatus) { s.CurrentL1 = before }) // So A1 is safe, and not credited.
 	n.derive(a1)
 	empty := n.S.Add()
 	v.keeps("cross-unsafe", b1)
@@ -93,6 +93,7 @@ func TestDerived_AResetUndoesNoSafeBlockAfterAReorganization(t *testing.T) {
 	n.ticks(n.S)
 	waitFor(t, "the reorganization", v.hadItsChance())
 
+	op.Distort(func(s *chaintest.SyncStatus) { s.CurrentL1, s.LocalSafe, s.Safe = before, a1.Parent, a1.Parent })
 	v.endpoints[n.A].Lag(a1.Parent)
 	v.outlasts(dipLasts+5*time.Second, b1)
 	v.endpoints[n.A].Lag(nil)
@@ -153,6 +154,27 @@ func TestDerived_ABlockThatHasCeasedToBeSafeUnseenIsNotCrossSafe(t *testing.T) {
 		op.Heal()
 		n.derive(a1)
 		v.shows("cross-safe", a1, b1)
+		v.told()
+	})
+}
+
+// Settlement's head has the batch of A1. A's node has lost that block, and its rollup node is still reading the head.
+func TestDerived_NoBlockFallsWhileItsRollupNodeReadsItsBatch(t *testing.T) {
+	eachCase(t, []string{"low-head", "announcement"}, func(t *testing.T, name string) {
+		n, v, _ := withOpNode(t, chainA, settlesEvery(time.Minute))
+		v.seesMove(n.S)
+		a1, b1 := n.pair()
+		v.shows("cross-unsafe", b1)
+		n.S.Add()
+		v.endpoints[n.A].Lag(a1.Parent)
+		if name == "announcement" {
+			v.announces(a1, a1)
+		}
+		v.outlasts(dipLasts+3*time.Second, b1)
+
+		v.endpoints[n.A].Lag(nil)
+		n.A.MakeSafe(a1)
+		v.shows("cross-safe", a1)
 		v.told()
 	})
 }

@@ -67,52 +67,49 @@ func TestDerived_ASafeBlockIsJudgedAfreshInTimeThoughItsChainIsSlow(t *testing.T
 	v.shows("invalid", b1)
 
 	n.derive(b1)
+	n.A.KeepFilling(t)
 	v.showsInTime(recoveryTime, "cross-unsafe", b1, "B's next block", func() { n.every(time.Second, func() { n.B.Add() }) })
 }
 
-func TestDerived_ASafeBlockIsCrossSafeInTime(t *testing.T) {
-	open := known.Table{
-		"tags":     {Bug: "late-credit", Failure: `LATE: A1 is cross-safe only after`},
-		"trailing": {Bug: "late-credit", Failure: `LATE: A1 is cross-safe only after`},
-	}
-	eachCase(t, []string{"tags", "trailing"}, func(t *testing.T, name string) {
-		if open.Bug(t) {
-			return
-		}
-		n, v, rollups := derived(t, map[string]int{"trailing": 1}[name])
-		a1, s0 := n.A.Add(hello), n.S.Head()
-		bearOut := func() { n.A.Finalize(a1) }
-		if name == "trailing" {
-			rollups[0].Distort(func(s *chaintest.SyncStatus) { s.CurrentL1 = s0 })
-			bearOut = func() { rollups[0].Distort(nil) }
-		}
-		v.shows("cross-unsafe", a1)
-
-		n.derive(a1)
-		v.showsInTime(recoveryTime, "cross-safe", a1, "its nodes have borne its batch out", bearOut)
-	})
+// trailsSettlement has a rollup node give settlement's present head as current_l1, until the test heals it.
+func (n *network) trailsSettlement(op *chaintest.RollupNode) (heal func()) {
+	reached := n.S.Head()
+	op.Distort(func(s *chaintest.SyncStatus) { s.CurrentL1 = reached })
+	return func() { op.Distort(nil) }
 }
 
-// The batch lands as A announces the block, so the announcement does nothing. A has only tags.
+func TestDerived_ASafeBlockIsCrossSafeInTime(t *testing.T) {
+	if known.Bug(t, "late-credit", `LATE: A1 is cross-safe only after`) {
+		return
+	}
+	n, v, rollups := derived(t, 1)
+	a1, heal := n.A.Add(hello), n.trailsSettlement(rollups[0])
+	v.shows("cross-unsafe", a1)
+
+	n.derive(a1)
+	v.showsInTime(recoveryTime, "cross-safe", a1, "its nodes have borne its batch out", heal)
+}
+
+// The batch lands as A announces the block, so the announcement does nothing. A's current_l1 trails.
 func TestDerived_AnAnnouncedBlockThatIsSafeIsValidAgainInTime(t *testing.T) {
 	if known.Bug(t, "announced-safe-block", `LATE: A1 is .* only after`) {
 		return
 	}
-	n, v, _ := derived(t, 0)
-	a1, a2 := n.A.Add(hello), n.A.Add(hello)
+	n, v, rollups := derived(t, 1)
+	a1, a2, heal := n.A.Add(hello), n.A.Add(hello), n.trailsSettlement(rollups[0])
 	v.shows("cross-unsafe", a2)
 	n.derive(a1)
 	v.announces(a1, a2)
 
 	replace(a2)
 	vouched := func() bool { return strings.HasPrefix(v.ask(checkOf(a1.Message(0), api.LocalUnsafe)), "valid") }
-	comesInTime(t, recoveryTime, "A1 is valid", vouched, "its batch is final", func() { n.A.Finalize(a1) })
+	comesInTime(t, recoveryTime, "A1 is valid", vouched, "its nodes have borne its batch out", heal)
 }
 
 func TestDerived_ARestoredChainShowsItsHeadsInTime(t *testing.T) {
 	open := known.Table{
-		"alive": {Bug: "restored-derived-chain", Failure: `LATE: A shows its heads only after`},
-		"dead":  {Bug: "restored-derived-chain", Failure: `LATE: A shows its heads only after`},
+
+		"dead": {Bug: "restored-derived-chain", Failure: `LATE: A shows its heads only after`},
 	}
 	eachCase(t, []string{"alive", "dead"}, func(t *testing.T, name string) {
 		if open.Bug(t) {

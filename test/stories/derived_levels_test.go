@@ -15,8 +15,8 @@ import (
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
-// byTags makes every chain derived, with no inbox and no rollup node.
-func byTags(v *node) {
+// allDerived makes every chain derived, with no inbox. It gives them no rollup nodes.
+func allDerived(v *node) {
 	v.config.Network.Settlement.Inbox = common.Address{}
 	for i := range v.config.Network.Chains {
 		v.config.Network.Chains[i].Derived = true
@@ -25,7 +25,7 @@ func byTags(v *node) {
 
 // derived begins a story in which A has so many rollup nodes, and B and C have one each.
 func derived(t *testing.T, count int) (n *network, v *node, rollups []*chaintest.RollupNode) {
-	n, v = alone(t, byTags, func(v *node) {
+	n, v = alone(t, allDerived, func(v *node) {
 		for _, c := range []*chain{v.B, v.C} {
 			v.follows(c).RollupNodes = []string{c.ServeRollupNode(t, v.S).URL}
 		}
@@ -64,22 +64,14 @@ func TestDerivedChainsRiseThroughAllFourLevelsWithNoInbox(t *testing.T) {
 	v.told()
 }
 
-// finalizeByTags has settlement, and then the chains' own tags, finalize some blocks.
-func (n *network) finalizeByTags(blocks ...*block) {
-	n.S.Finalize(n.derive(blocks...))
-	for _, b := range blocks {
-		b.Chain.Finalize(b)
-	}
-}
-
-func TestDerived_AConsumerWithOnlyTagsRisesAndFallsWithItsSource(t *testing.T) {
-	n, v := alone(t, byTags)
+func TestDerived_AConsumerRisesAndFallsWithItsSource(t *testing.T) {
+	n, v, _ := derived(t, 1)
 	a1, b1 := n.pair()
 	c1 := n.C.Add(hello)
-	n.finalizeByTags(b1, c1)
+	n.S.Finalize(n.derive(b1, c1))
 	v.says(c1.Message(0), "valid finalized")
 	v.keeps("cross-unsafe", b1)
-	n.finalizeByTags(a1)
+	n.S.Finalize(n.derive(a1))
 	v.says(b1.Message(0), "valid finalized")
 
 	a2, b2 := n.pair()
@@ -88,21 +80,8 @@ func TestDerived_AConsumerWithOnlyTagsRisesAndFallsWithItsSource(t *testing.T) {
 	v.told("rollback A2: A1 B1")
 }
 
-func TestDerived_ChainsWithOnlyTagsShowNoLowerFinalizedHeadAfterARestore(t *testing.T) {
-	n, v := alone(t, byTags)
-	restore := v.backUp()
-	n.finalizeByTags(n.A.Add())
-	a2, b1 := n.pair()
-	n.finalizeByTags(a2, b1)
-	v.shows("finalized", a2, b1)
-
-	restore()
-	v.confirm()
-	v.neverShowsLess(a2, b1)
-}
-
 func TestDerivedChainsIgnoreTheInbox(t *testing.T) {
-	n, v := alone(t, func(v *node) { v.follows(v.A).Derived = true })
+	n, v, _ := withOpNode(t, chainA)
 	a1, c1 := n.A.Add(hello), n.C.Add(hello)
 	v.shows("cross-unsafe", a1)
 
@@ -194,25 +173,25 @@ func TestDerived_ANodeThatHasMissedAReorganizationPostsNothingAgain(t *testing.T
 	v.told("settlement-reorg S2:")
 }
 
-// The safe tag says nothing of settlement, so its node may be slow to see a reorganization.
+// The node is slow to see a reorganization, and gives settlement's head as current_l1 meanwhile.
 func TestDerived_ABlockWhoseBatchIsGoneIsNeverFinalized(t *testing.T) {
-	n, v, _ := derived(t, 0)
+	n, v, _ := derived(t, 1)
 	a1 := n.A.Add(hello)
 	s1 := n.derive(a1)
-	v.keeps("cross-unsafe", a1)
+	v.shows("cross-safe", a1)
 	n.S.Finalize(replace(s1))
 	v.told("settlement-reorg S1:")
 	v.keeps("cross-unsafe", a1)
+	v.keeps("cross-unsafe", a1)
 
 	n.S.Finalize(n.derive(a1))
-	n.A.Finalize(a1)
 	v.shows("finalized", a1)
 }
 
 func TestDerivedChainsArePostedWhileTheyCatchUp(t *testing.T) {
 	n := newNetwork(t)
 	v := n.configure("validator-0")
-	byTags(v)
+	allDerived(v)
 	v.follows(n.A).RollupNodes = []string{n.A.ServeRollupNode(t, n.S).URL}
 	a := grow(n.A, 4200)
 	n.derive(n.A.Head())
@@ -246,7 +225,7 @@ func TestDerivedChainsCanBeAdded(t *testing.T) {
 	n, v := alone(t, func(v *node) {
 		added, v.config.Network.Chains = *v.follows(v.C), v.config.Network.Chains[:2]
 		delete(v.endpoints, v.C)
-	}, byTags)
+	}, allDerived)
 	c1 := n.C.Add(hello)
 	n.S.Finalize(n.derive(c1))
 	request := api.ChainRequest{
@@ -256,7 +235,11 @@ func TestDerivedChainsCanBeAdded(t *testing.T) {
 	add := func() error { return v.admin.Call(t.Context(), nil, "admin_addChain", request) }
 	waitFor(t, "a refusal", func() bool { return strings.Contains(fmt.Sprint(add()), "the network has no inbox") })
 
-	request.Derived, request.RollupNodes = true, []string{n.C.ServeRollupNode(t, n.S).URL}
+	request.Derived = true
+	waitFor(t, "a refusal", func() bool { return strings.Contains(fmt.Sprint(add()), "the chain has no rollup node") })
+
+	request.RollupNodes = []string{n.C.ServeRollupNode(t, n.S).URL}
+	n.S.Finalize(n.S.Add())
 	// The call fails if the chain's node is slow to answer.
 	waitFor(t, "C to be added", func() bool { return add() == nil || len(v.status().Chains) == 3 })
 	v.says(c1.Message(0), "valid finalized")
@@ -274,6 +257,7 @@ func TestDerivedChainsShowNoLowerFinalizedHeadAfterARestore(t *testing.T) {
 
 	restore()
 	rollups[0].Distort(func(s *chaintest.SyncStatus) { s.CurrentL1, s.LocalSafe, s.Safe = s1, a1, a1 })
+	n.ticks(n.S)
 	v.confirm()
 	v.keeps("cross-unsafe", n.C.Add())
 	if heads := v.status().Chains[0].Heads; heads.Finalized != nil {
@@ -293,6 +277,7 @@ func TestDerived_OneNodeThatIsResettingLowersNoHeadAfterARestore(t *testing.T) {
 	restore()
 	rollups[0].Distort(func(s *chaintest.SyncStatus) { s.LocalSafe, s.Safe = a1.Parent, a1.Parent })
 	rollups[1].Hold(chaintest.Everything)
+	n.ticks(n.S)
 	v.confirm()
 	v.neverShowsLess(n.B.Head())
 	v.keeps("cross-unsafe", n.B.Add())
@@ -308,12 +293,14 @@ func TestDerived_ASafeHeadFromBeforeASignOfLifeRaisesNothing(t *testing.T) {
 	for _, level := range []string{"cross-unsafe", "cross-safe"} {
 		t.Run(level, func(t *testing.T) {
 			var rollup *chaintest.RollupNode
-			n, v := alone(t, byTags, func(v *node) {
+			n, v := alone(t, allDerived, func(v *node) {
 				rollup = v.A.ServeRollupNode(t, v.S)
 				v.follows(v.A).RollupNodes, v.follows(v.A).BlockTime = []string{rollup.URL}, time.Hour
 			})
-			if level == "cross-unsafe" { // A credit needs a sign of life if the node names no block of settlement.
+			if level == "cross-unsafe" { // A node that names no block of settlement posts nothing.
 				rollup.Distort(func(s *chaintest.SyncStatus) { s.CurrentL1, s.HeadL1 = nil, nil })
+			} else { // It froze before it could finalize A1.
+				rollup.Distort(func(s *chaintest.SyncStatus) { s.Finalized = n.anchors[n.A] })
 			}
 			a1 := n.A.Add(hello)
 			v.keeps("cross-unsafe", a1)
@@ -330,7 +317,7 @@ func TestDerived_ASafeHeadFromBeforeASignOfLifeRaisesNothing(t *testing.T) {
 }
 
 func TestDerived_LogsFromBeforeTheActivationAreNoMessages(t *testing.T) {
-	n, v := alone(t, func(v *node) { v.follows(v.A).Activation = genesisTime + 2 })
+	n, v := alone(t, countSeconds, func(v *node) { v.follows(v.A).Activation = genesisTime + 2 })
 	a := grow(n.A, 3)
 
 	v.says(a[2].Message(0), "valid cross-unsafe")

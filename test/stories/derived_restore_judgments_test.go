@@ -75,37 +75,29 @@ func TestDerived_ARestoreRefutesNothingByABlockThatIsSafeButNotVerified(t *testi
 
 // A's nodes are deriving again from an old block of settlement, as after a restart.
 func TestDerived_ARestoreShowsNoLowerFinalizedHeadWhileTheNodesDeriveAgain(t *testing.T) {
-	withAndWithout(t, "only tags", func(t *testing.T, onlyTags bool) {
-		var op *chaintest.RollupNode
-		n, v := alone(t, func(v *node) {
-			op, v.follows(v.A).Derived = v.A.ServeRollupNode(t, v.S), true
-			if !onlyTags {
-				v.follows(v.A).RollupNodes = []string{op.URL}
-			}
-		})
-		restore := v.backUp()
-		a1 := n.A.Add(hello)
-		n.S.Finalize(n.derive(a1))
-		n.A.Finalize(a1)
-		n.keepFinalizing()
-		v.shows("finalized", a1)
+	n, v, op := withOpNode(t, chainA)
+	restore := v.backUp()
+	a1 := n.A.Add(hello)
+	n.S.Finalize(n.derive(a1))
+	n.A.Finalize(a1)
+	n.keepFinalizing()
+	v.shows("finalized", a1)
 
-		op.Distort(func(s *chaintest.SyncStatus) { s.CurrentL1 = n.anchors[n.S] })
-		n.A.MakeSafe(a1.Parent)
-		n.A.Finalize(a1.Parent)
-		restore()
-		v.confirm()
-		neverFor(t, 8*time.Second, "A1 was finalized, and now the finalized head", "A0", func() string {
-			if head := v.status().Chains[0].Heads.Finalized; head != nil {
-				return n.A.NameOf(*head)
-			}
-			return "not shown"
-		})
-		n.A.MakeSafe(a1)
-		n.A.Finalize(a1)
-		op.Distort(nil)
-		v.shows("finalized", a1)
+	op.Distort(func(s *chaintest.SyncStatus) { s.CurrentL1 = n.anchors[n.S] })
+	n.A.MakeSafe(a1.Parent)
+	n.A.Finalize(a1.Parent)
+	restore()
+	v.confirm()
+	neverFor(t, 8*time.Second, "A1 was finalized, and now the finalized head", "A0", func() string {
+		if head := v.status().Chains[0].Heads.Finalized; head != nil {
+			return n.A.NameOf(*head)
+		}
+		return "not shown"
 	})
+	n.A.MakeSafe(a1)
+	n.A.Finalize(a1)
+	op.Distort(nil)
+	v.shows("finalized", a1)
 }
 
 // The forgery is published after the restore, so no lost log can have finalized it.

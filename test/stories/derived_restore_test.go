@@ -11,70 +11,63 @@ import (
 // The backup has B1 invalid. The lost log judged it afresh, and finalized it with its consumer, whose chain is not
 // derived. Their source is slow to be read again.
 func TestDerived_WhatWasJudgedAfreshAndFinalizedSinceABackupStandsAfterARestore(t *testing.T) {
-	withAndWithout(t, "only tags", func(t *testing.T, onlyTags bool) {
-		n, v := derivedBy(t, chainB, onlyTags)
-		a1, b1 := n.pair()
-		v.shows("cross-unsafe", b1)
-		v.shows("cross-unsafe", replace(a1))
-		restore := v.backUp()
-		again := n.A.Move(a1.Parent.Child(hello))
-		n.S.Finalize(n.derive(b1))
-		n.B.Finalize(b1)
-		v.comesBack("cross-unsafe", b1)
-		c1 := n.C.Add(consume(b1.Message(0)))
-		n.S.Finalize(n.S.Add(post(again), post(c1)))
-		v.shows("finalized", c1)
+	n, v, _ := withOpNode(t, chainB)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	v.shows("cross-unsafe", replace(a1))
+	restore := v.backUp()
+	again := n.A.Move(a1.Parent.Child(hello))
+	n.S.Finalize(n.derive(b1))
+	n.B.Finalize(b1)
+	v.comesBack("cross-unsafe", b1)
+	c1 := n.C.Add(consume(b1.Message(0)))
+	n.S.Finalize(n.S.Add(post(again), post(c1)))
+	v.shows("finalized", c1)
 
-		restore()
-		v.endpoints[n.A].Hold(chaintest.Everything)
-		v.confirm()
-		for range 2 { // One chance is to hear B's safe head, and the other to draw conclusions.
-			waitFor(t, "the validator to have had its chance", v.hadItsChance())
-		}
-		if head := v.status().Chains[1].Heads.Finalized; head != nil {
-			t.Errorf("B's finalized head is %v, and was B1", head)
-		}
-		v.endpoints[n.A].Heal()
-		v.neverShowsLess(again, b1, c1)
-	})
+	restore()
+	v.endpoints[n.A].Hold(chaintest.Everything)
+	n.ticks(n.S)
+	v.confirm()
+	for range 2 { // One chance is to hear B's safe head, and the other to draw conclusions.
+		waitFor(t, "the validator to have had its chance", v.hadItsChance())
+	}
+	if head := v.status().Chains[1].Heads.Finalized; head != nil {
+		t.Errorf("B's finalized head is %v, and was B1", head)
+	}
+	v.endpoints[n.A].Heal()
+	v.neverShowsLess(again, b1, c1)
 }
 
 // The backup holds B1 invalid. Until B's nodes say how far it is safe, nobody knows that it has stood since.
 func TestDerived_ADeclaredLinkToABackupsInvalidBlockWaitsForItsChainsSafeHead(t *testing.T) {
-	withAndWithout(t, "only tags", func(t *testing.T, onlyTags bool) {
-		n, v := derivedBy(t, chainB, onlyTags)
-		a1, b1 := n.pair()
-		v.shows("cross-unsafe", b1)
-		v.shows("cross-unsafe", n.A.Move(a1.Parent.Child(hello)))
-		v.shows("invalid", b1)
-		restore := v.backUp()
+	n, v, _ := withOpNode(t, chainB)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+	v.shows("cross-unsafe", n.A.Move(a1.Parent.Child(hello)))
+	v.shows("invalid", b1)
+	restore := v.backUp()
 
-		n.B.MakeSafe(nil)
-		restore()
-		v.confirm()
-		v.endpoints[n.B].Hold(chaintest.Receipts) // With B2's logs, C1 would be judged by its message alone.
-		b2 := n.B.Add(hello)
-		c1 := n.C.Add(consume(b2.Message(0)))
-		v.shows("invalid", b2)
-		v.shows("needs source B2", c1)
-		v.declares(c1, b2)
-		v.keeps("needs source B2", c1)
+	n.B.MakeSafe(nil)
+	restore()
+	v.confirm()
+	v.endpoints[n.B].Hold(chaintest.Receipts) // With B2's logs, C1 would be judged by its message alone.
+	b2 := n.B.Add(hello)
+	c1 := n.C.Add(consume(b2.Message(0)))
+	v.shows("invalid", b2)
+	v.shows("needs source B2", c1)
+	v.declares(c1, b2)
+	v.keeps("needs source B2", c1)
 
-		v.endpoints[n.B].Heal()
-		n.B.MakeSafe(b1)
-		v.shows("cross-unsafe", c1)
-	})
+	v.endpoints[n.B].Heal()
+	n.B.MakeSafe(b1)
+	v.shows("cross-unsafe", c1)
 }
 
 // The lost log finalized A1 and its consumer. Only A's nodes knew that A1 was posted, and they are gone.
 func TestDerived_RetiringADeadChainAfterARestoreUndoesNoConsumer(t *testing.T) {
-	for name, c := range map[string]struct{ hasA1, onlyTags bool }{
-		"the backup has the source": {true, false}, "the backup lacks it": {false, false},
-		"it has it, with only tags": {true, true}, "it lacks it, with only tags": {false, true},
-	} {
+	for name, hasA1 := range map[string]bool{"the backup has the source": true, "the backup lacks it": false} {
 		t.Run(name, func(t *testing.T) {
-			n, v := derivedBy(t, chainA, c.onlyTags)
-			hasA1 := c.hasA1
+			n, v, _ := withOpNode(t, chainA)
 			backup := filepath.Join(t.TempDir(), "backup")
 			if !hasA1 {
 				v.saveBackup(backup)
@@ -103,13 +96,4 @@ func TestDerived_RetiringADeadChainAfterARestoreUndoesNoConsumer(t *testing.T) {
 			v.shows("finalized", rebuilt)
 		})
 	}
-}
-
-// derivedBy begins a story in which one chain is derived, with only tags or else with a rollup node.
-func derivedBy(t *testing.T, pick func(*network) *chain, onlyTags bool) (*network, *node) {
-	if onlyTags {
-		return alone(t, func(v *node) { v.follows(pick(v.network)).Derived = true })
-	}
-	n, v, _ := withOpNode(t, pick)
-	return n, v
 }

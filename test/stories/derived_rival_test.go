@@ -15,5 +15,5 @@ func TestDerived_ARivalIsReportedThoughALowHeadWaitsForTheRollupNode(t *testing.
 	v.outlasts(dipLasts+2*time.Second, b1)
 
 	n.A.Add()
-	v.fellsAtAll(b1)
+	v.invalidatesAtAll(b1)
 }

@@ -16,9 +16,10 @@ import (
 )
 
 func TestDiagnosisBlamesTheBlockThatNamesAnUnbuiltSource(t *testing.T) {
-	n, v := alone(t)
+	n, v := alone(t, countSeconds)
+	n.C.Pause() // It never passes that timestamp.
 	m := n.C.Add(hello).Message(0)
-	m.Identifier.BlockNumber, m.Identifier.Timestamp = 1_000_000, genesisTime+40_000
+	m.Identifier.BlockNumber, m.Identifier.Timestamp = 1_000_000, genesisTime+3000
 	a1 := n.A.Add(hello, consume(m))
 	n.B.Add(consume(a1.Message(0)))
 	var troubles []api.Trouble
@@ -53,10 +54,7 @@ func TestDiagnosis_AShorterBranchIsToldFromNodesThatAreBehindAfterARestart(t *te
 	a1 := n.A.Add(hello)
 	early, posting := n.S.Add(), n.S.Add(post(a1))
 	n.S.Finalize(grow(n.S, 3)[2])
-	waitFor(t, "finality", func() bool {
-		final := v.status().Settlement.Finalized
-		return final != nil && *final == n.S.Head().Block
-	})
+	v.hasFinalized(n.S.Head())
 	v.stop()
 	n.S.Finalize(n.S.Move(early))
 	nodes[0].Lag(posting.Parent.Child()) // One node alone proves nothing.
@@ -252,4 +250,42 @@ func (v *node) scraped() string {
 	text, err := io.ReadAll(response.Body)
 	must(v.t, err)
 	return string(text)
+}
+
+// Belay acts on neither rollback at once, and meanwhile the chain's only node is off the agreed branch.
+func TestDiagnosis_APlainRollbackAccusesNoNode(t *testing.T) {
+	for name, posted := range map[string]bool{"a rival with no child": false, "a posted block": true} {
+		t.Run(name, func(t *testing.T) {
+			n, v := alone(t)
+			a1 := n.A.Add(hello)
+			v.shows("cross-unsafe", a1)
+			if posted {
+				n.S.Add(post(a1))
+				v.shows("cross-safe", a1)
+			}
+			n.S.Pause()
+			n.A.Pause()
+			rival := a1.Parent.Last().ChildAt(a1.Time+1, emit("a rival"))
+			if posted {
+				rival = rival.Child()
+			}
+			v.endpoints[n.A].Lag(rival)
+			for until := time.Now().Add(4 * time.Second); time.Now().Before(until); time.Sleep(lookPace) {
+				v.accusesNoNode()
+			}
+		})
+	}
+}
+
+func TestDiagnosis_AFieldThatIsNewInTheHeadersIsNamed(t *testing.T) {
+	n, v := alone(t)
+	v.shows("cross-unsafe", n.A.Add(hello))
+	v.endpoints[n.S].Tamper(chaintest.Everything, func(reply string) string {
+		return strings.ReplaceAll(reply, `"baseFeePerGas":null`, `"baseFeePerGas":"0x1"`)
+	})
+	waitFor(t, "the cause in the status", func() bool {
+		return slices.ContainsFunc(v.status().Diagnosis, func(t api.Trouble) bool {
+			return strings.Contains(t.Text, "answers, but its headers have a field") && strings.Contains(t.Advice, "debug_getRawHeader")
+		})
+	})
 }

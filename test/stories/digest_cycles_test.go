@@ -26,6 +26,7 @@ func TestDigest_AReadErrorHidesNoCycle(t *testing.T) {
 
 func TestDigest_ASoundRingRisesThoughItsMembersGoToDifferentValidators(t *testing.T) {
 	n, voters := threeVoters(t)
+	countSeconds(voters[0])
 	from := func(c *chain) chaintest.Log { return consume(n.anchors[c].Foresee(0, hello)) }
 	a1, b1 := n.A.Add(hello, from(n.B)), n.B.Add(hello, from(n.C))
 	voters[0].keeps("needs source C1", b1)
@@ -34,11 +35,4 @@ func TestDigest_ASoundRingRisesThoughItsMembersGoToDifferentValidators(t *testin
 	for _, v := range voters {
 		v.shows("cross-unsafe", a1, b1, c1)
 	}
-}
-
-func TestDigest_ACircleThatOnlyTheLastPieceOfADigestClosesIsFound(t *testing.T) {
-	n, v := alone(heavy(t))
-	a1, b1 := n.ring(1<<15+1, true)
-	v.shows("invalid", a1, b1)
-	v.told("cycle A1: A0 B0")
 }

@@ -12,15 +12,16 @@ import (
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
-// One validator spoils both hashes of the first log alike, or the first message, of every block that it reads.
-func TestDigest_AValidatorThatFlipsBitsFellsNoSoundBlock(t *testing.T) {
-	for _, place := range []string{"both-hashes", "claim"} {
+// One validator spoils the hash of the first log, or the first message, of every block that it reads.
+func TestDigest_AValidatorThatFlipsBitsInvalidatesNoSoundBlock(t *testing.T) {
+	for _, place := range []string{"log-hash", "claim"} {
 		t.Run(place, func(t *testing.T) {
 			n := newNetwork(t)
 			voters := n.found(3)
 			voters[0].launch(flipAt(place))
 			start(voters[1:]...)
 			voters[0].ready()
+			n.A.KeepFilling(t)
 			// Sooner or later a block falls to the faulty validator.
 			waitFor(t, "an alarm", func() bool {
 				_, consumer := n.pair()
@@ -29,7 +30,7 @@ func TestDigest_AValidatorThatFlipsBitsFellsNoSoundBlock(t *testing.T) {
 			})
 			voters[1].told()
 
-			forgery := n.C.Add(hello, consume(forged(n.A.Head().Message(0))))
+			forgery := n.C.Add(hello, consume(forged(n.A.Add(hello).Message(0))))
 			voters[1].shows("cross-unsafe", n.A.Add(hello))
 			voters[1].shows("invalid", forgery)
 		})
@@ -37,12 +38,13 @@ func TestDigest_AValidatorThatFlipsBitsFellsNoSoundBlock(t *testing.T) {
 }
 
 func TestDigest_AValidatorAloneReadsAgainBeforeItRefutes(t *testing.T) {
-	for _, place := range []string{"both-hashes:1", "claim:1"} {
+	for _, place := range []string{"log-hash:1", "claim:1"} {
 		t.Run(place, func(t *testing.T) {
 			n := newNetwork(t)
 			v := n.configure("validator-0").start(flipAt(place))
 			a1 := n.A.Add(hello)
 			v.shows("cross-unsafe", a1)
+			n.A.KeepFilling(t)
 			v.shows("cross-unsafe", n.B.Add(consume(a1.Message(0))))
 			v.logs(mismatchAlarm)
 			v.says(a1.Message(0), "valid cross-unsafe")
@@ -58,7 +60,7 @@ func TestDigest_ASpoiledFingerprintIsRepaired(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t)
-			v := n.configure("validator-0").start(flipAt("both-hashes:1"))
+			v := n.configure("validator-0").start(flipAt("log-hash:1"))
 			a1 := n.A.Add(hello)
 			v.shows("cross-unsafe", a1)
 			notice(v, a1)
@@ -80,7 +82,7 @@ func withFaultyVoter(t *testing.T, place string) (n *network, faulty *node, othe
 
 func forEachFlip(t *testing.T, story func(t *testing.T, place string)) {
 	t.Parallel()
-	for _, place := range []string{"both-hashes", "claim"} {
+	for _, place := range []string{"log-hash", "claim"} {
 		t.Run(place, func(t *testing.T) { story(t, place) })
 	}
 }
@@ -97,12 +99,6 @@ func (v *node) aloneGetsReceipts(others []*node) (consumer *block) {
 	consumer = v.B.Add(consume(source.Message(0)))
 	waitFor(v.t, "the first reading", func() bool { return v.endpoints[v.B].Faulted() > 0 })
 	return consumer
-}
-
-func refusesReceipts(endpoints ...*chaintest.Endpoint) {
-	for _, e := range endpoints {
-		e.Tamper(chaintest.Receipts, func(string) string { return "" })
-	}
 }
 
 // standsOnceHealed heals every node of A and B, and demands that a block then rises, with no notice.
@@ -133,7 +129,7 @@ func TestDigest_NoSoundBlockFallsThoughTheFaultyValidatorsPeersArePaused(t *test
 }
 
 // One of the others is dead, and the last hears neither chain. It reads the faulty voter's copy of each block.
-func TestDigest_AFaultyValidatorThatAloneHearsTheChainsFellsOnlyAForgery(t *testing.T) {
+func TestDigest_AFaultyValidatorThatAloneHearsTheChainsInvalidatesOnlyAForgery(t *testing.T) {
 	forEachFlip(t, func(t *testing.T, place string) {
 		n, faulty, others := withFaultyVoter(t, place)
 		others[1].kill()
@@ -145,7 +141,7 @@ func TestDigest_AFaultyValidatorThatAloneHearsTheChainsFellsOnlyAForgery(t *test
 		consumer := n.B.Add(consume(source.Message(0)))
 		faulty.raisesAlarmAbout(consumer)
 		// Only a block's first message is misread.
-		forgery := n.C.Add(consume(n.A.Head().Child(hello).Message(0)), consume(forged(source.Message(0))))
+		forgery := n.C.Add(consume(n.B.Head().Child(hello).Message(0)), consume(forged(source.Message(0))))
 		faulty.shows("invalid", forgery)
 		faulty.outlasts(lookPace, consumer)
 	})
@@ -153,7 +149,7 @@ func TestDigest_AFaultyValidatorThatAloneHearsTheChainsFellsOnlyAForgery(t *test
 
 // The faulty voter made the source's fingerprints, and only it gets that block's receipts. Another voter compares the message.
 func TestDigest_NoSoundBlockFallsOnAFaultyPeersReadingAlone(t *testing.T) {
-	n, faulty, others := withFaultyVoter(t, "both-hashes")
+	n, faulty, others := withFaultyVoter(t, "log-hash")
 	refusesReceipts(others[0].endpoints[n.A], others[1].endpoints[n.A], others[1].endpoints[n.B], faulty.endpoints[n.B])
 	source := n.A.Add(hello)
 	others[0].shows("cross-unsafe", source)
@@ -173,20 +169,20 @@ func withAbandonedSource(t *testing.T, flip string) (v *node, consumer *block) {
 	return v, v.consumesOnceAbandoned(source)
 }
 
-func TestDigest_AMisreadMessageFellsNoBlockThoughItsSourceIsAbandoned(t *testing.T) {
+func TestDigest_AMisreadMessageInvalidatesNoBlockThoughItsSourceIsAbandoned(t *testing.T) {
 	v, consumer := withAbandonedSource(t, "claim:1")
 	v.shows("cross-unsafe", consumer)
 }
 
 // A forgery of that block looks just the same, and must fall within 10 s.
-func TestDigest_ASpoiledFingerprintFellsNoBlockThoughItsChainIsAbandoned(t *testing.T) {
-	v, consumer := withAbandonedSource(t, "both-hashes")
+func TestDigest_ASpoiledFingerprintInvalidatesNoBlockThoughItsChainIsAbandoned(t *testing.T) {
+	v, consumer := withAbandonedSource(t, "log-hash")
 	v.outlasts(patience, consumer)
 }
 
 // The first voter misreads the timestamp of every block 1. It alone is shown A1 at first, and only the others are shown B1 and C1.
 // Only one voter gets the consumer's receipts, so it is the one to compare the message.
-func TestDigest_AMisreadTimestampFellsNoSoundBlock(t *testing.T) {
+func TestDigest_AMisreadTimestampInvalidatesNoSoundBlock(t *testing.T) {
 	t.Parallel()
 	for k, name := range []string{"the faulty voter compares", "another voter compares"} {
 		t.Run(name, func(t *testing.T) {

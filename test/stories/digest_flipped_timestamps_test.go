@@ -4,9 +4,11 @@ package stories
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/known"
 )
@@ -37,9 +39,10 @@ func TestDigest_TimestampThatIsWrongInAnAnchorIsPutRight(t *testing.T) {
 }
 
 // A's node serves A1, but never shows it as its head. So a digest is the first record with its timestamp.
-func TestDigest_TimestampThatIsMisreadInABlockKnownOnlyFromItsBatchFellsNothing(t *testing.T) {
+func TestDigest_TimestampThatIsMisreadInABlockKnownOnlyFromItsBatchInvalidatesNothing(t *testing.T) {
 	n := newNetwork(t)
 	v := n.configure("validator-0").start(flipAt("timestamp"))
+	countSeconds(v)
 	source := n.A.Head().Child(hello)
 	n.S.Add(post(source))
 	v.shows("cross-safe", source)
@@ -48,18 +51,21 @@ func TestDigest_TimestampThatIsMisreadInABlockKnownOnlyFromItsBatchFellsNothing(
 }
 
 // A1 and A2 share a timestamp, and are below the anchor. The index reaches only A2, and has too early a time for it.
-func TestDigest_TimestampThatIsMisreadInTheOldestIndexedBlockFellsNothing(t *testing.T) {
+// The node serves A2's receipts only once, or a second hashing would keep that time out of the index.
+func TestDigest_TimestampThatIsMisreadInTheOldestIndexedBlockInvalidatesNothing(t *testing.T) {
 	n := newNetwork(t)
 	source := n.A.Head().ChildAt(genesisTime+1, hello)
-	n.A.Move(source.ChildAt(source.Time, hello).Child(hello))
+	oldest := source.ChildAt(source.Time, hello)
+	n.A.Move(oldest.Child(hello))
 	v := n.configure("validator-0")
+	var served atomic.Bool
 	v.endpoints[n.A].Tamper(chaintest.Receipts, func(reply string) string {
-		if strings.Contains(reply, source.Hash.Hex()) {
+		if strings.Contains(reply, source.Hash.Hex()) || (strings.Contains(reply, oldest.Hash.Hex()) && served.Swap(true)) {
 			return ""
 		}
 		return reply
 	})
-	v.start(flipAt("second-timestamp")).says(source.Message(0), "invalid no-such-log") // Both copies are spoiled alike.
+	v.start(flipAt("second-timestamp")).neverSays(2*time.Second, "invalid", source.Message(0), api.LocalUnsafe)
 	consumer := n.B.Add(consume(source.Message(0)))
 	v.raisesAlarmAbout(consumer)
 	v.outlasts(time.Second, consumer)
@@ -85,5 +91,5 @@ func TestDigest_TimestampOfAnAnchorRefutesInTimeThoughNoNodeServesItsHeader(t *t
 	v.start().shows("cross-unsafe", head)
 	wrong := past[0].Message(0)
 	wrong.Identifier.Timestamp = head.Time
-	v.fellsNewBlock(n.B.Move(n.B.Head().ChildAt(head.Time, consume(wrong))))
+	v.invalidatesNewBlock(n.B.Move(n.B.Head().ChildAt(head.Time, consume(wrong))))
 }

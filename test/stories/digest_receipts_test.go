@@ -99,7 +99,7 @@ func TestDigest_ABlockWhoseReceiptsNoNodeServesIsAProblemUntilOneDoes(t *testing
 }
 
 func (v *node) peakMegabytes() (megabytes int) {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", v.process.Process.Pid))
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", v.pid()))
 	must(v.t, err)
 	_, line, _ := strings.Cut(string(status), "VmHWM:")
 	_, err = fmt.Sscan(line, &megabytes)

@@ -23,7 +23,7 @@ func TestDigest_ARollbackToBlocksThatShareATimestampIsReported(t *testing.T) {
 
 // A1 needs B1, which needs A2, which comes after A1.
 func TestDigest_ACircleThroughTwoBlocksOfOneChain(t *testing.T) {
-	n, v := alone(t)
+	n, v := alone(t, countSeconds)
 	ofA2 := n.A.Head().Foresee(0, hello)
 	ofA2.Identifier.BlockNumber++
 	b1 := n.B.Head().Child(consume(ofA2), hello)

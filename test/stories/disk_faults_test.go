@@ -63,7 +63,7 @@ func TestDisk_ADamagedIndexIsNeverTakenForAnInvalidMessage(t *testing.T) {
 
 // fillDisk makes every further write to a file fail.
 func (v *node) fillDisk() {
-	must(v.t, unix.Prlimit(v.process.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+	must(v.t, unix.Prlimit(v.pid(), unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
 }
 
 func TestDisk_AReaderWithAFullDiskAnswersFromMemory(t *testing.T) {

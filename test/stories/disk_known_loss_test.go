@@ -92,15 +92,43 @@ func TestDisk_ABusyStoreStillShowsThatEveryMachineWentBack(t *testing.T) {
 	v.wantNoGap(cursor, v.cascadeOnB())
 }
 
+func TestDisk_SnapshotsOfTheVotersMachinesWaitForAnArchiveThatIsDown(t *testing.T) {
+	voters := newNetwork(t).found(3)
+	store := shareStore(voters...)
+	start(voters...)
+	goBack := snapshotOf(t, keepDisks, voters...)
+	voters[0].halt("an incident")
+	goBack()
+	store.Kill()
+	launchAll(voters...)
+	for began := time.Now(); time.Since(began) < 12*time.Second; time.Sleep(lookPace) {
+		if status, err := voters[0].client.Status(t.Context()); err == nil && len(status.Halts) == 0 {
+			t.Fatal("WRONG: it serves without the halt")
+		}
+	}
+	store.Restart()
+	for _, v := range voters {
+		v.refusesToServe("the archive has the later copy")
+	}
+}
+
+// startWithoutTheStore takes the archive out of a validator's file for one start, as an operator may while it is down.
+func (v *node) startWithoutTheStore() {
+	archive := v.config.Archive
+	v.config.Archive = nil
+	v.start().status()
+	v.stop()
+	v.config.Archive = archive
+	v.start()
+}
+
 // Nothing shows the loss at the start. The store then comes back.
 func TestDisk_AClusterHaltsWhenTheStoreShowsALossAndKeepsThatCopy(t *testing.T) {
 	v, store, backup := backedUpWithStore(t)
 	goBack := snapshotOf(t, keepDisks, v)
 	v.haltAndStop("an incident", store)
 	goBack()
-	store.Kill()
-	v.start().status()
-	store.Restart()
+	v.startWithoutTheStore()
 	waitFor(t, "a halt for the loss", func() bool {
 		return slices.ContainsFunc(v.status().Halts, func(h api.Halt) bool { return strings.HasPrefix(h.Key, "lost-") })
 	})
@@ -148,9 +176,7 @@ func TestDisk_NoticesLeapOnceTheStoreShowsALoss(t *testing.T) {
 	cursor := v.cascadeOnB()
 	v.haltAndStop("an incident", store)
 	goBack()
-	store.Kill()
-	v.start().status()
-	store.Restart()
+	v.startWithoutTheStore()
 	waitFor(t, "a halt for the loss", func() bool { return len(v.status().Halts) > 0 })
 	v.wantNoGap(cursor, v.cascadeOnB())
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // The disk takes none of A's logs. A dies, and the validator restarts.
-func TestDisk_LogsThatNobodyHasCostNoLevelAndFellNoBlock(t *testing.T) {
+func TestDisk_LogsThatNobodyHasCostNoLevelAndInvalidateNoBlock(t *testing.T) {
 	n, v := alone(t)
 	v.shows("cross-unsafe", n.C.Add(hello))
 	v.stop()

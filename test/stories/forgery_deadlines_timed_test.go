@@ -16,7 +16,7 @@ func TestForgery_SplitHearingAndAForgery(t *testing.T) {
 	p.split()
 	var forgery *block
 	p.do(func() { forgery = p.C.Add(consume(forged(a.Message(0)))) })
-	p.validators[0].fellsInTime(forgery, time.Now())
+	p.validators[0].invalidatesInTime(forgery, time.Now())
 }
 
 // Forged batches wait behind each other, and the chain's real block behind them all.
@@ -52,7 +52,7 @@ func TestForgeryThatCannotBeReadAgainHidesARollback(t *testing.T) {
 	b1 := n.B.Add(consume(forged(c1.Message(0))), consume(a1.Message(0)))
 	time.Sleep(2 * time.Second)
 	replace(a1)
-	v.fellsInTime(b1, time.Now())
+	v.invalidatesInTime(b1, time.Now())
 }
 
 // Each rival of A1 is gone before its receipts have been read twice.
@@ -74,15 +74,17 @@ func TestForgeryAmongDistantNodes(t *testing.T) {
 	n := newNetwork(t)
 	v := n.configure("validator-0")
 	nodes := append(n.threeNodes(n.S, v), n.threeNodes(n.A, v)...)
-	v.follows(n.A).BlockTime, v.follows(n.S).BlockTime = 2*time.Second, 2*time.Second
+	v.follows(n.A).BlockTime = 2 * time.Second
+	settlesInSlots(2 * time.Second)(v)
 	a1 := n.A.Add(hello)
 	v.start().shows("cross-unsafe", a1)
+	n.A.Pause() // It keeps its own pace.
 	for k, e := range nodes {
 		if delay(e, chaintest.Everything, time.Duration(330+20*k)*time.Millisecond); k%3 == 2 {
 			dead(e)
 		}
 	}
-	defer n.keepProducing(n.S, 2*time.Second)()
+	awaitWholeSecond()
 	defer n.keepProducing(n.A, 2*time.Second)()
 	time.Sleep(3 * time.Second)
 	v.within(cascadeBound, "invalid", n.C.Add(consume(forged(a1.Message(0)))))

@@ -3,8 +3,6 @@ package stories
 import (
 	"testing"
 	"time"
-
-	"github.com/meridian-network/belay/test/known"
 )
 
 // A2 waits for B1, and has a sibling in a later batch. But A1 has already passed the forged message's timestamp.
@@ -22,19 +20,17 @@ func TestForgeryOfAFarBlockFallsThoughItsSourcesHeadWaitsForIt(t *testing.T) {
 		}
 		n.keepProducing(n.S, 500*time.Millisecond)
 
-		v.start().fellsAtAll(b1)
+		v.start().invalidatesAtAll(b1)
 	})
 }
 
 // The posted A1 has passed the forged message's timestamp. A2 is unposted, and A builds no more.
 func TestForgeryOfAFarBlockFallsThoughItsSourceIsIdle(t *testing.T) {
-	if known.Bug(t, "idle-source", `10 s after its publication, B1 is not invalid`) {
-		return
-	}
 	n, v := alone(t)
+	n.A.Pause()
 	far := n.A.Head().Foresee(0, hello)
 	far.Identifier.BlockNumber, far.Identifier.Timestamp = 1000, genesisTime
 	n.S.Add(post(n.A.Add()))
 	v.shows("cross-unsafe", addNow(n.A))
-	v.fellsNewBlock(n.B.Add(consume(far)))
+	v.invalidatesNewBlock(n.B.Add(consume(far)))
 }

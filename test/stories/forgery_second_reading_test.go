@@ -159,3 +159,26 @@ func TestForgeryFallsThoughItsSourceIsSlowToBeReadAgain(t *testing.T) {
 	delay(v.endpoints[n.A], "eth_getBlockReceipts", 5500*time.Millisecond)
 	v.shows("invalid", n.B.Add(consume(forged(a1.Message(0)))))
 }
+
+// Two of three nodes must concur twice, and each takes half a second over a block's receipts.
+func TestForgeryFallsAsSoonAsItsSourceShowsASignOfLife(t *testing.T) {
+	n := newNetwork(t)
+	voters := n.found(3)
+	v, nodes := voters[0], n.threeNodes(n.A, voters...)
+	settlesRarely(voters...)
+	start(voters...)
+	v.seesMove(n.S)
+	a1 := n.A.Add(hello)
+	v.shows("cross-unsafe", a1)
+	n.A.Pause()
+	for _, e := range nodes {
+		delay(e, chaintest.Receipts, 500*time.Millisecond)
+	}
+	b1 := n.B.Add(consume(forged(a1.Message(0))))
+	time.Sleep(4 * time.Second)
+	n.A.Add()
+	time.Sleep(200 * time.Millisecond) // A poll may take half of that.
+	if standing := v.standing(b1); standing != "invalid" {
+		t.Errorf("200 ms after the source's next block, it is %s", standing)
+	}
+}

@@ -105,5 +105,5 @@ func TestForgeryFallsThoughNobodyHasItsAbandonedSourcesPostedLogs(t *testing.T) 
 	}
 	n, voters, old := withLogsUnread(t)
 	waitFor(t, "the abandon", func() bool { return voters[0].abandon(n.A) == nil })
-	voters[0].fellsNewBlock(n.B.Move(n.B.Head().ChildAt(old.Time, consume(forged(old.Message(0))))))
+	voters[0].invalidatesNewBlock(n.B.Move(n.B.Head().ChildAt(old.Time, consume(forged(old.Message(0))))))
 }

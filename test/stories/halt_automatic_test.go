@@ -18,9 +18,42 @@ func haltsAtTwoBlocks(v *node) { v.config.AutoHalt.CascadeBlocks = 2 }
 
 // The voters are far apart, so that the halt's record follows the notice by some time.
 func TestHalt_NoCheckIsValidBetweenANoticeAndItsAutomaticHalt(t *testing.T) {
+	wantNoneValidBeforeTheHalt(t, 3)
+}
+
+func TestHalt_AVoterWithLaxerLimitsSaysNoValidBeforeTheAutomaticHalt(t *testing.T) {
+	wantNoneValidBeforeTheHalt(t, 1)
+}
+
+func TestHalt_TheLimitsAreLoosenedOnceNoVoterHasThem(t *testing.T) {
+	n := newNetwork(t)
+	voters := n.found(3)
+	strict, v := voters[0], voters[1]
+	haltsAtTwoBlocks(strict)
+	start(voters...)
+	differ := func() bool {
+		return slices.ContainsFunc(v.status().Diagnosis, func(t api.Trouble) bool { return t.Kind == api.TroubleSettingsDiffer })
+	}
+	waitFor(t, "the difference", differ)
+	strict.stop()
+	if time.Sleep(3 * time.Second); !differ() {
+		t.Error("the limits were loosened while their voter was down")
+	}
+	strict.config.AutoHalt = config.AutoHalt{}
+	strict.start()
+	waitFor(t, "the limits to go", func() bool { return !differ() })
+	a, b := n.pair()
+	v.shows("cross-unsafe", b)
+	replace(a)
+	v.shows("invalid", b)
+	v.says(n.C.Add(hello).Message(0), "valid cross-unsafe")
+}
+
+// wantNoneValidBeforeTheHalt gives the limits to some of three voters.
+func wantNoneValidBeforeTheHalt(t *testing.T, strict int) {
 	n := newNetwork(t)
 	voters, between := n.foundLinked(3, 0)
-	for _, v := range voters {
+	for _, v := range voters[:strict] {
 		haltsAtTwoBlocks(v)
 	}
 	start(voters...)
@@ -94,4 +127,27 @@ func TestHalt_ALateConsumerOfARollbackHaltsNoSecondTime(t *testing.T) {
 	v.resumeEveryHalt()
 	v.shows("invalid", n.B.Add(consume(a1.Message(0))))
 	neverFor(t, time.Second, "the count of halts", "1", func() string { return strconv.Itoa(len(v.status().Halts)) })
+}
+
+// dropsInTwoNotices has A drop three blocks for a rival that gets its child only once the upper two have fallen.
+func (v *node) dropsInTwoNotices() {
+	blocks := grow(v.A, 3)
+	v.shows("cross-unsafe", blocks[2])
+	v.A.Pause()
+	rival := replace(blocks[0])
+	v.told("rollback A2: A1")
+	v.A.Move(rival.Child())
+	v.told("rollback A2: A1", "rollback A1: A0")
+}
+
+func TestHalt_ARollbackThatComesInTwoNoticesCountsOnce(t *testing.T) {
+	n, v := alone(t, func(v *node) { v.config.AutoHalt = config.AutoHalt{Rollbacks: 2, Within: time.Hour} })
+	v.dropsInTwoNotices()
+	v.says(n.C.Add(hello).Message(0), "valid cross-unsafe")
+}
+
+func TestHalt_ACascadeThatComesInTwoNoticesIsAddedUp(t *testing.T) {
+	n, v := alone(t, func(v *node) { v.config.AutoHalt.CascadeBlocks = 3 })
+	v.dropsInTwoNotices()
+	v.says(n.C.Add(hello).Message(0), "retry halted")
 }

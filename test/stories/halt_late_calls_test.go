@@ -181,7 +181,7 @@ func TestHalt_AFailsafeThatWasSetAgainIsNotLiftedByAnEarlierCall(t *testing.T) {
 	if got := v.ask(checkOf(a1.Message(0), api.CrossUnsafe)); got != "retry halted" {
 		t.Fatalf("after the failsafe was acknowledged, a check is %s", got)
 	}
-	must(t, v.admin.Call(t.Context(), nil, "admin_setFailsafeEnabled", false))
+	v.resumeEveryHalt()
 	v.says(a1.Message(0), "valid cross-unsafe")
 }
 
@@ -192,7 +192,7 @@ func TestHaltThatWaitedAtAPausedValidatorDoesNotUndoItsResume(t *testing.T) {
 	voters[0].says(a1.Message(0), "valid cross-unsafe")
 	secret, err := client.ReadSecret(voters[0].config.JWTSecretFile)
 	must(t, err)
-	admin, err := client.NewAdmin([]string{"http://" + voters[0].config.Listen.Admin, "http://" + voters[1].config.Listen.Admin}, secret)
+	admin, err := newAdmin([]string{"http://" + voters[0].config.Listen.Admin, "http://" + voters[1].config.Listen.Admin}, secret)
 	must(t, err)
 	defer admin.Close()
 

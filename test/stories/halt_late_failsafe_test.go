@@ -6,20 +6,19 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 	"time"
 
 	"github.com/coder/websocket"
 
 	"github.com/meridian-network/belay/client"
-	"github.com/meridian-network/belay/test/known"
+	"github.com/meridian-network/belay/test/testnet"
 )
 
 // givesUpBehindAProxy makes an admin's call through a proxy that stalls, and gives it up. The proxy passes it on at deliver.
 func (v *node) givesUpBehindAProxy(method string, params ...any) (deliver func()) {
 	held := make(chan *http.Request, 1)
-	front := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	front := testnet.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		onward, _ := http.NewRequest(r.Method, "http://"+v.config.Listen.Admin, bytes.NewReader(body))
 		onward.Header = r.Header.Clone()
@@ -32,7 +31,7 @@ func (v *node) givesUpBehindAProxy(method string, params ...any) (deliver func()
 	v.t.Cleanup(front.Close)
 	secret, err := client.ReadSecret(v.config.JWTSecretFile)
 	must(v.t, err)
-	admin, err := client.NewAdmin([]string{front.URL}, secret)
+	admin, err := newAdmin([]string{front.URL}, secret)
 	must(v.t, err)
 	defer admin.Close()
 	ctx, cancel := context.WithTimeout(v.t.Context(), time.Second)
@@ -108,9 +107,6 @@ func TestHalt_ALateFailsafeCallWithAFastClockLiftsNoLaterFailsafe(t *testing.T) 
 
 // The late call is delayed for as long as its clock is ahead, so its token shows the time at which it arrives.
 func TestHalt_ALateFailsafeCallWhoseDelayHidesItsFastClockLiftsNoLaterFailsafe(t *testing.T) {
-	if known.Bug(t, "late-failsafe-call", `the later failsafe was lifted`) {
-		return
-	}
 	_, v := alone(t)
 	secret, err := client.ReadSecret(v.config.JWTSecretFile)
 	must(t, err)

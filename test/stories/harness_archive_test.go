@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/meridian-network/belay/internal/bucket"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/s3test"
@@ -63,7 +64,7 @@ func (n *network) copyOf(v *node, archive *config.Archive, env ...string) *node 
 	restore := exec.Command(cmp.Or(os.Getenv("BELAY_BIN"), os.Args[0]), "restore", backup.Name(), "--config", drill.configPath)
 	restore.Env = append(env, restoreVariable+"=1")
 	whileDown([]*node{v}, func() {
-		if said, err := restore.CombinedOutput(); err != nil {
+		if said, err := outputOf(restore); err != nil {
 			n.t.Fatalf("%v: %s", err, said)
 		}
 	})
@@ -91,4 +92,16 @@ func (v *node) waitsBecause(b *block, reason string) {
 		}
 		return strings.Contains(fmt.Sprint(v.status().Chains), reason)
 	})
+}
+
+// losesTheLogsCopy deletes the agreed log from a stopped validator's bucket.
+func (v *node) losesTheLogsCopy() {
+	b, err := bucket.Open(v.config.Archive)
+	must(v.t, err)
+	defer b.Close()
+	ctx := onNetwork(v.t.Context())
+	for name, err := range b.List(ctx, "agreed-log") {
+		must(v.t, err)
+		must(v.t, b.Delete(ctx, "agreed-log/"+name))
+	}
 }

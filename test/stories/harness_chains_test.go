@@ -67,6 +67,12 @@ func delay(e *chaintest.Endpoint, calls chaintest.Calls, by time.Duration) {
 	})
 }
 
+func refusesReceipts(endpoints ...*chaintest.Endpoint) {
+	for _, e := range endpoints {
+		e.Tamper(chaintest.Receipts, func(string) string { return "" })
+	}
+}
+
 // count has an endpoint count some calls as faulted, and answer them truly.
 func count(e *chaintest.Endpoint, calls chaintest.Calls) {
 	e.Tamper(calls, func(reply string) string { return reply })
@@ -120,8 +126,9 @@ func refusesAll(e *chaintest.Endpoint) {
 // outlasts lets a fault go on for a time, in which a block must not become invalid.
 func (v *node) outlasts(span time.Duration, b *block) {
 	v.t.Helper()
+	build := v.sourcesBuild()
 	for began := time.Now(); time.Since(began) < span; time.Sleep(5 * lookPace) {
-		if v.standing(b) == "invalid" {
+		if build(); v.standing(b) == "invalid" {
 			v.t.Fatalf("after %.1f s, sound %v is invalid for ever", time.Since(began).Seconds(), b)
 		}
 	}
@@ -135,7 +142,7 @@ func inBothWays(t *testing.T, story func(t *testing.T, leaving func(*node, *bloc
 	t.Run("an announcement", func(t *testing.T) {
 		story(t, func(v *node, b *block) func() {
 			sequencer := v.sequencerOf(b.Chain)
-			return func() { go sequencer.AnnounceRewind(t.Context(), b.Chain.ID, b.Block, b.Block) } //nolint:errcheck // It may be told to try again.
+			return func() { go sequencer.AnnounceRewind(t.Context(), b.Chain.ID, b.Block, b.End()) } //nolint:errcheck // It may be told to try again.
 		})
 	})
 }
@@ -157,7 +164,7 @@ func (v *node) reboot() {
 func (v *node) announces(first, last *block) {
 	v.t.Helper()
 	sequencer := v.sequencerOf(first.Chain)
-	go sequencer.AnnounceRewind(v.t.Context(), first.Chain.ID, first.Block, last.Block) //nolint:errcheck // The story watches what comes of it.
+	go sequencer.AnnounceRewind(v.t.Context(), first.Chain.ID, first.Block, last.End()) //nolint:errcheck // The story watches what comes of it.
 	waitFor(v.t, "the announcement to be recorded", func() bool { return v.ask(checkOf(first.Message(0), api.LocalUnsafe)) == "retry not-seen" })
 }
 
@@ -173,11 +180,12 @@ func (n *network) startWithPair(validators ...*node) (source, consumer *block) {
 	return source, consumer
 }
 
-// fellsAtAll demands a notice that may never come. It allows twice the promised time, as the machine may be busy.
-func (v *node) fellsAtAll(b *block) {
+// invalidatesAtAll demands a notice that may never come. It allows twice the promised time, as the machine may be busy.
+func (v *node) invalidatesAtAll(b *block) {
 	v.t.Helper()
+	build := v.awaitedSourceBuilds(b)
 	for began := time.Now(); v.standing(b) != "invalid"; time.Sleep(5 * lookPace) {
-		if time.Since(began) > 20*time.Second {
+		if build(); time.Since(began) > 20*time.Second {
 			v.t.Fatalf("after 20 s there is no notice of %v, which is %s", b, v.standing(b))
 		}
 	}
@@ -235,11 +243,9 @@ func inTime(t *testing.T, what string, done func() (state string, ok bool)) {
 const dipLasts = 8 * time.Second
 
 // replicated begins a story in which one validator follows A through three nodes, of which the first is the sequencer's.
-func replicated(t *testing.T) (*network, *node, []*chaintest.Endpoint) {
-	n := newNetwork(t)
-	v := n.configure("validator-0")
-	nodes := n.threeNodes(n.A, v)
-	return n, v.start(), nodes
+func replicated(t *testing.T, options ...func(*node)) (n *network, v *node, nodes []*chaintest.Endpoint) {
+	n, v = alone(t, append(options, func(v *node) { nodes = v.threeNodes(v.A, v) })...)
+	return n, v, nodes
 }
 
 // sees waits until a chain's nodes have some states, and the chain some problems: "healthy frozen behind; silent".
@@ -280,7 +286,7 @@ func (n *network) keepProducing(c *chain, pace time.Duration) (stop func()) {
 func (v *node) sequencerOf(c *chain) *client.Client {
 	key, err := v.admin.IssueKey(v.t.Context(), api.KeyRequest{Name: "sequencer-" + c.Name, ChainID: c.ID})
 	must(v.t, err)
-	sequencer, err := client.New([]string{"http://" + v.config.Listen.RPC}, client.Options{Timeout: patience, Key: key.Key})
+	sequencer, err := newClient([]string{"http://" + v.config.Listen.RPC}, client.Options{Timeout: patience, Key: key.Key})
 	must(v.t, err)
 	v.t.Cleanup(sequencer.Close)
 	return sequencer
@@ -301,7 +307,7 @@ func wentBack(t *testing.T) (n *network, v *node, nodes []*chaintest.Endpoint, a
 	rival := replace(a1)
 	v.shows("cross-unsafe", rival)
 	n.A.Move(a1)
-	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, rival.Block, rival.Block))
+	must(t, sequencer.AnnounceRewind(t.Context(), n.A.ID, rival.Block, rival.End()))
 	v.told("rollback A1: A0", "rollback A1': A0")
 	return n, v, nodes, a1, sequencer
 }
@@ -327,10 +333,13 @@ func (v *node) consumesOnceAbandoned(old *block) *block {
 	return v.B.Move(v.B.Head().ChildAt(old.Time, consume(old.Message(0))))
 }
 
-// fellsNewBlock wants a block that has just been published invalid after 10 s. One that has risen fails in other words than one that is only late.
-func (v *node) fellsNewBlock(b *block) {
+// invalidatesNewBlock wants a block that has just been published invalid after 10 s. One that has risen fails in other words than one that is only late.
+func (v *node) invalidatesNewBlock(b *block) {
 	v.t.Helper()
-	time.Sleep(10 * time.Second)
+	build := v.awaitedSourceBuilds(b)
+	for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(lookPace) {
+		build()
+	}
 	switch got := v.standing(b); got {
 	case "invalid":
 	case "cross-unsafe", "cross-safe", "finalized":

@@ -61,6 +61,7 @@ func (v *node) isInvalidBy(cause time.Time, b *block) {
 			v.t.Fatalf("LATE: 10 s after the rollback, %v is %s", b, v.standing(b))
 		}
 	}
+	v.t.Logf("in time: %v is invalid: after %v", b, time.Since(cause))
 }
 
 // In these stories a notice is due, and each says how late it was. `make attacks` runs them.
@@ -103,6 +104,7 @@ func newPaced(t *testing.T, voters int) *paced {
 // run starts the voters, and then the chains. Each chain makes its first block at once.
 func (p *paced) run() *paced {
 	start(p.validators...)
+	awaitWholeSecond()
 	for _, c := range []*chain{p.A, p.B, p.C, p.S} {
 		p.do(func() { c.Add() })
 		go func() {
@@ -182,7 +184,7 @@ func due(t testing.TB, what string, cause time.Time, limit time.Duration, done f
 	}
 }
 
-func (v *node) fellsInTime(b *block, cause time.Time) {
+func (v *node) invalidatesInTime(b *block, cause time.Time) {
 	v.t.Helper()
 	due(v.t, fmt.Sprint(b, " is invalid"), cause, cascadeBound, func() bool { return v.standing(b) == "invalid" })
 }
@@ -226,6 +228,14 @@ func (v *node) within(limit time.Duration, want string, b *block) {
 	if v.shows(want, b); time.Since(began) > limit {
 		v.t.Fatalf("%v was %s only after %v", b, want, time.Since(began))
 	}
+	v.t.Logf("in time: %v is %s: after %v", b, want, time.Since(began))
+}
+
+// settlesSteadily gives settlement a pace that even a distant node can keep up with.
+func settlesSteadily(v *node) {
+	const pace = 4 * time.Second
+	settlesEvery(pace)(v)
+	v.every(pace, func() { v.S.Add() })
 }
 
 func dead(e *chaintest.Endpoint) { e.Tamper(chaintest.Everything, func(string) string { return "" }) }

@@ -20,12 +20,14 @@ import (
 
 	"github.com/coder/websocket"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/testnet"
 )
 
 // announcement returns the parameters of belay_announceRewind.
@@ -42,6 +44,7 @@ func wantCode(t testing.TB, err error, code int) {
 
 // subscribe asks for every notice, and reads nothing.
 func (v *node) subscribe() *websocket.Conn {
+	needsRealProcesses("a socket that fills")
 	socket, _, err := websocket.Dial(v.t.Context(), "ws://"+v.config.Listen.RPC, nil) //nolint:bodyclose // Dial closes it.
 	must(v.t, err)
 	v.t.Cleanup(func() { _ = socket.CloseNow() })
@@ -125,7 +128,7 @@ func (v *node) certify() *tls.Config {
 
 // opStackCode makes an OP Stack client's check, and returns the code of its error, or 0 for valid.
 func (v *node) opStackCode(entries []common.Hash, on *chain) int {
-	executing := api.Executing{Timestamp: genesisTime + expiryWindow/2}
+	executing := api.Executing{Timestamp: hexutil.Uint64(genesisTime + expiryWindow/2)}
 	if on != nil {
 		executing.ChainID = on.ID
 	}
@@ -151,7 +154,7 @@ func (v *node) recoverAsOnlyVoter() {
 	v.writeConfig()
 	recovery := exec.Command(os.Args[0])
 	recovery.Env = []string{recoverVariable + "=" + v.configPath}
-	if said, err := recovery.CombinedOutput(); err != nil {
+	if said, err := outputOf(recovery); err != nil {
 		v.t.Fatalf("%v: %s", err, said)
 	}
 }
@@ -182,7 +185,7 @@ func (l *sequencersLink) hasCarried(text string) func() bool {
 }
 
 func linkSequencerTo(t *testing.T, v *node) *sequencersLink {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := testnet.Listen("127.0.0.1:0")
 	must(t, err)
 	l := new(sequencersLink)
 	go func() {
@@ -191,7 +194,7 @@ func linkSequencerTo(t *testing.T, v *node) *sequencersLink {
 			if err != nil {
 				return
 			}
-			far, err := net.Dial("tcp", v.config.Listen.RPC)
+			far, err := testnet.Dial(v.config.Listen.RPC)
 			if l.mu.Lock(); err != nil || l.down {
 				_ = near.Close()
 			} else {
@@ -204,7 +207,7 @@ func linkSequencerTo(t *testing.T, v *node) *sequencersLink {
 			l.mu.Unlock()
 		}
 	}()
-	l.client, err = client.New([]string{"http://" + listener.Addr().String()}, client.Options{})
+	l.client, err = newClient([]string{"http://" + listener.Addr().String()}, client.Options{})
 	must(t, err)
 	t.Cleanup(func() { _ = listener.Close(); l.setDown(true); l.client.Close() })
 	return l
@@ -221,7 +224,7 @@ func (l *sequencersLink) setDown(down bool) {
 
 // withKey returns a client of the validator that sends a key.
 func (v *node) withKey(key string) *client.Client {
-	c, err := client.New([]string{"http://" + v.config.Listen.RPC}, client.Options{Key: key, Timeout: patience})
+	c, err := newClient([]string{"http://" + v.config.Listen.RPC}, client.Options{Key: key, Timeout: patience})
 	must(v.t, err)
 	v.t.Cleanup(c.Close)
 	return c

@@ -42,7 +42,8 @@ func neverFor(t testing.TB, span time.Duration, what, wrong string, look func() 
 // neverShows demands, for a time, that a block does not have a standing.
 func (v *node) neverShows(span time.Duration, wrong string, b *block) {
 	v.t.Helper()
-	neverFor(v.t, span, b.String(), wrong, func() string { return v.standing(b) })
+	build := v.sourcesBuild()
+	neverFor(v.t, span, b.String(), wrong, func() string { build(); return v.standing(b) })
 }
 
 // neverSays demands, for a time, that no answer about a message, asked at a level, begins with the wrong words.
@@ -64,13 +65,13 @@ func (n *network) every(pace time.Duration, do func()) {
 	n.t.Cleanup(doing.Wait)
 }
 
-// addNow is Add, with the present time as the timestamp.
+// addNow is Add, with the present time as the timestamp even if the block is history or a rival.
 func addNow(c *chain, logs ...chaintest.Log) *block {
-	return c.Move(c.Head().ChildAt(uint64(time.Now().Unix()), logs...))
+	return c.Move(c.Head().ChildAt(uint64(time.Now().Unix())+1, logs...))
 }
 
-// ticks adds such a block every second, until the story ends.
-func (n *network) ticks(c *chain) { n.every(time.Second, func() { addNow(c) }) }
+// ticks adds a block every second, until the story ends.
+func (n *network) ticks(c *chain) { n.every(time.Second, func() { c.Add() }) }
 
 // keepFinalizing has settlement make final blocks until the story ends.
 func (n *network) keepFinalizing() { n.every(time.Second/2, func() { n.S.Finalize(n.S.Add()) }) }

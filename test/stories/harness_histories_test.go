@@ -36,7 +36,7 @@ func (v *node) tryRecover(copyName string) (string, error) {
 	recovery := exec.Command(cmp.Or(os.Getenv("BELAY_BIN"), os.Args[0]),
 		"recover", "--config", v.configPath, "--confirm", v.config.Cluster, "--copy", copyName)
 	recovery.Env = []string{recoverVariable + "=" + v.configPath, copyVariable + "=" + copyName}
-	said, err := recovery.CombinedOutput()
+	said, err := outputOf(recovery)
 	return string(said), err
 }
 

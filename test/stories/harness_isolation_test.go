@@ -48,14 +48,17 @@ func frameOf(first byte, payload string) []byte {
 
 const textFrame, pingFrame = 0x81, 0x89
 
+// unseenTime is a timestamp that no chain reaches during a story.
+var unseenTime = genesisTime + expiryWindow/2
+
 func heldCheck(claims []message.Claim) string {
-	check, _ := json.Marshal(api.Check{AccessList: message.AccessList(claims...), MinLevel: api.LocalUnsafe, WaitMS: 30_000, Executing: api.Executing{Timestamp: genesisTime + 1000}})
+	check, _ := json.Marshal(api.Check{AccessList: message.AccessList(claims...), MinLevel: api.LocalUnsafe, WaitMS: 30_000, Executing: api.Executing{Timestamp: hexutil.Uint64(unseenTime)}})
 	return fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":"belay_check","params":[%s]}`, check)
 }
 
 // unseen is a claim on a block that has yet to come.
 func (s *siege) unseen() message.Claim {
-	return message.Claim{Position: message.Position{ChainID: s.B.ID, BlockNumber: 1000, Timestamp: genesisTime + 999}, Checksum: common.Hash{3}}
+	return message.Claim{Position: message.Position{ChainID: s.B.ID, BlockNumber: 1000, Timestamp: unseenTime}, Checksum: common.Hash{3}}
 }
 
 // forgeries returns one belay_check of so many made-up claims, as an access list.

@@ -15,6 +15,7 @@ import (
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/validator"
 	"github.com/meridian-network/belay/test/loopback"
+	"github.com/meridian-network/belay/test/testnet"
 )
 
 // Links between validators can be made slow, or cut. All must know a peer by one address, so that is a name, which each
@@ -31,19 +32,28 @@ func linkAddress(second, third, from, to int) net.IP {
 	return net.IPv4(127, byte(second), byte(third), byte(1+from*maxLinked+to)).To4()
 }
 
-// resolveLinks is called in a validator's process. It does nothing unless that has links.
-func resolveLinks(own string) {
+// linksResolver gives the address of a name, for the validator whose own peer address it is given. It is nil unless that has links.
+func linksResolver(own string) func(name string) net.IP {
 	var second, third, from int
 	if _, err := fmt.Sscanf(own, linkedHost, &second, &third, &from); err != nil {
+		return nil
+	}
+	return func(name string) net.IP {
+		var to int
+		_, _ = fmt.Sscanf(name, "peer-%d-%d-%d", new(int), new(int), &to)
+		return linkAddress(second, third, from, to)
+	}
+}
+
+// resolveLinks is called in a validator's process. It does nothing unless that has links.
+func resolveLinks(own string) {
+	resolve := linksResolver(own)
+	if resolve == nil {
 		return
 	}
 	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
 		asker, server := net.Pipe()
-		go answerDNS(server, func(label string) net.IP {
-			var to int
-			_, _ = fmt.Sscanf(label, "peer-%d-%d-%d", new(int), new(int), &to)
-			return linkAddress(second, third, from, to)
-		})
+		go answerDNS(server, resolve)
 		return asker, nil
 	}}
 }
@@ -115,7 +125,7 @@ func (n *network) foundLinked(voters, readers int) (all []*node, between links) 
 
 // link passes the connections to one address on to another.
 func (n *network) link(at, to net.IP, there, back *way) {
-	listener, err := net.Listen("tcp", at.String()+peerPort)
+	listener, err := testnet.Listen(at.String() + peerPort)
 	must(n.t, err)
 	n.t.Cleanup(func() { _ = listener.Close() })
 	go func() {
@@ -124,7 +134,7 @@ func (n *network) link(at, to net.IP, there, back *way) {
 			if err != nil {
 				return
 			}
-			called, err := net.Dial("tcp", to.String()+peerPort)
+			called, err := testnet.Dial(to.String() + peerPort)
 			if err != nil {
 				_ = caller.Close()
 				continue
@@ -183,6 +193,11 @@ func (l links) slowToReach(by time.Duration, v *node, others ...*node) {
 func (l links) sever(a, b *node) {
 	l[[2]*node{a, b}].cut.Store(true)
 	l[[2]*node{b, a}].cut.Store(true)
+}
+
+func (l links) mend(a, b *node) {
+	l[[2]*node{a, b}].cut.Store(false)
+	l[[2]*node{b, a}].cut.Store(false)
 }
 
 // leaderFirst returns some voters, once they all name one leader, with that one first.

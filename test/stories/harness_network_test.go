@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,7 +22,6 @@ import (
 const (
 	// patience bounds every wait. It is there to end a failing test, and times nothing.
 	patience     = 60 * time.Second
-	genesisTime  = 1_700_000_000
 	expiryWindow = 100_000 // seconds
 )
 
@@ -42,9 +42,15 @@ type network struct {
 	// anchors are the heads as they were when the first validator was configured.
 	anchors map[*chain]*block
 	voters  []config.Voter
+	// See harness_live_test.go for these.
+	goesLive      sync.Once
+	countsSeconds bool
 }
 
-func newNetwork(t testing.TB) *network {
+func newNetwork(t testing.TB) *network { return networkSince(t, genesisTime) }
+
+// networkSince gives the chains another genesis time.
+func networkSince(t testing.TB, genesisTime uint64) *network {
 	if test, ok := t.(*testing.T); ok {
 		test.Parallel()
 	}
@@ -55,7 +61,10 @@ func newNetwork(t testing.TB) *network {
 }
 
 // heavy keeps a story from running beside the others. Their chains share this process, and one that serves megabytes starves the rest.
-func heavy(t *testing.T) testing.TB { return struct{ testing.TB }{t} }
+func heavy(t *testing.T) testing.TB {
+	needsRealProcesses("the cost of heavy work")
+	return struct{ testing.TB }{t}
+}
 
 // alone begins a story that needs only one validator. The options configure it.
 func alone(t testing.TB, options ...func(*node)) (*network, *node) {
@@ -87,8 +96,10 @@ type node struct {
 	// program, unless empty, is a build of belay to run in place of this one.
 	program string
 	process *exec.Cmd
-	exited  chan struct{}
-	said    proctest.Transcript // through its restarts
+	// inProcess takes the place of process on the fake clock.
+	inProcess *inProcess
+	exited    chan struct{}
+	said      proctest.Transcript // through its restarts
 }
 
 // found configures the voters of a new cluster.
@@ -136,6 +147,7 @@ func (n *network) configure(name string) *node {
 		Tuning: config.Tuning{ElectionTimeout: 500 * time.Millisecond},
 	}
 	v.connect()
+	v.withTakeoverSecret("7a")
 	n.t.Cleanup(v.bury)
 	return v
 }
@@ -168,10 +180,10 @@ func (v *node) connect() {
 	must(v.t, os.WriteFile(v.config.JWTSecretFile, []byte(strings.Repeat("5e", 32)), 0o600))
 	secret, err := client.ReadSecret(v.config.JWTSecretFile)
 	must(v.t, err)
-	v.admin, err = client.NewAdmin([]string{"http://" + v.config.Listen.Admin}, secret)
+	v.admin, err = newAdmin([]string{"http://" + v.config.Listen.Admin}, secret)
 	must(v.t, err)
 	v.t.Cleanup(v.admin.Close)
-	v.client, err = client.New([]string{"http://" + v.config.Listen.RPC}, client.Options{Timeout: patience})
+	v.client, err = newClient([]string{"http://" + v.config.Listen.RPC}, client.Options{Timeout: patience})
 	must(v.t, err)
 	v.t.Cleanup(v.client.Close)
 }
@@ -203,6 +215,7 @@ func (v *node) ready() {
 		node, err := v.client.Node(v.t.Context())
 		return err == nil && node.Ready
 	})
+	v.seesRollupsMove()
 }
 
 func (n *network) chain(id message.ChainID) *chain {

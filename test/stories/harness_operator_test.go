@@ -62,8 +62,9 @@ func misplacedBatches(b *block, count int) (batches []chaintest.Log) {
 // fallsInTime demands that a block is invalid within the cascade's 10 s, and as long again for a busy machine.
 func (v *node) fallsInTime(b *block) {
 	v.t.Helper()
+	build := v.awaitedSourceBuilds(b)
 	for began := time.Now(); v.standing(b) != "invalid"; time.Sleep(lookPace) {
-		if time.Since(began) > 20*time.Second {
+		if build(); time.Since(began) > 20*time.Second {
 			v.t.Fatalf("20 s after its source was rolled back, %v is not invalid, but %s", b, v.standing(b))
 		}
 	}
@@ -84,7 +85,7 @@ func (v *node) checkpoint(upTo func([]*raftpb.Entry) int, change func(*safety.St
 	log, err := folder.Load()
 	must(v.t, err)
 	first := protocol.Log{Checkpoint: log.Checkpoint, Entries: log.Entries[:upTo(log.Entries)]}
-	replica := cluster.NewReplica(nil, quiet, func(_, _ *safety.State) {})
+	replica := cluster.NewReplica(nil, quiet, nil)
 	must(v.t, (&raftlog.Cursor{Machine: replica}).Advance(first))
 	checkpoint := &protocol.Checkpoint{Position: first.Last(), Roster: first.Roster(), Data: change(replica.Load().State).Checkpoint()}
 	must(v.t, folder.Write(&protocol.Write{Replace: checkpoint, Entries: log.Entries[len(first.Entries):]}))
@@ -135,6 +136,7 @@ func killAll(nodes ...*node) {
 func (v *node) addChain(c *chain, through *chaintest.Endpoint) error {
 	anchor := c.Head()
 	request := api.ChainRequest{ChainID: c.ID, Endpoints: []string{through.URL}, Anchor: anchor.Block, AnchorTimestamp: hexutil.Uint64(anchor.Time)}
+	request.Sequencer, request.BlockTimeMS = through.URL, hexutil.Uint64(rollupBlockTime.Milliseconds())
 	return v.admin.Call(v.t.Context(), nil, "admin_addChain", request)
 }
 
@@ -160,11 +162,11 @@ func mostVotersPaused(t *testing.T) (paused []*node, third *node, a1 *block) {
 }
 
 // recoverAlone runs `belay recover` for the last of three voters, as the only one.
-func (v *node) recoverAlone() (said string, err error) {
+func (v *node) recoverAlone(env ...string) (said string, err error) {
 	v.config.Voters = v.voters[2:]
 	v.writeConfig()
 	recovery := exec.Command(os.Args[0])
-	recovery.Env = []string{recoverVariable + "=" + v.configPath, sameSecretVariable + "=1"}
-	output, err := recovery.CombinedOutput()
+	recovery.Env = append(env, recoverVariable+"="+v.configPath)
+	output, err := outputOf(recovery)
 	return string(output), err
 }

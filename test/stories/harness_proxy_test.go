@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"testing"
+
+	"github.com/meridian-network/belay/test/testnet"
 )
 
 // proxy returns the URL of a node that sends the replies of another in its own way.
 func proxy(t testing.TB, behind string, serve func(w http.ResponseWriter, request, reply []byte)) string {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := testnet.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		request, _ := io.ReadAll(r.Body)
 		response, err := http.Post(behind, "application/json", bytes.NewReader(request))
 		if err != nil {

@@ -29,6 +29,9 @@ type savedVoters struct {
 	*network
 	nodes []*node
 	store *s3test.Server
+	times *savedTimes
+	// filled has the chains that add fillers while the release runs.
+	filled []*chain
 	// dir has what was saved.
 	dir string
 }
@@ -47,6 +50,7 @@ type savedHistory interface {
 	// live builds the chains. The steps that it gives to then are only for the release's own run.
 	live(then func(step func(v *node)))
 	save(path string, live func(then func(step func(v *node))))
+	passStep(func(*node))
 	load(path string)
 }
 
@@ -55,10 +59,10 @@ func forEachRelease(t *testing.T, story func(*testing.T, *savedCluster)) {
 	forEachSaved(t, "testdata/releases", newSavedCluster, story)
 }
 
-func forEachSaved[H savedHistory](t *testing.T, folder string, begin func(testing.TB) H, story func(*testing.T, H)) {
+func forEachSaved[H savedHistory](t *testing.T, folder string, begin func(testing.TB, *savedTimes) H, story func(*testing.T, H)) {
 	t.Parallel()
 	if *saveRelease != "" {
-		c := begin(struct{ testing.TB }{t})
+		c := begin(struct{ testing.TB }{t}, timesOfToday())
 		c.save(filepath.Join(folder, *saveRelease+".zip"), c.live)
 		t.Fatal("the cluster is saved; now run the test without the flag")
 	}
@@ -68,25 +72,29 @@ func forEachSaved[H savedHistory](t *testing.T, folder string, begin func(testin
 	}
 	for _, path := range paths {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".zip"), func(t *testing.T) {
-			c := begin(t)
-			c.live(func(func(*node)) {})
+			c := begin(t, timesIn(t, path))
+			c.live(c.passStep)
 			c.load(path)
 			story(t, c)
 		})
 	}
 }
 
-func newSavedVoters(t testing.TB) savedVoters {
-	n := newNetwork(t)
-	c := savedVoters{network: n, nodes: n.found(3), store: s3test.Start(t), dir: t.TempDir()}
+func newSavedVoters(t testing.TB, times *savedTimes) savedVoters {
+	n := networkSince(t, times.Genesis)
+	if *saveRelease != "" {
+		n.goesLive.Do(func() {}) // The chains stay history, so that every run builds the same blocks.
+	}
+	c := savedVoters{network: n, nodes: n.found(3), store: s3test.Start(t), times: times, dir: t.TempDir()}
+	c.filled = []*chain{n.S, n.B, n.C}
 	for _, v := range c.nodes {
 		v.config.Archive = &c.store.Archive
 	}
 	return c
 }
 
-func newSavedCluster(t testing.TB) *savedCluster {
-	return &savedCluster{savedVoters: newSavedVoters(t), D: chaintest.New("D", 4, genesisTime)}
+func newSavedCluster(t testing.TB, times *savedTimes) *savedCluster {
+	return &savedCluster{savedVoters: newSavedVoters(t, times), D: chaintest.New("D", 4, times.Genesis)}
 }
 
 func (c *savedCluster) live(then func(step func(v *node))) {
@@ -101,17 +109,17 @@ func (c *savedCluster) live(then func(step func(v *node))) {
 		v.resume(v.halt("lifted"))
 	})
 	for _, v := range c.nodes {
-		added := config.Chain{ID: c.D.ID, RPC: v.endpoints[c.D].URL, Anchor: config.Anchor{Hash: c.D.Head().Hash, Timestamp: genesisTime}}
+		added := config.Chain{ID: c.D.ID, RPC: v.endpoints[c.D].URL, Anchor: config.Anchor{Hash: c.D.Head().Hash, Timestamp: c.times.Genesis}}
 		v.config.Network.Chains = append(v.config.Network.Chains, added)
 	}
-	c.liveUpToACheckpoint(then)
+	rival := c.liveUpToACheckpoint(then)
 
 	for _, v := range c.nodes {
 		refusesAll(v.endpoints[c.A])
 	}
 	then(func(v *node) { v.retire(c.A) })
 	c.top = c.B.Add(hello)
-	c.S.Add(post(c.top.Parent, c.top))
+	c.S.Add(post(rival, c.top))
 	then(func(v *node) { v.shows("cross-safe", c.top) })
 	c.forger = c.C.Add(consume(forged(c.top.Message(0))))
 	then(func(v *node) {
@@ -124,11 +132,12 @@ func (c *savedCluster) live(then func(step func(v *node))) {
 	})
 }
 
-func (c *savedCluster) liveUpToACheckpoint(then func(step func(v *node))) {
+// liveUpToACheckpoint returns B's only block.
+func (c *savedCluster) liveUpToACheckpoint(then func(step func(v *node))) *block {
 	source := c.B.Add(hello)
 	c.fallen = c.C.Add(consume(source.Message(0)))
 	then(func(v *node) { v.shows("cross-unsafe", c.fallen) })
-	replace(source)
+	rival := replace(source)
 	then(func(v *node) { v.shows("invalid", c.fallen) })
 	replace(c.fallen)
 
@@ -147,6 +156,7 @@ func (c *savedCluster) liveUpToACheckpoint(then func(step func(v *node))) {
 			})
 		}
 	})
+	return rival
 }
 
 func (v *node) logFile() string { return filepath.Join(v.config.DataDir, "log", "log") }
@@ -161,8 +171,10 @@ func (c *savedVoters) copyFolder(from, to string) { must(c.t, os.CopyFS(to, os.D
 // install gives some of the voters the files that the release left them.
 func (c *savedVoters) install(voters ...*node) {
 	for _, v := range voters {
-		must(c.t, os.RemoveAll(v.config.DataDir))
+		must(c.t, errors.Join(os.RemoveAll(v.config.DataDir), os.RemoveAll(v.takeoverFile())))
 		c.copyFolder(filepath.Join(c.dir, v.config.Name), v.home())
+		// These stand for the folders themselves. The note of which folder it was written in would show a copy.
+		must(c.t, os.RemoveAll(filepath.Join(v.config.DataDir, "log", "origin")))
 	}
 }
 
@@ -171,11 +183,24 @@ func (c *savedVoters) load(path string) {
 	must(c.t, err)
 	must(c.t, errors.Join(os.CopyFS(c.dir, files), files.Close()))
 	c.copyFolder(filepath.Join(c.dir, "archive"), c.store.Folder())
+	c.giveTakeoverSecret(c.nodes...)
 }
 
-func (c *savedVoters) saveAnswers(answers any) {
-	text, err := json.MarshalIndent(answers, "", " ")
-	must(c.t, errors.Join(err, os.WriteFile(filepath.Join(c.dir, "answers.json"), text, 0o600)))
+// giveTakeoverSecret gives some voters the cluster's. If the release had none, that is a new one, as at an upgrade.
+func (c *savedVoters) giveTakeoverSecret(voters ...*node) {
+	saved, err := os.ReadFile(filepath.Join(c.dir, c.nodes[0].config.Name, config.DefaultTakeoverSecretFile))
+	for _, v := range voters {
+		if v.withTakeoverSecret("7a"); err == nil {
+			must(c.t, os.WriteFile(v.takeoverFile(), saved, 0o600))
+		}
+	}
+}
+
+func (c *savedVoters) saveAnswers(answers any) { c.saveJSON("answers.json", answers) }
+
+func (c *savedVoters) saveJSON(name string, value any) {
+	text, err := json.MarshalIndent(value, "", " ")
+	must(c.t, errors.Join(err, os.WriteFile(filepath.Join(c.dir, name), text, 0o600)))
 }
 
 func (c *savedVoters) loadAnswers(answers any) {
@@ -188,7 +213,8 @@ func (c *savedVoters) save(path string, live func(then func(step func(v *node)))
 		v.config.Listen.Peer = strings.Replace(v.config.Listen.Peer, ":19652", ":19659", 1)
 		c.voters[k].Peer = v.config.Listen.Peer
 	}
-	live(func(step func(*node)) { step(c.nodes[0]) })
+	live(c.takeStep)
+	c.saveJSON(savedTimesFile, c.times)
 	for _, v := range c.nodes {
 		v.status()
 	}

@@ -94,7 +94,9 @@ func newSiege(t *testing.T, who attacker, before func(*network), prepare func(*s
 	s.targets = s.voters
 	for _, v := range s.voters {
 		v.config.Tuning.ElectionTimeout = 0
+		settlesEvery(time.Second)(v)
 	}
+	settlesInSlots(time.Second)(s.voters[0])
 	if prepare != nil {
 		prepare(s)
 	}

@@ -14,9 +14,9 @@ func (v *node) waitsForSettlement(b *block) {
 	v.neverSays(time.Second, "valid", b.Message(0), api.LocalUnsafe)
 }
 
-// fellsOnceSettlementIsBack demands the same. It then heals some nodes of settlement, by default the validator's own,
+// invalidatesOnceSettlementIsBack demands the same. It then heals some nodes of settlement, by default the validator's own,
 // and demands the notice in time.
-func (v *node) fellsOnceSettlementIsBack(b *block, nodes ...*chaintest.Endpoint) {
+func (v *node) invalidatesOnceSettlementIsBack(b *block, nodes ...*chaintest.Endpoint) {
 	v.t.Helper()
 	v.waitsForSettlement(b)
 	if len(nodes) == 0 {

@@ -20,7 +20,6 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
-	"github.com/meridian-network/belay/test/known"
 )
 
 const indexFormat = "belay log index: keyed fingerprints"
@@ -104,9 +103,6 @@ func TestIsolationFromChecksAllOverTheDisksHistory(t *testing.T) {
 }
 
 func TestIsolationFromVastChecksByManyKeys(t *testing.T) {
-	if known.BugAlone(t, "old-checks-flood", `late: check, and no more`) {
-		return
-	}
 	s, anywhere := besiegeALongHistory(t, anotherKey)
 	vast := forgeries(25_000, genesisTime+10, anywhere)
 	for _, key := range s.accomplices(8) {

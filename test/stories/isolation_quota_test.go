@@ -2,6 +2,8 @@ package stories
 
 import (
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ func TestIsolation_AChainsForgeriesDoNotEachCostItsSourceAReading(t *testing.T) 
 	n, v := alone(t)
 	source := n.finalize(1, hello)[0]
 	v.says(source.Message(0), "valid finalized")
+	n.A.Pause()
 	count(v.endpoints[n.A], chaintest.Receipts)
 	base := n.B.Head()
 	for range rounds {
@@ -32,7 +35,13 @@ func TestIsolation_AChainsForgeriesHaveARationOfItsSourcesReadings(t *testing.T)
 	n, v := alone(t)
 	source := n.A.Add(slices.Repeat([]chaintest.Log{hello}, rounds*blocks)...)
 	v.shows("cross-unsafe", source)
-	count(v.endpoints[n.A], chaintest.Receipts)
+	var served atomic.Int64 // A goes on building, and its new blocks do not count.
+	v.endpoints[n.A].Tamper(chaintest.Receipts, func(reply string) string {
+		if strings.Contains(reply, source.Hash.Hex()) {
+			served.Add(1)
+		}
+		return reply
+	})
 	base, began := n.B.Head(), time.Now()
 	for round := range rounds {
 		forgers := []*block{base}
@@ -43,8 +52,8 @@ func TestIsolation_AChainsForgeriesHaveARationOfItsSourcesReadings(t *testing.T)
 		v.shows("invalid", forgers[1])
 	}
 	// The audit, and the record of transfers, may read the block too.
-	readings, took := v.endpoints[n.A].Faulted(), time.Since(began)
-	if float64(readings) > atOnce+perSecond*(took.Seconds()+1) {
+	readings, took := served.Load(), time.Since(began)
+	if readings == 0 || float64(readings) > atOnce+perSecond*(took.Seconds()+1) {
 		t.Errorf("in %v, A's node served one block %d times", took, readings)
 	}
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/api/checkstream"
 	"github.com/meridian-network/belay/message"
@@ -62,7 +64,7 @@ func TestIsolationFromCheckStreams(t *testing.T) {
 	vast.Messages = slices.Repeat(vast.Messages, 30_000)
 	held := api.Check{
 		AccessList: message.AccessList(s.unseen()), MinLevel: api.LocalUnsafe, WaitMS: 30_000,
-		Executing: api.Executing{Timestamp: genesisTime + 1000},
+		Executing: api.Executing{Timestamp: hexutil.Uint64(unseenTime)},
 	}
 	for _, key := range append(s.accomplices(2), "", "") {
 		s.attack(8, s.onStream(key, slices.Repeat([]api.Check{forgery}, 1000), false))

@@ -43,7 +43,7 @@ func TestLowHeadOfADistantNode(t *testing.T) {
 
 // A drops A1 to A3 for one block, which no replica gets, and builds no more. So its node stays below a head that it had shown.
 func TestLowHeadOnAnotherBranch(t *testing.T) {
-	n, v, nodes := replicated(t)
+	n, v, nodes := replicated(t, settlesInSlots(time.Second))
 	a1 := grow(n.A, 2)[0]
 	a3, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
@@ -86,7 +86,7 @@ func TestLowHeadIsWatchedInTurn(t *testing.T) {
 	}
 	time.Sleep(500 * time.Millisecond)
 	cut(p.A, first)
-	first.fellsInTime(b, cause)
+	first.invalidatesInTime(b, cause)
 }
 
 func TestLowHeadDuringARollingRestart(t *testing.T) {
@@ -99,7 +99,7 @@ func TestLowHeadDuringARollingRestart(t *testing.T) {
 		v.start()
 		time.Sleep(500 * time.Millisecond)
 	}
-	p.validators[0].fellsInTime(b, cause)
+	p.validators[0].invalidatesInTime(b, cause)
 }
 
 // Both replicas have crashed, and settlement's node is paused. The sequencer's node stays low for over 8 s, which is a
@@ -119,12 +119,12 @@ func TestLowHeadEndsInARivalThatNoReplicaShows(t *testing.T) {
 	defer n.keepProducing(n.A, chainPace)()
 	v.waitsForSettlement(b1)
 	v.endpoints[n.S].Heal()
-	v.fellsInTime(b1, time.Now())
+	v.invalidatesInTime(b1, time.Now())
 }
 
 // They are more than a reading times.
 func TestLowHead_AHeadSinksInManySteps(t *testing.T) {
-	n, v := alone(t)
+	n, v := alone(t, settlesInSlots(time.Second))
 	a := grow(n.A, 30)
 	b1 := n.B.Add(consume(a[1].Message(0)))
 	v.shows("cross-unsafe", b1, a[29])

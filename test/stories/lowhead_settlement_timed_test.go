@@ -37,9 +37,9 @@ func TestLowHead_SettlementHangsAsALowHeadEnds(t *testing.T) {
 			if c.distance > 0 { // The notice comes as soon as settlement is back.
 				p.validators[0].outlasts(time.Until(cause.Add(11*time.Second)), b)
 				p.validators[0].endpoints[p.S].Heal()
-				p.validators[0].fellsInTime(b, cause)
+				p.validators[0].invalidatesInTime(b, cause)
 			} else {
-				p.validators[0].fellsOnceSettlementIsBack(b)
+				p.validators[0].invalidatesOnceSettlementIsBack(b)
 			}
 		})
 	}
@@ -74,12 +74,12 @@ func TestLowHead_SettlementHangsAfterALowHeadInTwoSteps(t *testing.T) {
 	p.rebuilds(a.Parent)
 	time.Sleep(time.Until(cause.Add(8 * time.Second)))
 	cut(p.S, p.validators...)
-	p.validators[0].fellsOnceSettlementIsBack(b)
+	p.validators[0].invalidatesOnceSettlementIsBack(b)
 }
 
 // A drops nothing, and its sequencer's node stays two blocks lower. A1 is posted within those 8 s, in a block that is slow to be read.
 // So that node is below the settled head, and shows no rollback.
-func TestLowHeadUnderABatchThatIsReadLateFellsNoBlockAboveThat(t *testing.T) {
+func TestLowHeadUnderABatchThatIsReadLateInvalidatesNoBlockAboveThat(t *testing.T) {
 	n, v, nodes := replicated(t)
 	a1 := n.A.Add(hello)
 	_, b1 := n.pair()
@@ -106,5 +106,5 @@ func TestLowHeadWhileSettlementsReceiptsTrail(t *testing.T) {
 	defer n.keepProducing(n.S, 250*time.Millisecond)()
 	v.hears(n.A)
 	n.A.Move(a1.Parent)
-	v.fellsInTime(b1, time.Now())
+	v.invalidatesInTime(b1, time.Now())
 }

@@ -10,18 +10,49 @@ import (
 	"github.com/meridian-network/belay/internal/config"
 )
 
-func TestMember_AStaleListOfVotersIsNamedAndAnEditNeedsNoRestart(t *testing.T) {
-	n, voters := threeVoters(t)
-	a1, left := n.A.Add(hello), voters[:2]
-	voters[2].kill()
-	waitFor(t, "the removal", func() bool {
-		_ = voters[0].admin.Call(t.Context(), nil, "admin_removeMember", "validator-2")
-		return slices.ContainsFunc(voters[0].status().Diagnosis, func(trouble api.Trouble) bool {
-			return trouble.Kind == api.TroubleListedInVain && strings.Contains(trouble.Advice, "validator-2 out of `voters`")
-		})
+// withoutADeadVoter removes the last of three, and returns the other two. No file is edited.
+func withoutADeadVoter(voters []*node, end func(*node)) []*node {
+	start(voters...)
+	end(voters[2])
+	waitFor(voters[0].t, "the removal", func() bool {
+		_ = voters[0].admin.Call(voters[0].t.Context(), nil, "admin_removeMember", "validator-2")
+		return len(voters[0].members()) == 2
 	})
+	return voters[:2]
+}
+
+func TestMember_WithNoArchiveARemovalNeedsAnEditOfTheListsAndNoRestart(t *testing.T) {
+	n := newNetwork(t)
+	left := withoutADeadVoter(n.found(3), (*node).stop)
+	a1 := n.A.Add(hello)
+	for _, v := range left {
+		v.listsTrouble(api.TroubleListedInVain, "the cluster waits for it")
+	}
+	stopAll(left...)
+	launchAll(left...)
+	left[0].logs("take it out of that list")
+	for _, v := range left {
+		v.config.Voters = n.voters[:2]
+		v.writeConfig()
+	}
+	left[0].says(a1.Message(0), "valid cross-unsafe")
+}
+
+func TestMember_AStaleListOfVotersStopsAStartOnlyIfTheMemoryFilesAreLost(t *testing.T) {
+	n := newNetwork(t)
+	voters := n.found(3)
+	shareStore(voters...)
+	left := withoutADeadVoter(voters, (*node).kill)
+	a1 := n.A.Add(hello)
+	killAll(left...)
+	start(left...)
+	left[0].says(a1.Message(0), "valid cross-unsafe")
+	if slices.ContainsFunc(left[0].status().Diagnosis, func(t api.Trouble) bool { return t.Kind == api.TroubleListedInVain }) {
+		t.Error("the status asks for an edit that nothing needs")
+	}
 
 	killAll(left...)
+	must(t, os.Remove(left[0].configPath+".memory.voters"))
 	for _, v := range left {
 		v.launch()
 	}
@@ -33,7 +64,7 @@ func TestMember_AStaleListOfVotersIsNamedAndAnEditNeedsNoRestart(t *testing.T) {
 	left[0].says(a1.Message(0), "valid cross-unsafe")
 }
 
-// The validator that was given `belay members replace` dies halfway, and the operator goes on as docs/operations.md says.
+// The validator that was given `belay members replace` dies halfway, and the operator goes on as docs/running/members.md says.
 func TestMember_ADeadVoterIsShutOutThoughItsReplacementFailsHalfway(t *testing.T) {
 	n, voters := threeVoters(t)
 	asked, other, dead, next := voters[0], voters[1], voters[2], n.configure("validator-3").start()

@@ -99,7 +99,7 @@ func TestMember_AVoterThatWasDownForLongKnowsWhatFell(t *testing.T) {
 	later := append([]*block{replace(a1)}, grow(n.A, pastWhatIsKept)...)
 	voters[0].shows("invalid", b1)
 	n.S.Finalize(n.S.Add(post(later...)))
-	voters[0].shows("finalized", n.A.Head())
+	voters[0].shows("finalized", later[pastWhatIsKept])
 	voters[2].wakeInto(func() { voters[2].says(a1.Message(0), "invalid no-such-log") })
 	voters[2].says(later[5].Message(0), "valid finalized")
 	for _, v := range voters[:2] {

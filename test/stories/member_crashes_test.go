@@ -34,20 +34,20 @@ func TestMember_AReplacementCannotBeFinishedWithoutShuttingOutTheDeadVoter(t *te
 	t.Log("the replacement:", asked.admin.Call(ctx, nil, "admin_addVoter", replace))
 	asked.crashes()
 
-	asked.config.Voters = n.voters[:2] // It is one of two voters now, so both stop for a bootstrap, which waits for all that a file names.
+	// There are two voters now, so both stop for a bootstrap. With no archive, that waits for all that a file lists.
 	voters[1].kill()
-	voters[1].config.Voters = n.voters[:2]
+	asked.config.Voters, voters[1].config.Voters = n.voters[:2], n.voters[:2]
 	start(asked, voters[1])
 	heard()
-	err := asked.admin.Call(t.Context(), nil, "admin_addVoter", api.VoterRequest{Name: next.config.Name})
-	if err == nil || !strings.Contains(err.Error(), "remove validator-2 first") {
-		t.Fatalf("adding the new voter gave %v", err)
+	onceTheReaderIsReady := func(request api.VoterRequest) (err error) {
+		waitFor(t, "the reader to have rejoined, and to have its peers' logs", func() bool {
+			err = asked.admin.Call(t.Context(), nil, "admin_addVoter", request)
+			return err == nil || (!strings.Contains(err.Error(), "start it") && !strings.Contains(err.Error(), "still copying"))
+		})
+		return err
 	}
-	waitFor(t, "the reader to have rejoined", func() bool {
-		err = asked.admin.Call(t.Context(), nil, "admin_addVoter", replace)
-		return err == nil || !strings.Contains(err.Error(), "start it")
-	})
-	must(t, err)
+	wantError(t, onceTheReaderIsReady(api.VoterRequest{Name: next.config.Name}), "remove validator-2 first")
+	must(t, onceTheReaderIsReady(replace))
 	dead.launch()
 	dead.logs("has been removed from the cluster")
 }

@@ -85,9 +85,10 @@ func TestMember_AReaderOutlivesARestoreToFewerChains(t *testing.T) {
 	restore := v.start().backUp()
 	reader.start()
 	must(t, v.admin.Call(t.Context(), nil, "admin_addChain", api.ChainRequest{
-		ChainID: n.C.ID, Endpoints: []string{added.RPC}, Anchor: n.C.Head().Block, AnchorTimestamp: genesisTime,
+		ChainID: n.C.ID, Endpoints: []string{added.RPC}, Anchor: n.C.Head().Block, AnchorTimestamp: hexutil.Uint64(genesisTime),
 	}))
 	c1 := n.C.Add(hello)
+	n.C.KeepFilling(t)
 	reader.shows("cross-unsafe", c1)
 
 	restore()

@@ -61,15 +61,22 @@ func TestMember_MostVotersThatWereStartedAgainElsewhereConfirmNothingWhenTheyWak
 	waitFor(t, "the refusal", func() bool {
 		return slices.ContainsFunc(all, func(v *node) bool { return strings.Contains(v.said.String(), "their first processes may still run at") })
 	})
-	ctx, stop := context.WithTimeout(t.Context(), 2*time.Second)
-	defer stop()
-	if _, err := third.admin.Halt(ctx, api.HaltRequest{Reason: "without the first processes"}); err == nil {
-		t.Fatal("a halt is acknowledged")
+	acknowledgesNoHalt := func() {
+		ctx, stop := context.WithTimeout(t.Context(), 4*time.Second)
+		defer stop()
+		if _, err := third.admin.Halt(ctx, api.HaltRequest{Reason: "without the first processes"}); err == nil {
+			t.Fatal("a halt is acknowledged")
+		}
 	}
+	acknowledgesNoHalt()
+	firsts[1].kill() // The other is no majority, but would let this one revive.
+	acknowledgesNoHalt()
 
-	firsts[1].kill() // The other is no majority.
+	firsts[0].kill()
 	third.halt("held by every voter")
-	third.pause() // or it would hear of the later history, and stop
-	firsts[0].wake()
-	firsts[0].neverValid(a1)
+	third.pause() // or they would hear of the later history, and stop
+	launchAll(firsts...)
+	for _, first := range firsts {
+		first.neverSays(2*time.Second, "valid", a1.Message(0), api.CrossUnsafe)
+	}
 }

@@ -31,8 +31,7 @@ type thief struct {
 const stolenName = "stolen"
 
 func newThief(t testing.TB, voters []*node) *thief {
-	transport, err := peer.New(voters[0].config.Cluster, nil)
-	must(t, err)
+	transport := voters[0].newTransport()
 	f := &thief{t: t, mesh: peer.NewMesh(transport, stolenName, http.NewServeMux()), id: rand.Uint64()>>1 | 2, heard: map[string]protocol.Status{}}
 	t.Cleanup(f.mesh.Close)
 	f.mesh.Handle(peer.Election, peer.Handler{Receive: func(from string, data []byte) {

@@ -6,12 +6,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/meridian-network/belay/test/testnet"
 )
 
 // baiter returns the URL of a node that is always one made-up block ahead of a chain. It serves all that
@@ -27,7 +28,7 @@ func baiter(t *testing.T, c *chain) (url string, begun, ended *atomic.Int64) {
 			inner.Lag(bait)
 		}
 	}()
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := testnet.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		request, _ := io.ReadAll(r.Body)
 		if _, params, asks := strings.Cut(string(request), `Receipts","params":["`); asks {
 			if _, bait := madeUp.Load(params[:66]); bait {

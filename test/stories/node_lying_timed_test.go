@@ -27,14 +27,15 @@ func TestNode_OneLiarFlickersBesideADeadNode(t *testing.T) {
 		for ; t.Context().Err() == nil; time.Sleep(400 * time.Millisecond) {
 			nodes[2].Lag(fake)
 			time.Sleep(400 * time.Millisecond)
-			nodes[2].Lag(nil)
+			nodes[2].Lag(fake.Parent)
 		}
 	}(n.S.Head().Child())
+	n.S.Add() // Settlement goes on without the made-up block.
 	time.Sleep(2 * time.Second)
 	replace(a1)
 	v.waitsForSettlement(b1)
 	nodes[1].Heal()
-	v.fellsInTime(b1, time.Now())
+	v.invalidatesInTime(b1, time.Now())
 }
 
 // The liar serves the headers of a long branch one by one. The honest node is four blocks ahead of the agreed log.
@@ -62,7 +63,7 @@ func TestNode_OneLiarFeignsABacklogBesideADeadNode(t *testing.T) {
 	replace(a1)
 	v.waitsForSettlement(b1)
 	nodes[1].Heal()
-	v.fellsInTime(b1, time.Now())
+	v.invalidatesInTime(b1, time.Now())
 }
 
 // staysValid demands that a block's first log is valid at every look, for some time.
@@ -175,11 +176,16 @@ func TestNode_OneLiarDripsASettlementBlockThatWasDropped(t *testing.T) {
 	n := newNetwork(t)
 	v := n.configure("validator-0")
 	nodes := n.threeNodes(n.S, v)
-	s0 := n.S.Head()
-	s1 := s0.Child()
-	v.follows(n.S).Nodes[2] = dripper(t, nodes[2].URL, func(r []byte) bool { return bytes.Contains(r, []byte(s1.Hash.Hex())) })
+	var dripped atomic.Pointer[block]
+	v.follows(n.S).Nodes[2] = dripper(t, nodes[2].URL, func(r []byte) bool {
+		b := dripped.Load()
+		return b != nil && bytes.Contains(r, []byte(b.Hash.Hex()))
+	})
 	_, b1 := n.pair()
 	v.start().shows("cross-unsafe", b1)
+	s0 := n.S.Head()
+	s1 := s0.Child()
+	dripped.Store(s1)
 	for _, e := range nodes[:2] {
 		forgets(e, s1, func() { n.S.Move(s0.Child()); n.S.Forget(s1) })
 	}
@@ -218,6 +224,7 @@ func TestNode_OneLiarMakesUpABacklogBesideADeadNode(t *testing.T) {
 	for range 2000 {
 		fake = fake.Child()
 	}
+	n.S.Add() // Settlement goes on without that branch.
 	nodes[2].Lag(fake)
 	nodes[2].Tamper(chaintest.Everything, func(reply string) string {
 		if strings.HasPrefix(reply, "[") {

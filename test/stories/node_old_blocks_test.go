@@ -6,33 +6,32 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/test/known"
+	"github.com/meridian-network/belay/test/chaintest"
 )
 
 // A's only node stays on an invalid block while A rebuilds it with the same log. C then consumes that log.
-func TestNode_AFrozenOneFellsNoConsumerOfARebuiltLog(t *testing.T) {
-	open := known.Table{
-		"no_block_time_and_meaningless_timestamps": {Bug: "trailing-node", Failure: `sound C1 is invalid`},
-	}
+func TestNode_AFrozenOneInvalidatesNoConsumerOfARebuiltLog(t *testing.T) {
 	cases := []string{"control", "no block time", "no block time and meaningless timestamps", "it thaws onto one old block"}
 	eachCase(t, cases, func(t *testing.T, how string) {
-		if open.Bug(t) {
-			return
+		meaningless, begun := strings.HasSuffix(how, "meaningless timestamps"), genesisTime
+		if meaningless {
+			begun = savedGenesisTime
 		}
-		n, v := alone(t, func(v *node) {
-			if !strings.HasPrefix(how, "no block time") {
-				v.follows(v.A).BlockTime = 2 * time.Second
-			}
-		})
-		v.hears(n.A)
-		n.ticks(n.S)
-		add := addNow
-		if strings.HasSuffix(how, "meaningless timestamps") {
-			add = (*chain).Add
+		n := networkSince(t, begun)
+		v := n.configure("validator-0")
+		if v.follows(n.A).BlockTime = 2 * time.Second; strings.HasPrefix(how, "no block time") {
+			v.follows(n.A).BlockTime = noBlockTime
 		}
-		b1 := add(n.B, hello)
+		v.start()
+		standing := "cross-unsafe"
+		if meaningless { // A counts seconds from 2023. Its neighbours do too, but for their fillers.
+			countSeconds(v)
+			n.A.SetMode(chaintest.History)
+			standing = "not vouched for"
+		}
+		b1 := n.B.Add(hello)
 		a1 := n.A.Add(hello, consume(b1.Message(0)))
-		v.shows("cross-unsafe", a1)
+		v.shows(standing, a1)
 		v.endpoints[n.A].Lag(a1)
 		a2 := n.A.Add()
 		replace(b1)
@@ -45,7 +44,8 @@ func TestNode_AFrozenOneFellsNoConsumerOfARebuiltLog(t *testing.T) {
 			v.outlasts(3*time.Second, c1)
 		}
 		v.endpoints[n.A].Lag(nil)
-		n.ticks(n.A)
+		n.every(time.Second, func() { addNow(n.A) })
+		n.C.KeepFilling(t)
 		v.shows("cross-unsafe", c1)
 	})
 }
@@ -77,12 +77,21 @@ func TestNode_OneOfSettlementThatCatchesUpUnpostsNothing(t *testing.T) {
 
 // The old voter's node of settlement is cut off. After the new cluster's halt it gets one block from before the takeover.
 func TestTakeover_AnOldVoterSaysNothingValidAsItsNodeCatchesUp(t *testing.T) {
-	open := known.Table{"meaningless-timestamps": {Bug: "trailing-node", Failure: `WRONG`}}
-	eachCase(t, []string{"control", "its first true timestamp", "meaningless-timestamps"}, func(t *testing.T, how string) {
-		if !open.Bug(t) {
-			oldVotersNodeCatchesUp(t, how)
-		}
-	})
+	eachCase(t, []string{"control", "one old block"}, oldVotersNodeCatchesUp)
+}
+
+// Such a node may be catching up, and hide a takeover. So not even a finalized log is valid.
+func TestTakeover_NothingIsValidWhileSettlementsTimestampsAreMeaningless(t *testing.T) {
+	n := networkSince(t, savedGenesisTime)
+	n.goesLive.Do(func() {}) // Its chains count seconds from 2023.
+	v := n.configure("validator-0").start()
+	final := n.finalize(1, hello)[0]
+	stop := n.keepProducing(n.S, time.Second)
+	v.hears(n.S)
+	v.neverSays(10*time.Second, "valid", final.Message(0), api.Finalized)
+	stop()
+	n.every(time.Second, func() { addNow(n.S) })
+	v.says(final.Message(0), "valid finalized")
 }
 
 func oldVotersNodeCatchesUp(t *testing.T, how string) {
@@ -102,11 +111,7 @@ func oldVotersNodeCatchesUp(t *testing.T, how string) {
 		old.endpoints[n.S].Lag(addNow(n.S))
 		old.hears(n.S)
 	}
-	add := addNow
-	if how == "meaningless-timestamps" {
-		add = (*chain).Add
-	}
-	unseen := add(n.S)
+	unseen := n.S.Add()
 	n.S.Finalize(addNow(n.S, takeover))
 	n.ticks(n.S)
 	fresh.halt("held by the new cluster")
@@ -114,9 +119,9 @@ func oldVotersNodeCatchesUp(t *testing.T, how string) {
 	old.neverSays(5*time.Second, "valid", final.Message(0), api.Finalized)
 }
 
-// A has only tags. After a restore its node comes back on an older disk, and catches up at several times A's pace.
+// After a restore A's node comes back on an older disk, and catches up at several times A's pace.
 func TestDerived_ARestoreShowsNoLowerFinalizedHeadWhileTheNodeCatchesUp(t *testing.T) {
-	n, v := alone(t, func(v *node) { v.follows(v.A).Derived, v.follows(v.A).BlockTime = true, 2*time.Second })
+	n, v, op := withOpNode(t, chainA, func(v *node) { v.follows(v.A).BlockTime = 2 * time.Second })
 	restore, e := v.backUp(), v.endpoints[n.A]
 	var old []*block
 	for ago := uint64(80); ago > 0; ago -= 2 {
@@ -130,17 +135,21 @@ func TestDerived_ARestoreShowsNoLowerFinalizedHeadWhileTheNodeCatchesUp(t *testi
 	n.keepFinalizing()
 	v.shows("finalized", final)
 
-	e.Lag(old[0])
+	lag := func(b *block) {
+		e.Lag(b)
+		op.Distort(func(s *chaintest.SyncStatus) { s.CurrentL1, s.LocalSafe, s.Safe, s.Finalized = n.anchors[n.S], b, b, b })
+	}
+	lag(old[0])
 	restore()
 	v.confirm()
 	for _, b := range old {
-		e.Lag(b)
+		lag(b)
 		time.Sleep(300 * time.Millisecond)
 		if head := v.status().Chains[0].Heads.Finalized; head != nil && head.Number < final.Number {
 			t.Fatalf("WRONG: %v was finalized, and now the finalized head is %v", final, n.A.NameOf(*head))
 		}
 	}
 	e.Lag(nil)
-	n.every(time.Second, func() { n.A.MakeSafe(n.A.Head()); n.A.Finalize(n.A.Head().Parent) })
+	op.Distort(nil)
 	v.shows("finalized", final)
 }

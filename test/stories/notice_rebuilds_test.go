@@ -36,7 +36,7 @@ func TestNotice_AnOwedRebuildIsToldThoughThePreferredValidatorDoesNotHearTheChai
 	n.S.Add(post(a[2:]...))
 	v.shows("cross-safe", a[3])
 	v.owes(n.A, "A4")
-	belay, err := client.New(urls, client.Options{})
+	belay, err := newClient(urls, client.Options{})
 	must(t, err)
 	defer belay.Close()
 	gate, err := belay.Gate(t.Context(), n.A.ID)
@@ -47,7 +47,7 @@ func TestNotice_AnOwedRebuildIsToldThoughThePreferredValidatorDoesNotHearTheChai
 	if d := belay.BeforeSeal(t.Context(), draft); d.Action != client.Rebuild {
 		t.Errorf("BeforeSeal says %v", d.Action)
 	}
-	must(t, voters[0].sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, n.A.Head().Block, n.A.Head().Block)) // Its key is still taken there.
+	must(t, voters[0].sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, n.A.Head().Block, n.A.Head().End())) // Its key is still taken there.
 }
 
 // The two notices are lost, as they may be. But the next one is new, and B's sequencer has been running all along.
@@ -116,11 +116,15 @@ func TestNotice_AChainThatHasObeyedIsNotToldAgainOnTheWordOfFrozenReplicas(t *te
 	nodes := n.threeNodes(n.B, v)
 	v.follows(n.S).BlockTime = time.Minute // So it is not sent back, which would be a new order.
 	a1, b1 := n.pair()
-	v.start().shows("cross-unsafe", b1)
+	v.start().seesMove(n.S)
+	v.shows("cross-unsafe", b1)
 	replace(a1)
+	stop := n.S.KeepFilling(t)
 	v.owes(n.B, "B0")
+	stop()
 	ask := func() client.Action { return v.client.BeforeSeal(t.Context(), client.Draft{ChainID: n.B.ID}).Action }
 	waitFor(t, "the order", func() bool { return ask() == client.Rebuild })
+	n.B.Pause()
 	nodes[1].Lag(b1)
 	nodes[2].Lag(b1)
 	n.B.Move(b1.Parent)
@@ -159,7 +163,7 @@ func TestNotice_AChainCutOffThroughSeveralNoticesGetsItsDeepestRebuild(t *testin
 	v.told("rollback A2: A1 B1", "rollback A1: A0 B0")
 }
 
-// These stories have a sequencer that does just what docs/integration.md says.
+// These stories have a sequencer that does just what docs/using/integration.md says.
 
 // cascadeTime is what the promise allows for telling a chain.
 const cascadeTime = 10 * time.Second

@@ -3,6 +3,8 @@ package stories
 import (
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/meridian-network/belay/api"
 )
 
@@ -32,8 +34,8 @@ func TestOPStack_ALogOfTheActivationBlockIsNoMessage(t *testing.T) {
 }
 
 func TestOPStack_ABlockThatSharesTheActivationBlocksTimestampSendsMessages(t *testing.T) {
-	const activation = genesisTime + 1
-	n, v := alone(t, func(v *node) { v.follows(v.A).Activation = activation })
+	activation := genesisTime + 1
+	n, v := alone(t, countSeconds, func(v *node) { v.follows(v.A).Activation = activation })
 	first := n.A.Move(n.A.Head().ChildAt(activation, hello))
 	second := n.A.Move(first.ChildAt(activation, hello))
 	v.shows("cross-unsafe", second)
@@ -44,24 +46,24 @@ func TestOPStack_ABlockThatSharesTheActivationBlocksTimestampSendsMessages(t *te
 }
 
 func TestOPStack_NoMessageExecutesBeforeItsChainsActivation(t *testing.T) {
-	const activation = genesisTime + 10
-	n, v := alone(t, func(v *node) { v.follows(v.B).Activation = activation })
+	activation := genesisTime + 10
+	n, v := alone(t, countSeconds, func(v *node) { v.follows(v.B).Activation = activation })
 	m := n.A.Add(hello).Message(0)
 	check := checkOf(m, api.CrossUnsafe)
 	check.Executing.ChainID = n.B.ID
 	v.answers(check, "valid cross-unsafe")
-	check.Executing.Timestamp = activation
+	check.Executing.Timestamp = hexutil.Uint64(activation)
 	v.answers(check, "invalid not-activated")
 	v.shows("invalid", n.B.Add(consume(m)))
 }
 
 func TestOPStack_NoMessageExecutesInAnActivationBlockThatComesAfterItsTime(t *testing.T) {
-	const activation = genesisTime + 1
-	n, v := alone(t, func(v *node) { v.follows(v.B).Activation = activation })
+	activation := genesisTime + 1
+	n, v := alone(t, countSeconds, func(v *node) { v.follows(v.B).Activation = activation })
 	genesis, a1 := n.B.Head(), n.A.Add(hello)
 	v.shows("cross-unsafe", a1)
 	check := checkOf(a1.Message(0), api.CrossUnsafe)
-	check.Executing.ChainID, check.Executing.Timestamp = n.B.ID, activation+2
+	check.Executing.ChainID, check.Executing.Timestamp = n.B.ID, hexutil.Uint64(activation+2)
 	v.answers(check, "retry not-seen")
 	v.shows("invalid", n.B.Move(genesis.ChildAt(activation+2, consume(a1.Message(0)))))
 

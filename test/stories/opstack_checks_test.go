@@ -12,15 +12,17 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/message"
 )
 
 // op-reth stops all messages on -320602, so a chain that is not halted altogether must not get it.
 func TestOPStackClientsAreToldOfAHaltOnlyIfItCoversTheirChain(t *testing.T) {
-	n, v := alone(t)
+	n, v := alone(t, countSeconds)
 	a1, c1 := n.A.Add(hello), n.C.Add(hello)
 	v.shows("cross-unsafe", a1, c1)
 	op, err := rpc.Dial("http://" + v.config.Listen.RPC)
@@ -33,7 +35,7 @@ func TestOPStackClientsAreToldOfAHaltOnlyIfItCoversTheirChain(t *testing.T) {
 			entries = slices.Concat(entries, message.AccessList(b.Message(0).Claim()))
 		}
 		got := "null"
-		err := op.CallContext(t.Context(), nil, "interop_checkAccessList", entries, "unsafe", api.Executing{ChainID: on.ID, Timestamp: genesisTime + 5})
+		err := op.CallContext(t.Context(), nil, "interop_checkAccessList", entries, "unsafe", api.Executing{ChainID: on.ID, Timestamp: hexutil.Uint64(genesisTime + 5)})
 		if failure, ok := errors.AsType[rpc.Error](err); ok {
 			got = fmt.Sprint(failure.ErrorCode())
 		}
@@ -102,7 +104,8 @@ func TestOPStackClientIsServed(t *testing.T) {
 	}
 	gives(id(a[2]), "supervisor_localUnsafe", "1")
 	gives(`"derived":`+id(b1), "supervisor_localSafe", "2")
-	gives(`"source":`+id(s2)+`},"derived":`+id(a[1]), "supervisor_crossSafe", "1")
+	n.S.Pause()
+	gives(`"source":`+id(s2.Last())+`},"derived":`+id(a[1]), "supervisor_crossSafe", "1")
 	gives(id(a[0]), "supervisor_finalized", "1")
 	gives(ref(s1), "supervisor_finalizedL1")
 	gives(`"localUnsafe":`+ref(a[2]), "supervisor_syncStatus")
@@ -110,7 +113,11 @@ func TestOPStackClientIsServed(t *testing.T) {
 	must(t, v.admin.Call(t.Context(), nil, "admin_setFailsafeEnabled", true))
 	gives("true", "admin_getFailsafeEnabled")
 	check("-320602", a[0].Message(0), "finalized")
-	must(t, v.admin.Call(t.Context(), nil, "admin_setFailsafeEnabled", false))
+	if err := v.admin.Call(t.Context(), nil, "admin_setFailsafeEnabled", false); !client.IsRefusal(err) {
+		t.Errorf("a request that names no halt gives %v", err)
+	}
+	check("-320602", a[0].Message(0), "finalized")
+	v.resumeEveryHalt()
 	check("null", a[0].Message(0), "finalized")
 }
 

@@ -14,6 +14,8 @@ func TestOPStack_AMonitorReadsHeadsAndHashesAsFromASupernode(t *testing.T) {
 	b1 := n.B.Add(consume(forged(a[0].Message(0))))
 	v.shows("cross-safe", a[0])
 	v.shows("invalid", b1)
+	head := a[1].Last()
+	v.shows("cross-unsafe", head)
 	call := func(result any, method string, params ...any) {
 		waitFor(t, method, func() bool { return v.admin.Call(t.Context(), result, method, params...) == nil })
 	}
@@ -26,10 +28,10 @@ func TestOPStack_AMonitorReadsHeadsAndHashesAsFromASupernode(t *testing.T) {
 		Chains map[string]map[string]struct{ Hash, ParentHash common.Hash }
 	}
 	call(&status, "supernode_syncStatus")
-	if heads := status.Chains["1"]; heads["safe_l2"].Hash != a[0].Hash || heads["unsafe_l2"].Hash != a[1].Hash {
+	if heads := status.Chains["1"]; heads["safe_l2"].Hash != a[0].Hash || heads["unsafe_l2"].Hash != head.Hash {
 		t.Errorf("A's heads are %v", heads)
 	}
-	if heads := status.Chains["1"]; heads["safe_l2"].ParentHash != a[0].Parent.Hash || heads["unsafe_l2"].ParentHash != a[0].Hash {
+	if heads := status.Chains["1"]; heads["safe_l2"].ParentHash != a[0].Parent.Hash || heads["unsafe_l2"].ParentHash != head.Parent.Hash {
 		t.Errorf("A's heads have the wrong parents: %v", heads)
 	}
 	var hash common.Hash

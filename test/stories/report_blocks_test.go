@@ -157,7 +157,7 @@ func TestReport_AFinalizedBlockIsNeverReportedAtAnotherPlaceOrAsInvalid(t *testi
 	v.start()
 	again := &block{Chain: n.A, Parent: a[2], Block: api.Block{Number: 4, Hash: a[0].Hash}}
 	n.S.Add(post(again))
-	waitFor(t, "the batch", func() bool { head := v.status().Settlement.Head; return head != nil && *head == n.S.Head().Block })
+	v.hasRead(n.S.Head())
 	look := func(when string) {
 		var report api.BlockReport
 		waitFor(t, "a report", func() (ok bool) {

@@ -23,7 +23,7 @@ func followHeads(t *testing.T, validators ...*node) *headsFollower {
 	for _, v := range validators {
 		urls = append(urls, "http://"+v.config.Listen.RPC)
 	}
-	c, err := client.New(urls, client.Options{})
+	c, err := newClient(urls, client.Options{})
 	must(t, err)
 	t.Cleanup(c.Close)
 	f := &headsFollower{t: t}

@@ -69,7 +69,7 @@ func TestReport_ABlockBelowTheAnchorKeepsItsHeight(t *testing.T) {
 	n.A.Forget(old)
 	v.start()
 	n.S.Add(misnumbered(anchor, old))
-	waitFor(t, "the batch", func() bool { head := v.status().Settlement.Head; return head != nil && *head == n.S.Head().Block })
+	v.hasRead(n.S.Head())
 	if report, err := v.client.BlockByHash(t.Context(), n.A.ID, old.Hash); err == nil && report.Block != old.Block {
 		t.Errorf("%v has the number %d", old, report.Block.Number)
 	}
@@ -81,6 +81,7 @@ func TestReport_AWithheldBlockIsFoundByHashThoughTheIndexLacksOldBlocks(t *testi
 	final := n.finalize(20, hello)
 	v.shows("finalized", final[19])
 	v.stop()
+	n.A.Pause()
 	must(t, os.RemoveAll(filepath.Join(v.config.DataDir, "index")))
 	v.endpoints[n.A].Tamper(chaintest.Calls("eth_getBlockReceipts"), func(string) string { return "" })
 	v.start()

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/testnet"
 )
 
 // C's node claims to have A's transaction, and passes on A's block. Nothing on A depends on C.
@@ -21,7 +21,7 @@ func TestReport_OneChainsNodeChangesNoReportOfAnothersTransaction(t *testing.T) 
 	n := newNetwork(t)
 	v := n.configure("validator-0")
 	a1, mirror := n.A.Add(hello), n.A.Serve(t)
-	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	relay := testnet.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		request, _ := io.ReadAll(r.Body)
 		to := v.endpoints[n.C]
 		if strings.Contains(string(request), a1.Hash.Hex()) {
@@ -47,7 +47,11 @@ func TestReport_OneChainsNodeChangesNoReportOfAnothersTransaction(t *testing.T) 
 // followsTransaction waits until the report of a block's one transaction reads as wanted.
 func (v *node) followsTransaction(b *block, want string) {
 	v.t.Helper()
-	eventually(v.t, "the transaction of "+b.String(), want, func() string {
+	build := func() {}
+	if strings.HasPrefix(want, "invalid") {
+		build = v.awaitedSourceBuilds(b)
+	}
+	v.eventually("the transaction of "+b.String(), want, build, func() string {
 		report, err := v.client.Transaction(v.t.Context(), b.Chain.ID, b.Hash, 0)
 		if err != nil {
 			return err.Error()
@@ -95,7 +99,9 @@ func (v *node) undid(notice uint64, want string) (forgery *api.Forgery) {
 				names = append(names, fmt.Sprintf("(%d unavailable)", b.Unavailable))
 			}
 			for _, hash := range b.Transactions {
-				names = append(names, v.chain(b.ChainID).NameOf(api.Block{Number: b.Block.Number, Hash: hash}))
+				if name := v.chain(b.ChainID).NameOf(api.Block{Number: b.Block.Number, Hash: hash}); !strings.HasSuffix(name, "+") {
+					names = append(names, name)
+				}
 			}
 		}
 		cursor = page.Next
@@ -313,7 +319,7 @@ func TestReport_ATransactionIsNotDeniedWhileItsPostedBlockWaits(t *testing.T) {
 	v.shows("cross-unsafe", published)
 	posted := published.Parent.Child(hello)
 	posting := n.S.Add(post(posted))
-	waitFor(t, "the batch to be read", func() bool { head := v.status().Settlement.Head; return head != nil && *head == posting.Block })
+	v.hasRead(posting)
 	v.asksAgainAbout(posted)
 }
 

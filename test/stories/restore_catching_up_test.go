@@ -36,6 +36,7 @@ func TestRestore_OneSlowNodeHoldsUpNoRestore(t *testing.T) {
 	v.start().saveBackup(backup)
 	v.stop()
 	grow(n.S, 300)
+	v.follows(n.S).BlockTime = noBlockTime // With one, the restore first polls for a new head, which would use up the slow replies.
 	var served atomic.Int64
 	nodes[0].Tamper("eth_getBlockBy", func(reply string) string {
 		if reply[0] == '[' {
@@ -120,14 +121,14 @@ func TestRestoreStopsAtAFrozenSettlement(t *testing.T) {
 	must(t, os.RemoveAll(v.config.DataDir))
 	restore := exec.Command(os.Args[0], "restore", backup, "--config", v.configPath)
 	restore.Env = []string{restoreVariable + "=1"}
-	if said, err := restore.CombinedOutput(); err == nil || !strings.Contains(string(said), "frozen") {
+	if said, err := outputOf(restore); err == nil || !strings.Contains(string(said), "frozen") {
 		t.Fatalf("the restore ends with %v, having said: %s", err, said)
 	}
 }
 
 // A1 fell after the backup, and B1 consumed the same log from its rival. After the restore A's node restarts on its old head,
 // and shows A1 while the batch of the rival is still being read.
-func TestRestore_ANodeThatIsBackOnTheBackupsBranchFellsNoFinalizedBlock(t *testing.T) {
+func TestRestore_ANodeThatIsBackOnTheBackupsBranchInvalidatesNoFinalizedBlock(t *testing.T) {
 	n, v := alone(t)
 	a1 := n.A.Add(hello)
 	v.shows("cross-unsafe", a1)
@@ -174,6 +175,7 @@ func TestRestoredClusterShowsNoLowerFinalityThoughSettlementsNodeIsCatchingUp(t 
 	v.confirm()
 	time.Sleep(time.Second)
 	v.endpoints[n.S].LagFor(3*time.Second, low)
+	n.S.KeepFilling(t)
 	v.neverShowsLess(a2)
 }
 

@@ -24,7 +24,7 @@ func TestRestoredClusterCallsNoLogOfAChainAddedSinceTheBackupInvalid(t *testing.
 	v.config.Network.Chains = v.config.Network.Chains[:2]
 	restore := v.start().backUp()
 	must(t, v.admin.Call(t.Context(), nil, "admin_addChain", api.ChainRequest{
-		ChainID: n.C.ID, Endpoints: []string{added.RPC}, Anchor: n.C.Head().Block, AnchorTimestamp: genesisTime,
+		ChainID: n.C.ID, Endpoints: []string{added.RPC}, Anchor: n.C.Head().Block, AnchorTimestamp: hexutil.Uint64(genesisTime),
 	}))
 	a1, c1 := n.A.Add(hello), n.C.Add(hello)
 	n.S.Finalize(n.S.Add(post(a1), post(c1)))
@@ -70,6 +70,7 @@ func TestRestoreDoesNotUpholdTheAbandonOfAChainThatCameBack(t *testing.T) {
 	must(t, v.admin.ConfirmChains(t.Context(), votersStopped))
 	v.shows("needs source A2", b1)
 	v.endpoints[n.A].Heal()
+	v.seesMove(n.A)
 	v.shows("cross-unsafe", b1)
 }
 
@@ -82,11 +83,12 @@ func TestRestoreAddsAChainThatItIsToldToSkip(t *testing.T) {
 	a1 := n.A.Add(hello)
 	n.S.Finalize(n.S.Add(post(a1)))
 	v.start()
-	waitFor(t, "A1's batch to be passed", func() bool {
-		final := v.status().Settlement.Finalized
-		return final != nil && *final == n.S.Head().Block
-	})
+	v.hasFinalized(n.S.Head())
 	v.saveBackup(backup)
+	anchor := n.anchors[n.A]
+	must(t, v.admin.Call(t.Context(), nil, "admin_addChain", api.ChainRequest{
+		ChainID: n.A.ID, Endpoints: []string{all[0].RPC}, Anchor: anchor.Block, AnchorTimestamp: hexutil.Uint64(anchor.Time),
+	}))
 	b1 := n.B.Add(consume(a1.Message(0)))
 	n.S.Finalize(n.S.Add(post(b1)))
 
@@ -212,6 +214,7 @@ func refusesTwoAnchors(t *testing.T, what string, call func() error) {
 func TestRestore_AChainWithTwoAnchorsInTheNotesIsAddedWithNeitherUntilTheOperatorChooses(t *testing.T) {
 	voters, d, through, backup := withAnOldAnchor(t)
 	v, last := voters[0], d.Head()
+	v.forgetsSettings()
 	v.restoreFrom(backup)
 	startGivingUpLaterLogs(voters...)
 	d.Move(last.Parent)
@@ -244,14 +247,16 @@ func TestRestoreThatTookAnOldAnchorIsNotConfirmed(t *testing.T) {
 	}
 }
 
-// `belay chains add` writes only one validator's file, and the backup is restored for another.
+// The restoring voter knows no nodes of the chain.
 func TestRestore_AValidatorWhoseFileNamesAChainThatTheBackupLacksStarts(t *testing.T) {
 	n := newNetwork(t)
 	v := n.configure("validator-0")
 	all, backup := v.config.Network.Chains, filepath.Join(t.TempDir(), "backup")
 	v.config.Network.Chains = all[:2]
 	v.start().saveBackup(backup)
+	must(t, v.addChain(n.C, v.endpoints[n.C]))
 	v.stop()
+	v.forgetsSettings()
 	v.restoreFrom(backup)
 	v.config.Network.Chains = all
 	if !v.start().status().AwaitsConfirmation {
@@ -269,5 +274,6 @@ func TestRestore_AValidatorWhoseFileNamesAChainThatTheBackupLacksStarts(t *testi
 		ChainID: n.C.ID, Endpoints: []string{v.endpoints[n.C].URL}, Anchor: anchor.Block, AnchorTimestamp: hexutil.Uint64(anchor.Time),
 	}))
 	v.confirm()
+	n.C.KeepFilling(t)
 	v.shows("cross-unsafe", n.C.Add(hello))
 }

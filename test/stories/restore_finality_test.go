@@ -33,7 +33,9 @@ func TestRestoreShowsNoLowerFinalizedHeadWhateverSettlementsNodeSaidFirst(t *tes
 			n.S.Finalize(batch)
 			v.shows("finalized", a1)
 			v.stop()
+			stop := n.S.KeepFilling(t)
 			v.restoreFrom(path)
+			stop()
 
 			if how == "it refused to say" {
 				settlement.Tamper(chaintest.Calls("finalized"), refuse)
@@ -50,6 +52,7 @@ func TestRestoreShowsNoLowerFinalizedHeadWhateverSettlementsNodeSaidFirst(t *tes
 				settlement.Hold(chaintest.Calls(batch.Hash.Hex())) // Some blocks always take time to read.
 			}
 			defer time.AfterFunc(3*time.Second, heal).Stop()
+			n.S.KeepFilling(t)
 			v.confirm()
 			v.neverShowsLess(a1)
 		})
@@ -101,7 +104,7 @@ func TestRestoreVoidsNothingOnTheWordOfAFrozenNode(t *testing.T) {
 	must(t, os.RemoveAll(v.config.DataDir))
 	restore := exec.Command(os.Args[0], "restore", path, "--config", v.configPath, "--yes")
 	restore.Env = []string{restoreVariable + "=1"}
-	if said, _ := restore.CombinedOutput(); strings.Contains(string(said), rebuilt.Hash.Hex()) {
+	if said, _ := outputOf(restore); strings.Contains(string(said), rebuilt.Hash.Hex()) {
 		t.Fatalf("%v was finalized, and the restore says: %s", rebuilt, said)
 	}
 }

@@ -1,20 +1,17 @@
 package stories
 
 import (
-	"errors"
 	"net/http"
-	"os"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/test/known"
 )
 
-func TestRestoreHasANoticeThatWasToldOverASecondAgoThoughTheStoreIsSlow(t *testing.T) {
-	if known.Bug(t, "slow-copy", `the notice is lost`) {
+// The store answers no write, so it is down, and the notice is told without it.
+func TestRestoreHasANoticeThatWasToldWhileTheStoreWasDown(t *testing.T) {
+	if known.Bug(t, "no-archive", `the notice is lost`) {
 		return
 	}
 	var slow atomic.Bool
@@ -27,6 +24,7 @@ func TestRestoreHasANoticeThatWasToldOverASecondAgoThoughTheStoreIsSlow(t *testi
 	})
 	slow.Store(true)
 	v.cascadeOnB()
+	v.told("rollback A1: A0 B0")
 	time.Sleep(copyTime)
 	v.kill()
 	slow.Store(false)
@@ -37,7 +35,7 @@ func TestRestoreHasANoticeThatWasToldOverASecondAgoThoughTheStoreIsSlow(t *testi
 	}
 }
 
-// The voters take a halt after a snapshot of their machines, which then all go back to it.
+// The voters take a halt after a snapshot of their machines, which then all go back to it. There is no archive.
 func TestDisk_NoHaltIsLostWithSnapshotsOfTheVotersMachines(t *testing.T) {
 	if known.Bug(t, "cloned-machines", `the halt is lost`) {
 		return
@@ -61,19 +59,4 @@ func TestRestoreWithNoArchiveKeepsWhatCameAfterItsBackup(t *testing.T) {
 	if restore(); !v.hasHalt("an incident") {
 		t.Error("the halt is lost")
 	}
-}
-
-// The voter has no takeover secret of its own, as after an upgrade. A former operator has a backup and the first admin secret.
-func TestTakeover_AnAdminSecretThatWasRotatedStopsNoCluster(t *testing.T) {
-	if known.Bug(t, "first-admin-secret", `has taken over`) {
-		return
-	}
-	n, v := alone(t)
-	final, backup := v.finalizeAndBackUp()
-	must(t, os.WriteFile(v.config.JWTSecretFile, []byte(strings.Repeat("77", 32)), 0o600))
-	waitFor(t, "the first secret to be refused", func() bool {
-		_, err := v.admin.Admins(t.Context())
-		return errors.Is(err, client.ErrUnauthorized)
-	})
-	v.outlives(final, takeoverIn(t, n.elsewhere().takeOverUnseen(backup, v)))
 }

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/recovery"
 	"github.com/meridian-network/belay/test/s3test"
 )
@@ -268,9 +267,8 @@ func TestRestoreSoonSaysThatTheStoreIsSilent(t *testing.T) {
 func TestRestoreAsksBeforeItTakesACopyThatNoVoterSigned(t *testing.T) {
 	v, _, backup := backedUpWithStore(t)
 	v.stop()
-	forger, secret := v.elsewhere(), config.Secret(strings.Repeat("77", 32))
-	must(t, os.WriteFile(forger.config.JWTSecretFile, []byte(secret), 0o600))
-	forger.config.Archive, forger.admin = v.config.Archive, forger.adminWith(secret)
+	forger := v.elsewhere().withAnotherSecret()
+	forger.config.Archive = v.config.Archive
 	forger.mustRestore(backup, "")
 	forger.start().confirm()
 	forger.halt("forged")

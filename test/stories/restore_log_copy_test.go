@@ -1,17 +1,19 @@
 package stories
 
 import (
-	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/recovery"
+	"github.com/meridian-network/belay/test/s3test"
 )
 
 func TestRestoreTakesWhatTheArchiveHadASecondBeforeEveryDiskWasLost(t *testing.T) {
@@ -71,15 +73,19 @@ func TestRestore_ABackupThatIsLaterThanTheArchivesCopyIsTaken(t *testing.T) {
 	}
 }
 
-func TestRestore_OnlyAConfirmationWaitsForAnArchiveThatIsDown(t *testing.T) {
+func TestRestore_OnlyAStartAndAConfirmationWaitForAnArchiveThatIsDown(t *testing.T) {
 	v, store, backup := backedUpWithStore(t)
 	store.Kill()
 	v.cascadeOnB()
 	v.resume(v.halt("an incident"))
 	v.logs("cannot copy the agreed log")
 	v.stop()
-	v.start().cascadeOnB()
+	v.launch()
+	v.logs("waiting for the archive")
+	store.Restart()
+	v.cascadeOnB()
 	v.stop()
+	store.Kill()
 
 	if said, err := v.tryRestore(backup, ""); err == nil || !strings.Contains(said, "--copy none") {
 		t.Fatalf("a restore that cannot look for a later copy ends with %v, having said: %s", err, said)
@@ -171,17 +177,33 @@ func TestRestore_AClusterThatWasTakenOverIsNoRivalThoughItWroteLast(t *testing.T
 	}
 }
 
-func TestRestore_AValidatorStartsTellsAndStopsThoughItsArchiveHangs(t *testing.T) {
+func TestRestore_AValidatorTellsAndStopsThoughItsArchiveHangs(t *testing.T) {
+	var hangs atomic.Bool
 	v := newNetwork(t).configure("validator-0")
-	hanging, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	defer hanging.Close()
-	shareStore(v).Archive.Endpoint = "http://" + hanging.Addr().String()
-	v.start().cascadeOnB()
+	behindGateway(s3test.Start(t), []*node{v}, func(_ http.ResponseWriter, r *http.Request) bool { return hangs.Load() && stalls(r) })
+	hangs.Store(true)
+	v.launch()
+	v.logs("waiting for the archive")
+	hangs.Store(false)
+	v.status()
+	hangs.Store(true)
+	v.cascadeOnB()
 	v.told("rollback A1: A0 B0")
 	v.halt("an incident")
 	v.logs("cannot copy the agreed log")
 	v.stop()
+}
+
+// The client asks for a key only once, as a second request would find its name taken.
+func TestRestore_AKeyIsIssuedThoughTheArchiveHasJustBegunToHang(t *testing.T) {
+	var hangs atomic.Bool
+	n := newNetwork(t)
+	voters := n.found(3)
+	behindGateway(s3test.Start(t), voters, func(_ http.ResponseWriter, r *http.Request) bool { return hangs.Load() && stalls(r) })
+	start(voters...)
+	voters[0].issueKey("before", n.A.ID)
+	hangs.Store(true)
+	voters[0].issueKey("after", n.A.ID)
 }
 
 func TestRestore_AnArchiveMakesNoGapAtARestartThatLosesNothing(t *testing.T) {

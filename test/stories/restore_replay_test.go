@@ -28,7 +28,7 @@ func TestRestore_AReplayFromABackupFinalizesTheSameBlocks(t *testing.T) {
 			a1, b1 := n.pair()
 			n.S.Add(post(b1))
 			v.shows("cross-unsafe", b1)
-			waitFor(t, "the batch", func() bool { head := v.status().Settlement.Head; return head != nil && *head == n.S.Head().Block })
+			v.hasRead(n.S.Head())
 			if how.orphansInBackup {
 				restore = v.backUp()
 			}
@@ -75,12 +75,10 @@ func TestRestoreVoidsABlockWhoseBatchWasFinalBeforeTheBackup(t *testing.T) {
 	n, v := alone(t)
 	a1, b1 := n.pair()
 	n.S.Add(post(b1))
-	n.S.Finalize(n.S.Add())
+	finalized := n.S.Add()
+	n.S.Finalize(finalized)
 	v.shows("cross-unsafe", b1)
-	waitFor(t, "finality", func() bool {
-		final := v.status().Settlement.Finalized
-		return final != nil && *final == n.S.Head().Block
-	})
+	v.hasFinalized(finalized)
 	restore := v.backUp()
 	replace(a1)
 	v.shows("invalid", b1)
@@ -133,7 +131,7 @@ func TestRestoreDoesNotUndoWhatConsumedFromAChainAddedSince(t *testing.T) {
 			n.S.Add(post(c1))
 			dropped := n.S.Add()
 			v.start()
-			waitFor(t, "the batch", func() bool { head := v.status().Settlement.Head; return head != nil && *head == n.S.Head().Block })
+			v.hasRead(n.S.Head())
 			restore, anchor := v.backUp(), n.anchors[n.C]
 			add := func() {
 				must(t, v.admin.Call(t.Context(), nil, "admin_addChain", api.ChainRequest{

@@ -10,28 +10,28 @@ import (
 
 // The lost log finalized A1 and its consumer. A is retired again while its node is down, and the node then returns.
 func TestRestore_ARetiredDerivedChainIsReadUntilItIsAsFinalAsItWas(t *testing.T) {
-	withAndWithout(t, "only tags", func(t *testing.T, onlyTags bool) {
-		n, v := derivedBy(t, chainA, onlyTags)
-		backup := filepath.Join(t.TempDir(), "backup")
-		v.saveBackup(backup)
-		a1, b1 := n.pair()
-		n.S.Finalize(n.derive(a1))
-		n.A.Finalize(a1)
-		n.S.Add(post(b1))
-		n.keepFinalizing()
-		v.shows("finalized", a1, b1)
+	n, v, _ := withOpNode(t, chainA)
+	backup := filepath.Join(t.TempDir(), "backup")
+	v.saveBackup(backup)
+	a1, b1 := n.pair()
+	n.S.Finalize(n.derive(a1))
+	n.A.Finalize(a1)
+	n.S.Add(post(b1))
+	n.keepFinalizing()
+	v.shows("finalized", a1, b1)
 
-		v.restoreAndRetireA(backup)
-		v.endpoints[n.A].Heal()
-		v.shows("finalized", a1, b1)
-		v.says(a1.Message(0), "valid finalized")
-		if !v.status().Chains[0].Retired {
-			t.Error("the retirement has ended")
-		}
-		later := n.A.Add(hello)
-		n.derive(later)
-		v.neverSays(2*time.Second, "valid", later.Message(0), api.LocalUnsafe)
-	})
+	v.restoreAndRetireA(backup)
+	v.endpoints[n.A].Heal()
+	stop := n.A.KeepFilling(t)
+	v.neverShowsLess(a1, b1)
+	stop()
+	v.says(a1.Message(0), "valid finalized")
+	if !v.status().Chains[0].Retired {
+		t.Error("the retirement has ended")
+	}
+	later := n.A.Add(hello)
+	n.derive(later)
+	v.neverSays(2*time.Second, "valid", later.Message(0), api.LocalUnsafe)
 }
 
 // The backup has A1. The lost log finalized its rival, whose batch waits for a header while A's node is down.

@@ -56,6 +56,7 @@ func TestRestore_NoAbandonChoosesBetweenRivalsThatARestoreMissed(t *testing.T) {
 
 	v.stop()
 	v.endpoints[n.S].Lag(atBackup)
+	v.follows(n.S).BlockTime = noBlockTime // With one, the restore refuses a node that stands still.
 	v.restoreFrom(backup)
 	v.endpoints[n.S].Lag(nil)
 	v.start().confirm()

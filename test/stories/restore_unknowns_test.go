@@ -40,22 +40,50 @@ func TestRestore_ADrillBesideAServingClusterMustListEveryVoterAtANewAddress(t *t
 
 func TestRestore_ALostChainComesBackOnlyAsItWas(t *testing.T) {
 	_, v := alone(t)
-	restore, d := v.backUp(), chaintest.New("D", 4, genesisTime)
+	restore, d := v.backUpWithoutLaterNodes(), chaintest.New("D", 4, genesisTime)
+	rollupNodes := map[bool][]string{true: {d.ServeRollupNode(t, v.S).URL}}
 	add := func(derived bool, activation uint64) error {
 		return v.admin.Call(t.Context(), nil, "admin_addChain", api.ChainRequest{
-			ChainID: d.ID, Endpoints: []string{d.Serve(t).URL}, Anchor: d.Head().Block, AnchorTimestamp: genesisTime,
-			Derived: derived, Activation: hexutil.Uint64(activation),
+			ChainID: d.ID, Endpoints: []string{d.Serve(t).URL}, Anchor: d.Head().Block, AnchorTimestamp: hexutil.Uint64(genesisTime),
+			Derived: derived, RollupNodes: rollupNodes[derived], Activation: hexutil.Uint64(activation),
 		})
 	}
-	const activation = genesisTime + 5
-	must(t, add(true, activation))
+	activation := genesisTime + 5
+	must(t, add(false, activation))
 	restore()
-	for _, err := range []error{add(false, activation), add(true, 0), add(true, activation+1)} {
-		if !strings.Contains(fmt.Sprint(err), fmt.Sprint("it was derived, with the activation ", activation)) {
+	for _, err := range []error{add(true, activation), add(false, 0), add(false, activation+1)} {
+		if !strings.Contains(fmt.Sprint(err), fmt.Sprint("it was not derived, with the activation ", activation)) {
 			t.Fatalf("adding the chain on other terms gives %v", err)
 		}
 	}
-	must(t, add(true, activation))
+	must(t, add(false, activation))
+	v.confirm()
+}
+
+// D was added before its fork had a date.
+func TestRestore_ALostDerivedChainComesBackWithItsNodesActivation(t *testing.T) {
+	_, v := alone(t)
+	restore, d := v.backUpWithoutLaterNodes(), chaintest.New("D", 4, genesisTime)
+	op := d.ServeRollupNode(t, v.S)
+	request := api.ChainRequest{
+		ChainID: d.ID, Endpoints: []string{d.Serve(t).URL}, Anchor: d.Head().Block,
+		AnchorTimestamp: hexutil.Uint64(d.Head().Time), Derived: true, RollupNodes: []string{op.URL}, Activation: config.Undated,
+	}
+	add := func() error { return v.admin.Call(t.Context(), nil, "admin_addChain", request) }
+	if err := add(); !strings.Contains(fmt.Sprint(err), "given as undated, but its rollup nodes have 0") {
+		t.Fatalf("adding the chain with another activation than its nodes' gives %v", err)
+	}
+	op.ScheduleForks(nil)
+	must(t, add())
+
+	restore()
+	request.Derived, request.RollupNodes = false, nil
+	if err := add(); !strings.Contains(fmt.Sprint(err), "it was derived") {
+		t.Fatalf("adding the chain on other terms gives %v", err)
+	}
+	op.ScheduleForks(map[string]uint64{"lagoon_time": d.Head().Time + 5})
+	request.Derived, request.RollupNodes, request.Activation = true, []string{op.URL}, hexutil.Uint64(d.Head().Time+5)
+	must(t, add())
 	v.confirm()
 }
 

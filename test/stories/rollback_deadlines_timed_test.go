@@ -23,7 +23,7 @@ func TestRollback_SplitHearingAndASlowRebuild(t *testing.T) {
 	cause := p.rewinds(a)
 	time.Sleep(7 * time.Second)
 	p.rebuilds(a)
-	p.validators[1].fellsInTime(b, cause)
+	p.validators[1].invalidatesInTime(b, cause)
 }
 
 // A wait for settlement, whose node is paused, lets a rival that has been seen go unreported.
@@ -37,7 +37,7 @@ func TestRollback_ARivalIsDroppedWhileSettlementIsPaused(t *testing.T) {
 	p.do(func() { replace(a) })
 	time.Sleep(600 * time.Millisecond)
 	p.rewinds(a)
-	p.validators[0].fellsOnceSettlementIsBack(b)
+	p.validators[0].invalidatesOnceSettlementIsBack(b)
 }
 
 // A rival branch takes longer to read than a reply counts for.
@@ -63,7 +63,7 @@ func TestRollback_ALongRivalBranchKeepsChanging(t *testing.T) {
 					branch()
 				}
 			}()
-			v.fellsInTime(b1, cause)
+			v.invalidatesInTime(b1, cause)
 		})
 	}
 }
@@ -88,7 +88,7 @@ func TestRollback_ShortRivalBranchesTakeTurns(t *testing.T) {
 	a1, b1 := n.pair()
 	v.start().shows("cross-unsafe", b1)
 	rivals.Store(&[]*block{a1.Parent.Child().Child(), a1.Parent.Child().Child(), a1.Parent.Child().Child()})
-	v.fellsInTime(b1, time.Now())
+	v.invalidatesInTime(b1, time.Now())
 }
 
 // Each poll finds several new blocks.
@@ -191,7 +191,7 @@ func TestRollback_AnotherChainPostsTheHashOfABlockThatIsDropped(t *testing.T) {
 			}
 			time.Sleep(3 * time.Second)
 			replace(a1)
-			voters[k].fellsOnceSettlementIsBack(b1)
+			voters[k].invalidatesOnceSettlementIsBack(b1)
 		})
 	}
 }

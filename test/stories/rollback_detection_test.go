@@ -72,8 +72,10 @@ func TestRollbackDoesNotWaitForReceipts(t *testing.T) {
 	v.shows("cross-unsafe", b1)
 	v.endpoints[n.A].Hold(chaintest.Receipts)
 	a3 := n.A.Move(a1.Child().Child(hello))
+	v.shows("needs receipts A2", a3.Parent)
 	v.meetsFault(n.A, 1)
 
+	n.A.Pause() // Its new branch stays below A3.
 	replaceBranch(a1)
 	v.told("rollback A1: A0 B0")
 

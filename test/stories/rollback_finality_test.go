@@ -61,7 +61,9 @@ func TestRollback_AForkBelowFinalityIsToldOnceThoughItsNodesShowDifferentHeads(t
 	v.follows(n.S).BlockTime = time.Minute
 	a := grow(n.A, 1000)
 	n.S.Finalize(n.S.Add(post(a...)))
-	v.start().shows("finalized", a[999])
+	n.A.Pause()
+	v.start().seesMove(n.S)
+	v.shows("finalized", a[999])
 	_, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
 
@@ -96,6 +98,7 @@ func TestRollback_AForkBelowFinalityIsToldOnceThoughItsNodesShowDifferentHeads(t
 		return err == nil && gate.Rebuild != nil && gate.Rebuild.FirstReplaced.Number > 500
 	})
 
+	n.A.Resume()
 	rebuilt := n.A.Move(a[999].Child())
 	for _, node := range nodes {
 		node.Lag(nil)

@@ -22,6 +22,7 @@ func TestRollback_ASlowChainsReturnIsReportedAfterARestart(t *testing.T) {
 	_, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
 	v.kill()
+	n.A.Pause()
 	n.A.Move(old)
 	v.start().shows("invalid", b1)
 }
@@ -32,7 +33,7 @@ func TestRollback_AChainReturnsToAnnouncedBlocksHoweverManyWereUnseen(t *testing
 		t.Run(name, func(t *testing.T) {
 			n, v := alone(heavy(t))
 			a := extend(n.A.Head(), length)
-			must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a[0].Block, a[length-1].Block))
+			must(t, v.sequencerOf(n.A).AnnounceRewind(t.Context(), n.A.ID, a[0].Block, a[length-1].End()))
 			n.A.Move(a[length-1].Child(hello))
 			inTime(t, "A1 has not returned", func() (string, bool) { standing := v.standing(a[0]); return standing, standing == "cross-unsafe" })
 		})

@@ -36,7 +36,7 @@ func TestRollback_ABatchThatIsKnownToBeDroppedHidesNoRollback(t *testing.T) {
 			time.Sleep(time.Second / 2)
 			replace(a1)
 			if lost == n.S {
-				voters[1].fellsOnceSettlementIsBack(b1)
+				voters[1].invalidatesOnceSettlementIsBack(b1)
 			}
 			voters[1].shows("invalid", b1)
 		})
@@ -59,7 +59,7 @@ func TestRollback_AConflictThatWaitsForSettlementHidesNoRollback(t *testing.T) {
 		refusesAll(v.endpoints[n.S])
 		leave()
 		defer n.keepProducing(n.S, time.Second)()
-		v.fellsOnceSettlementIsBack(b1)
+		v.invalidatesOnceSettlementIsBack(b1)
 	})
 }
 
@@ -83,7 +83,7 @@ func TestRollbackIsReportedAfterSettlementHasBrokenItsFinality(t *testing.T) {
 
 // A leaves A1, and settlement's newest block is slow to read. The next one posts A1, and only then does C consume it.
 // There is no moment after C1's publication at which A1 was unposted.
-func TestRollbackFellsNoConsumerThatCameAfterTheBatch(t *testing.T) {
+func TestRollbackInvalidatesNoConsumerThatCameAfterTheBatch(t *testing.T) {
 	n, v := alone(t)
 	a1 := n.A.Add(hello)
 	v.shows("cross-unsafe", a1)
@@ -118,11 +118,11 @@ func TestRollbackDoesNotWaitForAReaderThatIsTooFarAwayToHaveAQuorum(t *testing.T
 		refusesAll(v.endpoints[n.S])
 	}
 	replace(a1)
-	all[0].fellsOnceSettlementIsBack(b1)
+	all[0].invalidatesOnceSettlementIsBack(b1)
 }
 
-// This is TestRollbackFellsNoConsumerThatCameAfterTheBatch, but C1 is slow to be read.
-func TestRollbackFellsNoConsumerThatCameAfterTheBatchAndIsReadLate(t *testing.T) {
+// This is TestRollbackInvalidatesNoConsumerThatCameAfterTheBatch, but C1 is slow to be read.
+func TestRollbackInvalidatesNoConsumerThatCameAfterTheBatchAndIsReadLate(t *testing.T) {
 	n, v := alone(t)
 	a1 := n.A.Add(hello)
 	v.shows("cross-unsafe", a1)

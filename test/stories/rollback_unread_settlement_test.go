@@ -87,14 +87,12 @@ func TestRollback_NoCheckStaysValidWhileANoticeWaitsForSettlement(t *testing.T) 
 }
 
 func TestRollback_SomeNoticesNeedNoSettlement(t *testing.T) {
-	eachCase(t, []string{"unsent", "agent", "void", "derived rival"}, func(t *testing.T, how string) {
+	eachCase(t, []string{"unsent", "void", "derived rival"}, func(t *testing.T, how string) {
 		var (
 			n *network
 			v *node
 		)
 		switch how {
-		case "agent":
-			n, v, _, _ = besideAnAgent(t)
 		case "derived rival":
 			n, v, _ = derived(t, 1)
 			n.pair()
@@ -116,7 +114,7 @@ func TestRollback_SomeNoticesNeedNoSettlement(t *testing.T) {
 		default:
 			replace(a1)
 		}
-		v.fellsAtAll(b1)
+		v.invalidatesAtAll(b1)
 		t.Logf("B1 fell after %.2f s", time.Since(cause).Seconds())
 	})
 }
@@ -134,7 +132,7 @@ func TestRollback_AnUnreadConsumerOfAnUnsentBlockFallsWithNoSettlement(t *testin
 	announcesUnsent(t, sequencer, a1, a1, api.OutcomeRolledBack)
 	cause := time.Now()
 	v.endpoints[n.B].Heal()
-	v.fellsAtAll(b1)
+	v.invalidatesAtAll(b1)
 	t.Logf("B1 fell after %.2f s", time.Since(cause).Seconds())
 }
 
@@ -158,7 +156,7 @@ func TestDerived_ASafeBlockOutlastsALowHeadBesideSilentRollupNodes(t *testing.T)
 	})
 }
 
-func TestAbandon_ForceFellsNoPostedBlockThatWasNotRead(t *testing.T) {
+func TestAbandon_ForceInvalidatesNoPostedBlockThatWasNotRead(t *testing.T) {
 	eachCase(t, []string{"control", "settlement is dead"}, func(t *testing.T, how string) {
 		n := newNetwork(t)
 		v := n.configure("validator-0")
@@ -208,7 +206,7 @@ func TestRollback_APostedBlockOutlastsATurnToADroppedBranchOfSettlement(t *testi
 	eachCase(t, []string{"control", "it turns", "it is a real reorganization"}, func(t *testing.T, how string) {
 		n, v := alone(t, settlesEvery(12*time.Second))
 		v.hears(n.S)
-		dropped := addNow(n.S).ChildAt(uint64(time.Now().Unix()), hello)
+		dropped := addNow(n.S).ChildAt(uint64(time.Now().Unix())+1, hello)
 		a1, b1 := n.pair()
 		addNow(n.S, post(a1), post(b1))
 		v.shows("cross-safe", b1)
@@ -219,9 +217,9 @@ func TestRollback_APostedBlockOutlastsATurnToADroppedBranchOfSettlement(t *testi
 		case "it is a real reorganization":
 			n.S.Move(dropped)
 			time.Sleep(5 * time.Second)
-			addNow(n.S)
+			n.S.KeepFilling(t)
 			built := time.Now()
-			v.fellsAtAll(b1)
+			v.invalidatesAtAll(b1)
 			t.Logf("B1 had fallen %.2f s after settlement's next block", time.Since(built).Seconds())
 			return
 		}
@@ -241,8 +239,12 @@ func TestBatchCountsThoughItsOnlyReaderCannotSaySo(t *testing.T) {
 		for _, v := range voters {
 			settlesEvery(pace)(v)
 		}
-		a1, b1 := n.startWithPair(voters...)
-		addNow(n.S)
+		start(voters...)
+		voters[0].seesMove(n.S)
+		a1, b1 := n.pair()
+		for _, v := range voters {
+			v.shows("cross-unsafe", b1)
+		}
 		time.Sleep(pace)
 		voters = leaderFirst(voters)
 		if how != "control" {

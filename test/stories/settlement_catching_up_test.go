@@ -34,7 +34,7 @@ func TestSettlement_CatchingUpWithSettlementRollsBackNothingPosted(t *testing.T)
 				v.confirm()
 			}
 			if how != "a rival" {
-				_ = sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.Block) // It may be told to try again.
+				_ = sequencer.AnnounceRewind(t.Context(), n.A.ID, a1.Block, a1.End()) // It may be told to try again.
 			}
 			v.shows("finalized", b1, a1)
 		})
@@ -96,9 +96,9 @@ func TestSettlement_CatchingUpAfterALongAbsence(t *testing.T) {
 	v.stop()
 
 	// More of everything than one record holds, after a rollback that nobody saw.
-	n.A.Move(a1.Parent.Child(emit("other")))
+	rival := n.A.Move(a1.Parent.Child(emit("other")))
 	n.B.Move(b1.Parent)
-	n.S.Add(post(n.A.Head()))
+	n.S.Add(post(rival))
 	var a []*block
 	for range 300 {
 		a = append(a, grow(n.A, 7)...)

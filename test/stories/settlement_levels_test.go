@@ -34,7 +34,7 @@ func TestSettlement_PostedBlocksOutrankPublishedOnes(t *testing.T) {
 	v.owes(n.A, "nothing")
 }
 
-func TestSettlement_AConsumerOfABranchAstrayFallsThoughTheSourceNeverObeys(t *testing.T) {
+func TestSettlement_AConsumerOfABranchOffBranchFallsThoughTheSourceNeverObeys(t *testing.T) {
 	n, v := alone(t)
 	a := grow(n.A, 2)
 	v.shows("cross-unsafe", a[1])
@@ -65,7 +65,7 @@ func TestSettlement_ThePostedConsumerOfARolledBackBlockIsReplaced(t *testing.T) 
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
 	n.S.Finalize(n.S.Add(post(b1)))
-	waitFor(t, "the batch", func() bool { return *v.status().Settlement.Finalized == n.S.Head().Block })
+	v.hasFinalized(n.S.Head())
 
 	replace(a1)
 	v.told("rollback A1: A0 B0")

@@ -17,6 +17,7 @@ import (
 
 // The wait that keeps a posted block from falling must also end. In these A1 is never posted, and B must be told in time.
 func TestSettlement_TheWaitForSettlementEnds(t *testing.T) {
+	const flapsFor = 15 * time.Second
 	for name, trouble := range map[string]func(*testing.T, *network, []*chaintest.Endpoint){
 		"it is down": func(_ *testing.T, _ *network, nodes []*chaintest.Endpoint) {
 			for _, e := range nodes {
@@ -27,11 +28,11 @@ func TestSettlement_TheWaitForSettlementEnds(t *testing.T) {
 			for _, e := range nodes {
 				delay(e, chaintest.Receipts, 500*time.Millisecond)
 			}
-			go func(newest *block) {
-				for ; t.Context().Err() == nil; time.Sleep(300 * time.Millisecond) {
+			go func(newest *block, began time.Time) {
+				for ; time.Since(began) < flapsFor && t.Context().Err() == nil; time.Sleep(300 * time.Millisecond) {
 					replace(newest)
 				}
-			}(n.S.Add())
+			}(n.S.Add(), time.Now())
 		},
 		"it is quick, far away and slow over receipts": func(t *testing.T, n *network, nodes []*chaintest.Endpoint) {
 			for _, e := range nodes {
@@ -84,8 +85,12 @@ func TestSettlement_TheWaitForSettlementEnds(t *testing.T) {
 			time.Sleep(3 * time.Second)
 			replace(a1)
 			if name == "it is down" || strings.HasPrefix(name, "one node is dead") {
-				v.fellsOnceSettlementIsBack(b1, nodes...)
+				v.invalidatesOnceSettlementIsBack(b1, nodes...)
 				return
+			}
+			if name == "it keeps replacing its newest block" { // A branch shows nothing unposted until it has grown.
+				time.Sleep(time.Second)
+				v.neverSays(flapsFor-4*time.Second, "valid", a1.Message(0), api.LocalUnsafe)
 			}
 			began := time.Now()
 			v.within(cascadeBound, "invalid", b1)
@@ -180,7 +185,11 @@ func TestSettlement_ARequestThatAPartitionSwallowedIsNoOutage(t *testing.T) {
 // A never drops A1: its sequencer's node only stays a block lower. A1 is posted just before those 8 s end.
 // From then on settlement's node takes 0.9 s over each reply. No request fails.
 func TestSettlement_ASlowReplyIsNoOutageOfSettlement(t *testing.T) {
-	n, v, nodes := replicated(t)
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	nodes := n.threeNodes(n.A, v)
+	settlesSteadily(v)
+	v.start()
 	a1, b1 := n.pair()
 	v.shows("cross-unsafe", b1)
 	v.hears(n.A)
@@ -195,6 +204,7 @@ func TestSettlement_ASlowReplyIsNoOutageOfSettlement(t *testing.T) {
 func TestSettlement_AProbeOfADistantNodeIsNoOutage(t *testing.T) {
 	n := newNetwork(t)
 	v := n.configure("validator-0")
+	settlesSteadily(v)
 	var parted atomic.Bool
 	v.follows(n.S).RPC = proxy(t, v.endpoints[n.S].URL, func(w http.ResponseWriter, _, reply []byte) {
 		if parted.Load() {
@@ -256,7 +266,7 @@ func TestSettlementsNodesAnswerBrieflyInTurn(t *testing.T) {
 }
 
 // Here A1 is posted just after two nodes have answered, so any notice would be false.
-func TestSettlement_NodesThatAnswerInTurnFellNoPostedBlock(t *testing.T) {
+func TestSettlement_NodesThatAnswerInTurnInvalidateNoPostedBlock(t *testing.T) {
 	n := newNetwork(t)
 	v := n.configure("validator-0")
 	nodes := n.threeNodes(n.S, v)

@@ -20,10 +20,14 @@ func TestSettlement_ABlockIsReadWithinARateLimit(t *testing.T) {
 		}
 		_, _ = w.Write(reply)
 	})
-	a1, b1 := n.startWithPair(v)
+	const pace = 6 * time.Second
+	settlesEvery(pace)(v)
+	v.start().seesMove(n.S)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
 	limit.SetLimit(1)
 	time.Sleep(3 * time.Second)
-	n.S.Add(hello)
+	n.every(pace, func() { n.S.Add(hello) })
 	replace(a1)
 	v.shows("invalid", b1)
 }

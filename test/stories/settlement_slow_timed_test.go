@@ -16,14 +16,13 @@ import (
 func TestSettlementIsTooFarAwayToBeRecorded(t *testing.T) {
 	for _, away := range []time.Duration{700, 1100, 1800} {
 		t.Run(fmt.Sprint(int(away), " ms"), func(t *testing.T) {
-			n, v := alone(t)
+			n, v := alone(t, settlesSteadily)
 			a1, b1 := n.pair()
 			v.shows("cross-unsafe", b1)
 			delay(v.endpoints[n.S], chaintest.Everything, away*time.Millisecond)
 			time.Sleep(5 * time.Second)
-			n.S.Add()
 			replace(a1)
-			v.fellsInTime(b1, time.Now())
+			v.invalidatesInTime(b1, time.Now())
 		})
 	}
 }
@@ -43,19 +42,41 @@ func TestSettlementsNodeIsStuckOnADroppedBlock(t *testing.T) {
 	a, b := p.source()
 	v.endpoints[p.S].Lag(dropped)
 	defer time.AfterFunc(cascadeBound+2*time.Second, func() { v.endpoints[p.S].Lag(nil) }).Stop()
-	v.fellsInTime(b, p.rebuilds(a))
+	v.invalidatesInTime(b, p.rebuilds(a))
 }
 
 // Each poll finds several new blocks, whose headers take a second round trip.
+// A head counts for no longer than the configured block time after the request before it. So with a short one, each
+// reading may be too old by the time that it is agreed.
 func TestSettlementIsQuickAndTooFarAway(t *testing.T) {
-	n, v := alone(t)
-	a1, b1 := n.pair()
-	v.shows("cross-unsafe", b1)
-	delay(v.endpoints[n.S], chaintest.Everything, 1200*time.Millisecond)
-	defer n.keepProducing(n.S, 500*time.Millisecond)()
-	time.Sleep(8 * time.Second)
-	replace(a1)
-	v.fellsInTime(b1, time.Now())
+	const pace = 500 * time.Millisecond
+	open := known.Table{"true-block-time": {Bug: "settlement-overdue", Failure: `LATE: 10 s after the rollback, B1 is not vouched for`}}
+	for name, c := range map[string]struct{ blockTime, away time.Duration }{
+		"long-block-time": {settlementPace, 1200 * time.Millisecond},
+		"true-block-time": {pace, 1800 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if open.Bug(t) {
+				return
+			}
+			n := newNetwork(t)
+			voters := n.found(3)
+			for _, v := range voters {
+				v.follows(n.S).BlockTime = c.blockTime
+			}
+			start(voters...)
+			v := voters[0]
+			defer n.keepProducing(n.S, pace)()
+			a1, b1 := n.pair()
+			v.shows("cross-unsafe", b1)
+			for _, v := range voters {
+				delay(v.endpoints[n.S], chaintest.Everything, c.away)
+			}
+			time.Sleep(8 * time.Second)
+			replace(a1)
+			v.isInvalidBy(time.Now(), b1)
+		})
+	}
 }
 
 // The wait for settlement is renewed. Here it is quicker than Meridian's.
@@ -79,7 +100,7 @@ func TestSettlementKeepsReplacingItsNewestBlock(t *testing.T) {
 		v.keepReplacing()
 		time.Sleep(3 * time.Second)
 		replace(a1)
-		v.fellsInTime(b1, time.Now())
+		v.invalidatesInTime(b1, time.Now())
 	})
 	t.Run("a conflict", func(t *testing.T) {
 		n, v := alone(t)
@@ -89,7 +110,7 @@ func TestSettlementKeepsReplacingItsNewestBlock(t *testing.T) {
 		cause := time.Now()
 		time.Sleep(400 * time.Millisecond)
 		v.keepReplacing()
-		v.fellsInTime(b1, cause)
+		v.invalidatesInTime(b1, cause)
 	})
 }
 
@@ -102,7 +123,7 @@ func TestSettlementIsQuickAndDistant(t *testing.T) {
 	defer n.keepProducing(n.S, 250*time.Millisecond)()
 	time.Sleep(5 * time.Second)
 	replace(a1)
-	v.fellsInTime(b1, time.Now())
+	v.invalidatesInTime(b1, time.Now())
 }
 
 // Read one by one, they would never all have been read.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 	"github.com/meridian-network/belay/test/s3test"
 )
 
@@ -79,9 +78,6 @@ func TestTransfer_TransactionsThatAreUndoneAfterABackupOutlastARestore(t *testin
 }
 
 func TestTransfer_TransactionsOfABlockThatIsLaterThanTheBackupOutlastARestore(t *testing.T) {
-	if known.Bug(t, "undone-hashes-lost", `undid \(1 unavailable\)`) {
-		return
-	}
 	n, backup := newNetwork(t), filepath.Join(t.TempDir(), "backup")
 	v := n.configure("validator-0")
 	v.config.Archive = &s3test.Start(t).Archive

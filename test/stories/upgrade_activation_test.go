@@ -39,7 +39,7 @@ func withRecordReplaced[Kind safety.Record](t *testing.T, path string, other saf
 // 659892ff took the logs of an activation block for messages, and let a chain execute them before its own activation.
 func TestUpgrade_ARestoreUndoesNothingThatTheLastReleaseFinalizedAroundAnActivation(t *testing.T) {
 	eachCase(t, []string{"the source's", "the consumer's"}, func(t *testing.T, whose string) {
-		n, v := alone(t, func(v *node) {
+		n, v := alone(t, countSeconds, func(v *node) {
 			if whose == "the source's" {
 				v.follows(v.A).Activation = genesisTime + 1
 			} else {

@@ -8,19 +8,25 @@ import (
 	"github.com/meridian-network/belay/api"
 )
 
-// savedDerivedCluster has only derived chains. A and B have rollup nodes. C has only tags, and was abandoned while
-// a block of it was cross-safe. The archive's copy of the log has a halt that the backup lacks.
+// savedDerivedCluster has only derived chains. A and B have rollup nodes. Up to 12f1ce31, C has only tags.
+// 659892ff abandoned it while a block of it was cross-safe, and 12f1ce31 voided its head.
+// The archive's copy of the log has a halt that the backup lacks.
 type savedDerivedCluster struct {
 	savedVoters
 	source, delivery, finalOnC *block
 	fallen, orphan             *block
 }
 
-func newSavedDerivedCluster(t testing.TB) *savedDerivedCluster {
-	c := &savedDerivedCluster{savedVoters: newSavedVoters(t)}
+func newSavedDerivedCluster(t testing.TB, times *savedTimes) *savedDerivedCluster {
+	c := &savedDerivedCluster{savedVoters: newSavedVoters(t, times)}
+	c.filled = append(c.filled, c.A)
+	withRollupNodes := c.rollups()
+	if times.Genesis == savedGenesisTime {
+		withRollupNodes = []*chain{c.A, c.B}
+	}
 	for _, v := range c.nodes {
-		byTags(v)
-		for _, chain := range []*chain{c.A, c.B} {
+		allDerived(v)
+		for _, chain := range withRollupNodes {
 			v.follows(chain).RollupNodes = []string{chain.ServeRollupNode(t, c.S).URL}
 		}
 	}
@@ -32,8 +38,9 @@ func (c *savedDerivedCluster) live(then func(step func(v *node))) {
 	c.source, c.delivery = c.pair()
 	c.finalOnC = c.C.Add(hello)
 	credit := c.derive(c.source, c.delivery, c.finalOnC)
-	then(func(v *node) { v.shows("cross-safe", c.delivery, c.finalOnC) })
+	then(func(v *node) { v.shows("cross-safe", c.delivery) })
 	c.S.Finalize(credit)
+	c.C.Finalize(c.finalOnC)
 	then(func(v *node) { v.shows("finalized", c.delivery, c.finalOnC) })
 
 	var dropped *block
@@ -47,13 +54,13 @@ func (c *savedDerivedCluster) live(then func(step func(v *node))) {
 	c.derive(safeOnC)
 	c.orphan = c.B.Add(consume(c.C.Add(hello).Message(0)))
 	then(func(v *node) {
-		v.shows("cross-safe", safeOnC)
 		v.shows("cross-unsafe", c.orphan)
-		v.abandonsDead(c.C, c.nodes...)
+		_, err := v.admin.VoidBlock(c.t.Context(), api.VoidRequest{ChainID: c.C.ID, Hash: c.C.Head().Hash, Reason: "a story"})
+		must(c.t, err)
 		v.shows("invalid", c.orphan)
 		c.saveAnswers(c.answersOf(v))
 		v.saveBackup(c.backup())
-		_, err := v.admin.Halt(c.t.Context(), api.HaltRequest{Reason: "in force", Key: "after the backup", ChainID: c.C.ID})
+		_, err = v.admin.Halt(c.t.Context(), api.HaltRequest{Reason: "in force", Key: "after the backup", ChainID: c.C.ID})
 		must(c.t, err)
 		time.Sleep(3 * time.Second) // The copy of the log is written in the background.
 	})
@@ -91,7 +98,7 @@ func TestUpgradeInPlaceKeepsWhatWasKnownOfDerivedChains(t *testing.T) {
 				v.shows("finalized", c.delivery, c.finalOnC)
 				v.shows("invalid", c.fallen, c.orphan)
 				v.owes(c.B, "B2'")
-				v.logsLatestRules()
+				c.comesToLatestRules(v)
 			}
 			killAll(c.nodes...)
 		}
@@ -108,7 +115,7 @@ func TestUpgradeRestoresFromAReleasesCopyOfTheLog(t *testing.T) {
 		for _, v := range c.nodes {
 			must(t, os.RemoveAll(v.config.DataDir))
 		}
-		c.nodes[1].restoreUnsigned(c.backup())
+		c.nodes[1].restoreFromRelease(c.backup())
 		start(c.nodes...)
 		v := c.nodes[2]
 		v.confirm()

@@ -63,7 +63,7 @@ func keepChecking(voters []*node, final message.Message, limit time.Duration) (s
 	var answered atomic.Int64
 	longest := make([]time.Duration, 128)
 	for k := range longest {
-		c, err := client.New(urls, client.Options{Preferred: k})
+		c, err := newClient(urls, client.Options{Preferred: k})
 		must(t, err)
 		m, want := final, api.Valid
 		if k%8 == 0 {

@@ -31,7 +31,7 @@ func TestUpgradeRefusesAFolderFromBeforeDe916af3Untouched(t *testing.T) {
 func (v *node) tryToRestore(backup string) (said string, err error) {
 	restore := exec.Command(os.Args[0], "restore", backup, "--config", v.configPath)
 	restore.Env = []string{restoreVariable + "=1"}
-	output, err := restore.CombinedOutput()
+	output, err := outputOf(restore)
 	return string(output), err
 }
 
@@ -88,7 +88,7 @@ func TestUpgradeStopsAtALaterFormatAndChangesNothing(t *testing.T) {
 			spoil(v)
 			v.refuses(laterRelease, v.serveUntilExit)
 			v.config.Voters = v.voters[2:]
-			v.refuses(laterRelease, v.recoverAlone)
+			v.refuses(laterRelease, func() (string, error) { return v.recoverAlone() })
 		}
 	})
 }

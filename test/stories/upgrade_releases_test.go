@@ -41,7 +41,7 @@ func TestUpgradeInPlaceGivesTheSameNoticesAndAnswers(t *testing.T) {
 			start(c.nodes...)
 			for _, v := range c.nodes {
 				wantSame(t, v.config.Name+"'s answers", c.answersOf(v), c.savedAnswers())
-				v.logsLatestRules()
+				c.comesToLatestRules(v)
 			}
 			killAll(c.nodes...)
 		}
@@ -65,11 +65,25 @@ func (c *savedCluster) goesOn(v *node) {
 	wantSame(c.t, "the keys", keys, saved.Keys)
 
 	v.shows("invalid", c.fallen, c.forger)
-	v.shows("cross-safe", c.top)
+	if strings.HasSuffix(c.t.Name(), "de916af3") { // The withdrawal that its restore needs is final, and so is every batch.
+		v.shows("finalized", c.top)
+	} else {
+		v.shows("cross-safe", c.top)
+	}
 	v.owes(c.C, "C1'")
 	v.answers(c.onB(c.archived.Message(0)), "valid finalized")
 	v.answers(c.onB(forged(c.archived.Message(0))), "invalid no-such-log")
 	c.cascade(v)
+}
+
+// restoreFromRelease restores a release's backup, with its copy of the log. Only 659892ff did not sign that.
+func (v *node) restoreFromRelease(backup string) {
+	v.t.Helper()
+	if strings.HasSuffix(v.t.Name(), "659892ff") {
+		v.restoreUnsigned(backup)
+	} else {
+		v.restoreCopy(backup, "")
+	}
 }
 
 // No voter has an index, so the retired chain's logs come from the release's archive.
@@ -81,14 +95,12 @@ func TestUpgradeRestoresAReleasesBackupAndReadsItsArchive(t *testing.T) {
 		}
 		if strings.HasSuffix(t.Name(), "de916af3") { // It copied no log, and a wrong prefix would look the same.
 			c.nodes[1].restoreAsksFor(c.backup(), "it has no copy")
-			if said, _ := c.nodes[1].tryRestore(c.backup(), "none"); !strings.Contains(said, "--same-secret") {
-				t.Fatalf("the restore was to ask about its secret, and said: %s", said)
-			}
-			if said, err := c.nodes[1].tryRestore(c.backup(), "none", sameSecretVariable+"=1"); err != nil || strings.Contains(said, "0x") {
-				t.Fatalf("the restore was to void nothing, and ended with %v, having said: %s", err, said)
+			c.nodes[1].restoreIsRefused(c.backup(), "names no takeover secret")
+			if said := c.nodes[1].replaceSecret(c.backup()); strings.Contains(said, "0x") {
+				t.Fatalf("the restore was to void nothing, and said: %s", said)
 			}
 		} else {
-			c.nodes[1].restoreUnsigned(c.backup())
+			c.nodes[1].restoreFromRelease(c.backup())
 		}
 		start(c.nodes...)
 		c.goesOn(c.nodes[2])
@@ -100,7 +112,9 @@ func TestUpgradeRecoversFromOneOfAReleasesVoters(t *testing.T) {
 		defer c.keepProducing(c.S, 300*time.Millisecond)()
 		v := c.nodes[2]
 		c.install(v)
-		if said, err := v.recoverAlone(); err != nil {
+		if strings.HasSuffix(t.Name(), "de916af3") { // Its log names no takeover secret.
+			v.withAnotherSecret().forgetOldSecrets(v.recoverAlone)
+		} else if said, err := v.recoverAlone(); err != nil {
 			t.Fatalf("%v: %s", err, said)
 		}
 		c.goesOn(v.start())
@@ -108,9 +122,12 @@ func TestUpgradeRecoversFromOneOfAReleasesVoters(t *testing.T) {
 	})
 }
 
-func (v *node) logsLatestRules() {
+// comesToLatestRules waits until a voter has activated them, unless the release had them already.
+func (c *savedVoters) comesToLatestRules(v *node) {
 	v.t.Helper()
-	v.logs(activationOf(safety.LatestRules))
+	if c.times.Rules < safety.LatestRules {
+		v.logs(activationOf(safety.LatestRules))
+	}
 }
 
 func activationOf(rules safety.Rules) string {

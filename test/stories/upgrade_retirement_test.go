@@ -7,8 +7,8 @@ import (
 	"github.com/meridian-network/belay/api"
 )
 
-// A voter is down, so the cluster stays on 659892ff's rules. By those, a retirement fells all that waits for its chain.
-func TestUpgrade_NoRetirementByTheOldRulesFellsTheConsumerOfASafeBlock(t *testing.T) {
+// A voter is down, so the cluster stays on 659892ff's rules. By those, a retirement invalidates all that waits for its chain.
+func TestUpgrade_NoRetirementByTheOldRulesInvalidatesTheConsumerOfASafeBlock(t *testing.T) {
 	forEachSaved(t, "testdata/releases/derived", newSavedDerivedCluster, func(t *testing.T, c *savedDerivedCluster) {
 		c.install(c.nodes...)
 		defer c.keepProducing(c.S, 300*time.Millisecond)()

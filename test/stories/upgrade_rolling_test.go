@@ -63,3 +63,20 @@ func TestUpgradeOfOneValidatorAtATimeActivatesNewRulesAfterTheLast(t *testing.T)
 	voters[0].startNextRelease()
 	voters[0].servesACascade()
 }
+
+// The readers ask to join as the voters start, so some find that there is no network yet.
+func TestUpgrade_ReadersOfALaterReleaseJoinAClusterThatIsBeingFounded(t *testing.T) {
+	n := newNetwork(t)
+	voters := n.found(3)
+	var readers []*node
+	for _, name := range []string{"first", "second", "third"} {
+		reader := n.configure(name)
+		reader.launch(nextReleaseVariable + "=1")
+		readers = append(readers, reader)
+	}
+	start(voters...)
+	for _, reader := range readers {
+		reader.ready()
+	}
+	readers[0].servesACascade()
+}

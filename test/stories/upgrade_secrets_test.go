@@ -1,18 +1,10 @@
 package stories
 
 import (
-	"os"
 	"regexp"
-	"strings"
 	"testing"
 	"time"
-
-	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/safety"
 )
-
-// sameSecretVariable stands for the flag --same-secret.
-const sameSecretVariable = "BELAY_STORY_SAME_SECRET"
 
 var unsignedCopy = regexp.MustCompile(`the copy (\w+) is not all signed`)
 
@@ -60,9 +52,10 @@ func TestUpgrade_ARestoreOfAnOldBackupTakesTheCopyThatTheUpgradedVotersSigned(t 
 // upgradeAndHalt leaves the voters stopped.
 func (c *savedCluster) upgradeAndHalt() {
 	c.install(c.nodes...)
+	c.giveTakeoverSecret(c.nodes...)
 	start(c.nodes...)
 	for _, v := range c.nodes {
-		v.logsLatestRules()
+		c.comesToLatestRules(v)
 	}
 	c.nodes[0].halt("since the upgrade")
 	for _, v := range c.nodes {
@@ -74,50 +67,6 @@ func (c *savedCluster) upgradeAndHalt() {
 func (c *savedCluster) newMachine() *node {
 	v, old := c.elsewhere(), c.nodes[0]
 	v.config.Cluster, v.config.Network = old.config.Cluster, old.config.Network
+	c.giveTakeoverSecret(v)
 	return v
-}
-
-func (v *node) withAnotherSecret() *node {
-	secret := config.Secret(strings.Repeat("77", 32))
-	must(v.t, os.WriteFile(v.config.JWTSecretFile, []byte(secret), 0o600))
-	v.admin = v.adminWith(secret)
-	return v
-}
-
-// A backup of de916af3 has no key. Its heir takes that of the restoring voter, who lacks the secret that the cluster came to have.
-func TestTakeover_NoneIsOfferedThatTheHeirOfABackupWithNoKeyWouldIgnore(t *testing.T) {
-	n, old := alone(t)
-	_, newer := old.finalizeAndBackUp()
-	old.stop()
-	keyless := withRecordReplaced[*safety.TakeoverKey](t, newer, new(safety.TakeoverKey))
-
-	heir := n.elsewhere().withAnotherSecret()
-	if _, err := heir.tryRestore(keyless, "none"); err != nil {
-		heir.replaceSecret(keyless)
-	}
-	if said := n.elsewhere().takeOver(newer); !strings.Contains(said, "takeover=\n") {
-		t.Errorf("the restore offers a takeover that the heir would ignore: %s", said)
-	}
-
-	// The heir's own backups can still stop it.
-	defer n.keepProducing(n.S, 300*time.Millisecond)()
-	heir.start().confirm()
-	heir.saveBackup(newer)
-	n.S.Add(takeoverIn(t, n.elsewhere().withAnotherSecret().takeOverUnseen(newer, heir)))
-	heir.awaitTakenOver()
-}
-
-func TestTakeover_ARestoreFromBeforeASecretWasReplacedHeedsTheNewOne(t *testing.T) {
-	n, old := alone(t)
-	backup, newer := old.backUpAroundANewSecret()
-
-	heir := n.elsewhere().withAnotherSecret()
-	if _, err := heir.tryRestore(backup, "none"); err == nil {
-		t.Fatal("the restored cluster heeds the withdrawn secret")
-	}
-	heir.takeOver(backup, forgetVariable+"=1")
-	defer n.keepProducing(n.S, 300*time.Millisecond)()
-	heir.start().confirm()
-	n.S.Add(takeoverIn(t, n.elsewhere().withAnotherSecret().takeOverUnseen(newer, heir)))
-	heir.awaitTakenOver()
 }

@@ -3,8 +3,8 @@ import { createHmac, randomUUID } from 'node:crypto'
 import type { Hash } from 'viem'
 import { change } from './change.js'
 import { Cluster, type Options } from './cluster.js'
-import { getRoutes, type NamedRoute } from './routes.js'
-import { type Chain, decode, encodeRequest, type Fall, type Level } from './wire.js'
+import { type NamedRoute, type RouteRequest, setRoute } from './routes.js'
+import { type Chain, decode, encodeRequest, type Fall } from './wire.js'
 
 /** One entry in the record of what operators have done. Only the admin listener gives the fields from `by` on. */
 export type Act = {
@@ -56,6 +56,12 @@ export function createBelayAdmin(urls: string[], { secret, ...options }: { secre
     return result
   }
 
+  /** Adds the latest notice, so that a delayed copy of the request does nothing once the chain has been abandoned since. */
+  async function dated(request: object): Promise<object> {
+    const { notice } = (await cluster.call('belay_status')) as { notice: string }
+    return { ...request, after: notice }
+  }
+
   return {
     /** Begins one halt, and returns its number once it is durable. If it throws, the halt may be in force, unless `isRefusal` says no. */
     halt: async (request: HaltRequest) => {
@@ -65,17 +71,14 @@ export function createBelayAdmin(urls: string[], { secret, ...options }: { secre
     },
     /** Lifts one halt. */
     resume: async (request: Attribution & { halt: bigint }): Promise<void> => void (await change(cluster, 'admin_resume', request)),
-    /** Gives a route its least level, and returns once that is durable. It is refused if somebody gives the route another meanwhile. */
-    setRoute: async (request: Attribution & NamedRoute & { minLevel: Level }): Promise<void> => {
-      const [{ changes = 0n }] = await getRoutes(cluster, request)
-      await change(cluster, 'admin_setRoute', { ...request, after: changes })
-    },
+    /** Gives a route its least level or age, and returns once that is durable. It is refused if somebody gives the route another meanwhile. */
+    setRoute: (request: RouteRequest) => setRoute(cluster, request, { own: false }),
     /** Counts a silent chain's unposted blocks as rolled back, and returns the notice's number. It asks the first validator, once. */
-    abandonChain: async (request: AbandonRequest) => BigInt(await once('admin_abandonChain', request)),
+    abandonChain: async (request: AbandonRequest) => BigInt(await once('admin_abandonChain', await dated(request))),
     /** Says what `abandonChain` would undo, and changes nothing. */
     previewAbandon: async (request: AbandonRequest) => decode<{ chains: Fall[] }>(await once('admin_abandonChain', { ...request, dryRun: true })),
     /** Ends a forced abandon. It asks the first validator, once. */
-    readmitChain: async (request: Attribution & { chainID: Chain }): Promise<void> => void (await once('admin_readmitChain', request)),
+    readmitChain: async (request: Attribution & { chainID: Chain }): Promise<void> => void (await once('admin_readmitChain', await dated(request))),
     /** Makes a block invalid for ever, and returns the notice's number. It asks the first validator, once. */
     voidBlock: async (request: VoidRequest) => BigInt(await once('admin_voidBlock', request)),
     /** Says what `voidBlock` would undo, and changes nothing. */

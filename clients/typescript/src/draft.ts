@@ -21,7 +21,7 @@ export class BlockDraft implements Draft {
   /**
    * Notes a message that the block consumes, with the valid answer to its check. `block` is the one in which its log was found, with the hash
    * that came with the log. Don't look the hash up later, by number: after a rollback that would name another block. If it is not known, give no block.
-   * No link to that chain is then declared, nor if its highest messages came with two hashes: a link to the wrong block would fell this one.
+   * No link to that chain is then declared, nor if its highest messages came with two hashes: a link to the wrong block would invalidate this one.
    */
   add({ chainID, block }: { chainID: bigint; block?: Block }, checked: { notice: bigint }) {
     if (this.#drawn.size === 0 || checked.notice < this.notice) this.notice = checked.notice

@@ -3,15 +3,18 @@
 import { createClient, createTransport, type EIP1193RequestFn, type Hash, rpcSchema, type Transport } from 'viem'
 import { getActs } from './admin.js'
 import { announce, type Rewind } from './announce.js'
+import { type BlocksQuery, type FollowBlocks, followBlocks, getBlockEvents } from './blocks.js'
 import { check } from './check.js'
 import { Cluster, type Options } from './cluster.js'
+import type { BlockOutcome, WaitForBlock } from './crowd.js'
 import { type FollowHeads, followHeads } from './heads.js'
+import { type FollowLogs, followLogs } from './logs.js'
 import { announceLost, type Lost } from './lost.js'
 import { type FollowNotices, followNotices, type FollowRebuilds, followRebuilds } from './notices.js'
-import type { BlockQuery, BlockReport, LastKnown, NodeReport, Status } from './reports.js'
-import { type ChainExposure, getRoutes, type NamedRoute, type Route, type RouteStatus } from './routes.js'
+import type { BlockQuery, BlockReport, Incident, LastKnown, NodeReport, Status } from './reports.js'
+import { type ChainExposure, getRoutes, type NamedRoute, type Route, type RouteRequest, type RouteStatus, setRoute, type Threat } from './routes.js'
 import { beforeSeal, type Declaration, declareLinks, type Draft, gate } from './seal.js'
-import { type ListUndone, listUndone, type TransactionReport, type WaitForLevel, waitForLevel } from './transactions.js'
+import { type FoundTransaction, type ListUndone, listUndone, type TransactionReport, type WaitForLevel, waitForLevel } from './transactions.js'
 import { type Chain, type Check, decode, type Fall, type Halt, type Notice } from './wire.js'
 
 export { type Act, type Admin, createBelayAdmin, type Key } from './admin.js'
@@ -26,8 +29,11 @@ export type { Decision, Declaration, Draft } from './seal.js'
 export type { InvalidReason, RetryReason } from './wire.js'
 export type * from './reports.js'
 export type { Delivery, FoundTransaction, ListUndone, MessageReport, TransactionReport, UndonePage, WaitForLevel } from './transactions.js'
+export type { BlockEvent } from './blocks.js'
+export type { LogsEvent } from './logs.js'
+export type { BlockOutcome, WaitForBlock, BlocksQuery, FollowBlocks, FollowLogs }
 export type { HeadsUpdate } from './heads.js'
-export type { ChainExposure, FollowHeads, NamedRoute, Route, RouteStatus }
+export type { ChainExposure, FollowHeads, NamedRoute, Route, RouteRequest, RouteStatus, Threat }
 export type { FollowNotices, FollowRebuilds, Lost, Options, Rewind }
 
 /** Belay's actions, for `extend` on any viem client. They go to the validators at `urls`, and not through that client's transport. */
@@ -91,15 +97,24 @@ function actions(cluster: Cluster) {
     getTransactionReport: async ({ chainID, hash, skip }: { chainID: Chain; hash: Hash; skip?: bigint }) =>
       decode<TransactionReport>(await cluster.call('belay_transaction', skip ? [chainID, hash, skip] : [chainID, hash])),
     /**
-     * Returns a transaction's report once it has reached a level, or has been undone: its `status` says which. It waits for a
-     * transaction that is in no block yet, and through the loss of validators. It throws when the signal aborts.
+     * Returns once a block or a transaction has reached a level, or has been undone: `status` says which. It waits through the
+     * loss of validators, and throws when the signal aborts.
+     *
+     * Give a receipt's `block` if you can: that reads no node, and all such waits share one call for each chain and level.
+     * Given a transaction's `hash`, it returns the whole report, and waits for one that is in no block yet. That reads the
+     * chain's nodes, which are rationed to a few users at a time.
      */
-    waitForLevel: (waiting: WaitForLevel) => waitForLevel(cluster, waiting),
+    waitForLevel: ((waiting: WaitForLevel | WaitForBlock) => waitForLevel(cluster, waiting)) as {
+      (waiting: WaitForBlock): Promise<BlockOutcome>
+      (waiting: WaitForLevel): Promise<FoundTransaction>
+    },
     /** Yields every page of the transactions that a notice undid. Look at each page's `incomplete`. */
     listUndone: (listing: ListUndone) => listUndone(cluster, listing),
     /** Returns the next few notices after a number. There are more until it returns none. */
     getNotices: async ({ after }: { after: bigint }) => decode<Notice[]>(await cluster.call('belay_notices', [after])),
-    /** The same for the notices that are kept from before a restore. They are history, and no orders. */
+    /** Tells how the cascade of a notice went, as far as the validator that answers remembers. */
+    getIncident: async ({ notice }: { notice: bigint }) => decode<Incident>(await cluster.call('belay_incident', [notice])),
+    /** Is `getNotices`, for those that are kept from before a restore. They are history, and no orders. */
     getFormerNotices: async ({ after }: { after: bigint }) => decode<Notice[]>(await cluster.call('belay_formerNotices', [after])),
     /**
      * Calls `onNotice` with every notice after a number: in order, once each, and one at a time, whichever validators
@@ -117,8 +132,21 @@ function actions(cluster: Cluster) {
      * A slow handler skips updates. It returns when the signal aborts. It throws if the handler does, or the chain is unknown.
      */
     followHeads: (following: FollowHeads) => followHeads(cluster, following),
+    /** Returns the next few events of a chain's blocks at a level. There are more until it returns none. */
+    getBlockEvents: (query: BlocksQuery) => getBlockEvents(cluster, query),
+    /**
+     * Calls `onEvent` with each event of a chain's blocks at a level: in order, once each, and one at a time, whichever validators
+     * come and go. It returns when the signal aborts. It throws if the handler does, or if Belay cannot place the cursor.
+     */
+    followBlocks: (following: FollowBlocks) => followBlocks(cluster, following),
+    /** Is `followBlocks`, with each block's logs from a node. It also throws once that node has given nothing for a minute. */
+    followLogs: (following: FollowLogs) => followLogs(cluster, following),
     /** Lists each route that has a setting, and each pair of chains with exposed messages. Given a route, it lists that one alone. */
     getRoutes: (only?: NamedRoute) => getRoutes(cluster, only),
+    /** Demands a level or an age of the messages to a chain, with that chain's key. What an operator has set still applies, if that is higher. */
+    setRoute: (request: RouteRequest & { to: Chain }) => setRoute(cluster, request, { own: true }),
+    /** Lists the other chains whose rollback would reach a chain now, the shallowest first. */
+    getThreats: async ({ chainID }: { chainID: Chain }) => decode<Threat[]>(await cluster.call('belay_threats', [chainID])),
     /** Says what each chain's rollback or silence would cost the others now, the costliest first. */
     getExposures: async () => decode<ChainExposure[]>(await cluster.call('belay_exposures', [])),
   }

@@ -1,11 +1,11 @@
-// What Belay says of the network and of single blocks. docs/api.md describes each field.
+// What Belay says of the network and of single blocks. docs/using/api.md describes each field.
 import type { Hash } from 'viem'
 import type { Block, Chain, ChainBlock, Halt, Level, Notice, Rebuild } from './wire.js'
 
 export type Standing = 'live' | 'rolled-back' | 'invalid' | 'unknown'
 
 /** The block, perhaps of another chain, that keeps a block from its next level, and what that block lacks. */
-export type Waiting = { for: 'receipts' | 'source' | 'posting' | 'finality'; chainID: bigint; number: bigint; namedBy?: ChainBlock }
+export type Waiting = { for: 'receipts' | 'source' | 'posting' | 'finality' | 'hashing'; chainID: bigint; number: bigint; namedBy?: ChainBlock }
 
 /** A block by its number or its hash, or the head at a level. */
 export type BlockQuery = { chainID: Chain; block: bigint | Hash | Level }
@@ -36,7 +36,7 @@ export type Source = {
   chainID: bigint
   silent: boolean
   agree: bigint
-  nodes?: { name: string; sequencer?: boolean; state: string; head: Block | null; lagBlocks: bigint; replacement?: Block }[]
+  nodes?: { name: string; sequencer?: boolean; state: string; cause?: string; head: Block | null; lagBlocks: bigint; replacement?: Block }[]
   problems?: { kind: string; detail?: string; block?: Block }[]
 }
 
@@ -63,6 +63,8 @@ export type Trouble = {
   since: string
   text: string
   holdsUp?: bigint[]
+  /** In a summary, the chains of a group. */
+  chainIDs?: bigint[]
   advice: string
 }
 
@@ -75,8 +77,12 @@ export type Status = {
   oldestNotice?: bigint
   /** The cluster has been restored, and shows no heads until an operator confirms its chains. */
   awaitsConfirmation?: boolean
+  /** Who reads a chain through nodes of its own. With no `validator`, the voters' files differ, and each does. */
+  overrides?: { validator?: string; chainIDs: bigint[] }[]
   /** All that is wrong, gravest first. */
   diagnosis?: Trouble[]
+  /** The same, with one entry for each group of troubles that began together. It is absent if there is no group. */
+  summary?: Trouble[]
 }
 
 export type Member = { name: string; peer: string; rpc?: string; voter: boolean; alive: boolean; applied: bigint; version?: string; slow?: boolean }
@@ -86,3 +92,14 @@ export type NodeReport = { name: string; cluster: string; version: string; ready
 
 /** The last state that a quorum confirmed, and what is wrong now. Without `asOf`, the status has only its diagnosis. */
 export type LastKnown = { stale: true; asOf?: string; status: Status; halts: Halt[]; notices: Notice[] }
+
+/** How a cascade went. All but the notices is what one validator saw, and `lost` names the parts that it may not have whole. */
+export type Incident = {
+  notices: Notice[]
+  validator: string
+  doubt?: { at: string; sign: 'nodes-left' | 'recorded' | 'unmatched' }
+  noticedAt?: string
+  waits: { kind: string; chainID?: bigint; text: string; since: string; until?: string }[]
+  rebuilds: { chainID: bigint; rebuildOn: Block; rebuiltAt?: string; crossUnsafeAt?: string }[]
+  lost?: ('doubt' | 'waits' | 'rebuilds')[]
+}

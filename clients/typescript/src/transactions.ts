@@ -2,11 +2,10 @@
 import { setTimeout as sleep } from 'node:timers/promises'
 import type { Hash } from 'viem'
 import type { Cluster } from './cluster.js'
+import { type BlockOutcome, holdMs, type WaitForBlock, waitForBlock } from './crowd.js'
 import type { BlockReport, Standing, Waiting } from './reports.js'
 import { type ChainBlock, decode, definite, encodeRequest, type InvalidReason, type Level, type Message, type RetryReason } from './wire.js'
 
-/** One validator is asked to wait this long at a time. */
-const holdMs = 3000
 /** A call is repeated no sooner than this after it was last sent. */
 const repeatMs = 500
 /** A page of undone transactions is asked for until this has passed. */
@@ -46,8 +45,12 @@ export type FoundTransaction = Exclude<TransactionReport, { status: 'unknown' }>
 
 export type WaitForLevel = { chainID: bigint; hash: Hash; minLevel: Level; signal?: AbortSignal }
 
-export async function waitForLevel(cluster: Cluster, { chainID, hash, minLevel, signal }: WaitForLevel): Promise<FoundTransaction> {
-  if (levels.indexOf(minLevel) < 1) throw new Error(`belay: minLevel must be one of ${levels.slice(1).join(', ')}`)
+export async function waitForLevel(cluster: Cluster, waiting: WaitForLevel | WaitForBlock): Promise<FoundTransaction | BlockOutcome> {
+  if (levels.indexOf(waiting.minLevel) < 1) throw new Error(`belay: minLevel must be one of ${levels.slice(1).join(', ')}`)
+  return 'block' in waiting ? waitForBlock(cluster, waiting) : waitForTransaction(cluster, waiting)
+}
+
+async function waitForTransaction(cluster: Cluster, { chainID, hash, minLevel, signal }: WaitForLevel): Promise<FoundTransaction> {
   const held = encodeRequest('belay_transaction', [chainID, hash, { minLevel, wait: holdMs }])
   let reply = await cluster.race('belay_transaction', [chainID, hash], signal)
   // Each validator has a turn, as one may be unable to vouch for a level that another can.

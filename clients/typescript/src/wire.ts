@@ -1,4 +1,4 @@
-// Belay's types, as docs/api.md describes them. Every quantity is a bigint here, and 0x-hex on the wire.
+// Belay's types, as docs/using/api.md describes them. Every quantity is a bigint here, and 0x-hex on the wire.
 import { type Address, BaseError, concat, type Hash, type Hex, keccak256, RpcRequestError, toHex } from 'viem'
 
 export type Level = 'local-unsafe' | 'cross-unsafe' | 'cross-safe' | 'finalized'
@@ -27,7 +27,7 @@ export type Check = ({ messages: Message[] } | { accessList: Hash[] }) & {
 }
 
 export type InvalidReason = 'malformed' | 'unknown-chain' | 'expired' | 'before-source' | 'not-activated' | 'no-such-log' | 'rolled-back' | 'invalid-block'
-export type RetryReason = 'not-seen' | 'below-level' | 'halted' | 'fetching' | 'no-quorum' | 'unconfirmed' | 'not-indexed' | 'overloaded'
+export type RetryReason = 'not-seen' | 'below-level' | 'too-young' | 'halted' | 'fetching' | 'no-quorum' | 'unconfirmed' | 'not-indexed' | 'overloaded'
 
 /** A retry has an error in place of a reason if no validator answered. */
 export type Answer =
@@ -46,8 +46,8 @@ export type Gate = {
   rebuild: Rebuild | null
   lastAnnouncement: bigint
   doubt?: ChainBlock[]
-  /** The levels that an operator demands of messages to this chain. Checks already go by them. */
-  routes?: { from?: bigint; to?: bigint; minLevel: Level }[]
+  /** The levels, and the ages in seconds, that are demanded of messages to this chain. Checks already go by them. */
+  routes?: { from?: bigint; to?: bigint; minLevel: Level; minAge: bigint }[]
 }
 
 /** What became of the blocks that a sequencer has announced. `notice` is the one that replaced them, if any did. */
@@ -100,14 +100,15 @@ export function encodeRequest(method: string, params: unknown): string {
 const quantities = new Set([
   ...['number', 'notice', 'sourcesNotice', 'chainID', 'messagesLost', 'blocksUncounted', 'lastAnnouncement'],
   ...['haltNumber', 'from', 'to', 'exposed', 'changes', 'unposted', 'dependentChains', 'dependentBlocks', 'dependentMessages'],
+  ...['minAge', 'ownChanges', 'depth', 'age'],
   ...['blockNumber', 'logIndex', 'timestamp', 'logs', 'next', 'unsearched', 'unsearchedChains'],
-  ...['oldestNotice', 'agree', 'lagBlocks', 'holdsUp', 'applied', 'unavailable'],
+  ...['oldestNotice', 'agree', 'lagBlocks', 'holdsUp', 'chainIDs', 'applied', 'unavailable'],
 ])
 
 /** Turns a result into one of the types above. */
 export function decode<T>(result: unknown): T {
   const read = (value: string | string[]) => (Array.isArray(value) ? value.map(BigInt) : BigInt(value))
-  return JSON.parse(JSON.stringify(result), (key, value) => (quantities.has(key) ? read(value) : value))
+  return JSON.parse(JSON.stringify(result), (key, value) => (quantities.has(key) && !value?.hash ? read(value) : value)) // An undo's `to` is a block.
 }
 
 export const codes = { retry: -321401, internal: -32603, cursorTooOld: -32010 }
@@ -128,6 +129,9 @@ const definiteCodes = [-32700, -32600, -32601, -32602, -320600, -320501, -320602
 export function definite(error: unknown): boolean {
   return definiteCodes.includes(codeOf(error) ?? codes.retry)
 }
+
+/** Is true of a validator that has yet to be upgraded. The others may have been. */
+export const lacksMethod = (error: unknown) => codeOf(error) === -32601
 
 /** Reports whether an error is a validator's own, and not a gateway's. */
 export function fromValidator(error: unknown): boolean {

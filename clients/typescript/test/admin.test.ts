@@ -1,8 +1,8 @@
 import assert from 'node:assert/strict'
 import { createHmac } from 'node:crypto'
 import { test } from 'node:test'
-import { createBelayAdmin } from '../src/index.js'
-import { cluster, hash, refuses, says, silent } from './validator.js'
+import { createBelayAdmin, createBelayClient } from '../src/index.js'
+import { cluster, hash, refuses, says, silent, type Script } from './validator.js'
 
 const secret = '0x' + '0c'.repeat(32) + '\n'
 
@@ -27,13 +27,26 @@ test('a route is set only as of the changes that it has had', async (t) => {
   }
 })
 
+test('a chain sets an age as of the changes of its own setting', async (t) => {
+  const listed = [{ minAge: '0x4', changes: '0x3', ownChanges: '0x1', ownSetting: { minAge: '0x2' } }]
+  const { validators, urls } = await cluster(t, ({ method }) => ({ result: method === 'belay_routes' ? listed : null }))
+  const belay = createBelayClient(urls, { key: 'a key' })
+  await belay.setRoute({ to: 902n, minAge: 12n })
+  const { method, params } = validators[0].asked.at(-1)!
+  assert.deepEqual([method, ...params], ['belay_setRoute', { to: '0x386', minAge: '0xc', after: '0x1' }])
+  assert.deepEqual(await belay.getRoutes(), [{ minAge: 4n, changes: 3n, ownChanges: 1n, ownSetting: { minAge: 2n } }])
+})
+
 test('what is not safe to repeat is asked of the first validator, once', async (t) => {
-  const { validators, urls } = await cluster(t, refuses(-321401), says('0x7'))
+  const withStatus = (otherwise: Script): Script => (call) => (call.method === 'belay_status' ? says({ notice: '0x3' }) : otherwise)(call)
+  const { validators, urls } = await cluster(t, withStatus(refuses(-321401)), withStatus(says('0x7')))
   const admin = createBelayAdmin(urls, { secret })
   const request = { chainID: 901n, hash: hash(1), name: 'a key', reason: 'a test' }
   for (const method of ['abandonChain', 'readmitChain', 'voidBlock', 'confirmChains', 'issueKey'] as const) {
     await assert.rejects(admin[method](request), { code: -321401 })
-    assert.deepEqual(validators.map(({ asked }) => asked.splice(0).map((call) => call.method)), [[`admin_${method}`], []])
+    const changes = validators.map(({ asked }) => asked.splice(0).filter((call) => call.method !== 'belay_status'))
+    assert.deepEqual(changes.map((calls) => calls.map((call) => call.method)), [[`admin_${method}`], []])
+    assert.equal(changes[0][0].params[0].after, method.endsWith('Chain') ? '0x3' : undefined)
   }
 })
 

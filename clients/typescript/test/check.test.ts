@@ -100,7 +100,9 @@ test('with no retry budget, a check stops at one failed validator, and the gate 
   const { urls, validators } = await cluster(t, refuses(-321401), refuses(-321401), refuses(-321401))
   const shared = new Cluster(urls, { timeoutMs: forever })
   t.mock.method(shared.retries, 'allows', () => false)
-  t.mock.timers.enable({ apis: ['setTimeout'] }) // so that a slow machine adds no hedges
+  // No new timer fires, so a slow machine adds no hedges. Mock timers would keep fetch from clearing its real ones, which then throw.
+  const start = setTimeout
+  t.mock.method(globalThis, 'setTimeout', (run: () => void) => start(run, forever).unref())
   const asked = (method: string) => validators.flatMap((v) => v.asked).filter((request) => request.method === method).length
   for (let k = 0; k < 2; k++) await assert.rejects(shared.call('belay_gate'))
   await check(shared, question)

@@ -3,22 +3,14 @@ package engine
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/rpc"
+	jsonv1 "github.com/go-json-experiment/json/v1" // It does as encoding/json does, in half the time.
 
 	"github.com/meridian-network/belay/api"
-)
-
-const (
-	// codeUnsupportedFork is the Engine API's error for a version of a method that does not fit the block's fork.
-	codeUnsupportedFork = -38005
-	// latestVersion is the highest engine_getPayload whose result engine_newPayloadV4 takes.
-	latestVersion = 5
 )
 
 // Attributes are a block's payload attributes. They stay JSON, so that a later fork's fields pass through.
@@ -63,6 +55,7 @@ type Payload struct {
 	Envelope json.RawMessage
 
 	version               int
+	safe                  common.Hash
 	execution, beaconRoot json.RawMessage
 	requests              []hexutil.Bytes
 }
@@ -78,9 +71,9 @@ func ParsePayload(envelope json.RawMessage) (*Payload, error) {
 		BlockHash, ParentHash  common.Hash
 		Transactions           []hexutil.Bytes
 	}
-	err := json.Unmarshal(envelope, &outer)
+	err := jsonv1.Unmarshal(envelope, &outer)
 	if err == nil {
-		err = json.Unmarshal(outer.ExecutionPayload, &inner)
+		err = jsonv1.Unmarshal(outer.ExecutionPayload, &inner)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the node's reply is not a payload: %w", err)
@@ -100,7 +93,9 @@ func (n *Node) Build(ctx context.Context, reason Reason, recipe Recipe) (*Payloa
 		build = n.buildOnGeth
 	}
 	envelope, err := build(ctx, reason, recipe)
-	if err != nil {
+	if wantsAnotherVersion(err) {
+		return nil, fmt.Errorf("%w: %w", errUnknownFork, err)
+	} else if err != nil {
 		return nil, err
 	}
 	payload, err := ParsePayload(envelope)
@@ -112,6 +107,7 @@ func (n *Node) Build(ctx context.Context, reason Reason, recipe Recipe) (*Payloa
 			"if it is go-ethereum, set engine.plain_geth", got, want)
 	}
 	payload.version, payload.beaconRoot = recipe.Version, recipe.Attributes["parentBeaconBlockRoot"]
+	payload.safe = recipe.Choice.Safe
 	return payload, nil
 }
 
@@ -121,16 +117,14 @@ func (n *Node) buildOnOPStack(
 ) (envelope json.RawMessage, err error) {
 	attributes := maps.Clone(recipe.Attributes)
 	attributes.set("noTxPool", true)
-	id, err := n.choose(ctx, reason, recipe.Choice, attributes)
+	id, err := n.choose(ctx, reason, recipe.Version, recipe.Choice, attributes)
 	if err != nil {
 		return nil, err
 	}
 	// A header does not show every fork, so the node says which version it wants.
 	for version := recipe.Version; ; version++ {
 		err := n.Ask(ctx, &envelope, fmt.Sprint("engine_getPayloadV", version), id)
-		refusal, refused := errors.AsType[rpc.Error](err)
-		wantsAnother := refused && refusal.ErrorCode() == codeUnsupportedFork
-		if !wantsAnother || version >= latestVersion {
+		if !wantsAnotherVersion(err) || version >= osaka {
 			return envelope, err
 		}
 	}

@@ -49,15 +49,12 @@ func Open(cfg *config.Agent) (*Node, error) {
 
 // Authenticate makes a client sign its requests as the Engine API demands.
 func Authenticate(secret [32]byte) rpc.ClientOption {
-	return rpc.WithHTTPAuth(func(header http.Header) error { return sign(header, secret, 0) })
+	return rpc.WithHTTPAuth(func(header http.Header) error { return sign(header, secret, time.Now().Unix()) })
 }
 
-// sign gives a request a token, which expires at a Unix time unless that is zero.
-func sign(header http.Header, secret [32]byte, expiry int64) error {
-	claims := jwt.MapClaims{"iat": time.Now().Unix()}
-	if expiry != 0 {
-		claims["exp"] = expiry
-	}
+// sign gives a request a token that was issued at a Unix time.
+func sign(header http.Header, secret [32]byte, issued int64) error {
+	claims := jwt.MapClaims{"iat": issued}
 	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(secret[:])
 	header.Set("Authorization", "Bearer "+token)
 	return err
@@ -78,6 +75,10 @@ type Header struct {
 	ExtraData                   hexutil.Bytes
 	// ParentBeaconBlockRoot is nil before Ecotone, and RequestsHash before Isthmus.
 	ParentBeaconBlockRoot, RequestsHash *common.Hash
+	// SlotNumber is nil before Amsterdam.
+	SlotNumber *hexutil.Uint64
+
+	understood bool
 }
 
 // Block names the header's block.
@@ -104,13 +105,26 @@ func (n *Node) At(ctx context.Context, number uint64) (found api.Block, err erro
 	return found, err
 }
 
+// Tagged returns the node's safe or finalized block, or the zero block if it has none.
+// It says that with an error. Any other proves nothing.
+func (n *Node) Tagged(ctx context.Context, tag string) (tagged api.Block, err error) {
+	err = n.Ask(ctx, &tagged, "eth_getBlockByNumber", tag, false)
+	for _, words := range []string{"block not found", "header not found", "unknown block"} {
+		if upstream.Says(err, words) {
+			return api.Block{}, nil
+		}
+	}
+	return tagged, err
+}
+
 // OnBranch reports whether a block is the node's head, or an ancestor of it.
 func (n *Node) OnBranch(ctx context.Context, block api.Block) (bool, error) {
 	found, err := n.At(ctx, block.Number)
 	return err == nil && found == block, err
 }
 
-// Forkchoice is the first parameter of engine_forkchoiceUpdated. A zero hash leaves that tag where it is.
+// Forkchoice is the first parameter of engine_forkchoiceUpdated. In a [Recipe], a zero hash leaves
+// that tag where it is.
 type Forkchoice struct {
 	Head      common.Hash `json:"headBlockHash"`
 	Safe      common.Hash `json:"safeBlockHash"`
@@ -126,25 +140,37 @@ func (s payloadStatus) err(method string) error {
 	return fmt.Errorf("%s: the node says %s %s", method, s.Status, s.ValidationError)
 }
 
-// Adopt makes a payload the node's head, and makes sure of it: a node may say VALID, and stay where it was.
+// Adopt makes a payload the node's head.
 func (n *Node) Adopt(ctx context.Context, reason Reason, payload *Payload) error {
-	method, params := "engine_newPayloadV3", []any{payload.execution, []common.Hash{}, payload.beaconRoot}
-	if payload.version > 3 {
-		method, params = "engine_newPayloadV4", append(params, payload.requests)
+	method, params := newPayloadMethod(payload.version), []any{payload.execution, []common.Hash{}, payload.beaconRoot}
+	if payload.version >= prague {
+		params = append(params, payload.requests)
 	}
 	var status payloadStatus
-	if err := n.Ask(ctx, &status, method, params...); err != nil {
+	if err := n.Ask(ctx, &status, method, params...); wantsAnotherVersion(err) {
+		return fmt.Errorf("%w: %w", errUnknownFork, err)
+	} else if err != nil {
 		return err
 	}
 	if err := status.err(method); err != nil {
 		return err
 	}
-	if _, err := n.choose(ctx, reason, Forkchoice{Head: payload.Block.Hash}, nil); err != nil {
+	return n.moveTo(ctx, reason, payload.version, payload.Block, payload.safe)
+}
+
+// MoveTo makes a block that the node holds already its head.
+func (n *Node) MoveTo(ctx context.Context, reason Reason, block api.Block) error {
+	return n.moveTo(ctx, reason, cancun, block, common.Hash{}) // With no attributes, any version takes any fork.
+}
+
+// moveTo makes sure of the move: a node may say VALID, and stay where it was.
+func (n *Node) moveTo(ctx context.Context, reason Reason, version int, block api.Block, safe common.Hash) error {
+	if _, err := n.choose(ctx, reason, version, Forkchoice{Head: block.Hash, Safe: safe}, nil); err != nil {
 		return err
 	}
-	moved, err := n.OnBranch(ctx, payload.Block)
+	moved, err := n.OnBranch(ctx, block)
 	if err == nil && !moved {
-		err = fmt.Errorf("the node accepted %v, but its head did not move there", payload.Block)
+		err = fmt.Errorf("the node accepted %v, but its head did not move there", block)
 	}
 	return err
 }

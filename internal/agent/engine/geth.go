@@ -9,11 +9,13 @@ import (
 	beacon "github.com/ethereum/go-ethereum/beacon/engine"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/meridian-network/belay/internal/agent/upstream"
 )
 
 // buildOnGeth uses the one method by which go-ethereum leaves out its pool. That builds only on the head.
 func (n *Node) buildOnGeth(ctx context.Context, reason Reason, recipe Recipe) (envelope json.RawMessage, err error) {
-	if err := n.rewindGeth(ctx, reason, recipe.Choice); err != nil {
+	if err := n.rewindGeth(ctx, reason, recipe.Version, recipe.Choice); err != nil {
 		return nil, err
 	}
 	forced := append([]hexutil.Bytes{}, recipe.Attributes.Forced()...) // Null would mean the pool.
@@ -27,8 +29,8 @@ func (n *Node) buildOnGeth(ctx context.Context, reason Reason, recipe Recipe) (e
 
 // rewindGeth moves the head to a block. After its start, go-ethereum says VALID to an older block and stays put,
 // until a forkchoice has named its own head.
-func (n *Node) rewindGeth(ctx context.Context, reason Reason, to Forkchoice) error {
-	if _, err := n.choose(ctx, reason, to, nil); err != nil {
+func (n *Node) rewindGeth(ctx context.Context, reason Reason, version int, to Forkchoice) error {
+	if err := n.rewindInSteps(ctx, reason, version, to); err != nil {
 		return err
 	}
 	head, err := n.Head(ctx)
@@ -36,11 +38,34 @@ func (n *Node) rewindGeth(ctx context.Context, reason Reason, to Forkchoice) err
 		return err
 	}
 	stillThere := func(ctx context.Context) (Expected, error) { return Expected{Block: head}, n.mayMove(ctx, reason) }
-	if _, err := n.choose(ctx, stillThere, Forkchoice{Head: head.Hash}, nil); err != nil {
+	if _, err := n.choose(ctx, stillThere, version, Forkchoice{Head: head.Hash}, nil); err != nil {
 		return err
 	}
-	_, err = n.choose(ctx, reason, to, nil)
-	return err
+	return n.rewindInSteps(ctx, reason, version, to)
+}
+
+// rewindInSteps goes halfway first if the node refuses the whole way. go-ethereum goes back only 32 blocks in one call.
+func (n *Node) rewindInSteps(ctx context.Context, reason Reason, version int, to Forkchoice) error {
+	_, refusal := n.choose(ctx, reason, version, to, nil)
+	if !upstream.Says(refusal, "too deep reorg") {
+		return refusal
+	}
+	head, unread := n.Head(ctx)
+	target, err := n.ByHash(ctx, to.Head)
+	if unread != nil || target == nil || head.Number <= uint64(target.Number)+1 {
+		return errors.Join(refusal, unread, err)
+	}
+	halfway, err := n.At(ctx, (head.Number+uint64(target.Number))/2)
+	if err == nil {
+		err = n.rewindInSteps(ctx, reason, version, Forkchoice{Head: halfway.Hash, Safe: to.Safe})
+	}
+	if err != nil {
+		return err
+	}
+	if after, err := n.Head(ctx); after.Number >= head.Number || err != nil {
+		return errors.Join(refusal, err)
+	}
+	return n.rewindInSteps(ctx, reason, version, to)
 }
 
 // withGasLimit gives an empty block its recipe's gas limit, and so a new hash. Nothing in its state depends on that.

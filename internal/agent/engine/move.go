@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,9 +27,15 @@ const (
 	looks                    = 3
 	// tokenLastsSeconds counts from the whole second of the node's last reply, by the node's own clock.
 	tokenLastsSeconds = 2
+	// tokenWindowSeconds is how old a token may be, by the Engine API. That defines no expiry, and has nodes ignore
+	// one. So a token that is to last 2 s says that it was issued 58 s ago.
+	tokenWindowSeconds = 60
 )
 
 var errStale = errors.New("the agent, or a program that it asked, was too slow to be sure where the head is")
+
+// ErrUnfit is wrapped by the error for a forkchoice after which its caller must read the node's head again.
+var ErrUnfit = errors.New("the block must not become the head")
 
 // Expected is where a node must be for its head to be moved.
 type Expected struct {
@@ -96,19 +103,22 @@ func (n *Node) mayMove(ctx context.Context, reason Reason) error {
 
 // choose returns the ID of the payload that the node begins to build, if there are attributes.
 func (n *Node) choose(
-	ctx context.Context, reason Reason, choice Forkchoice, attributes Attributes,
+	ctx context.Context, reason Reason, version int, choice Forkchoice, attributes Attributes,
 ) (payloadID string, err error) {
-	const method = "engine_forkchoiceUpdatedV3"
+	method := forkchoiceMethod(version)
 	var reply struct {
 		PayloadStatus payloadStatus
 		PayloadID     string
 	}
 	err = n.Alone(ctx, func(ctx context.Context) error {
+		if err := n.fillTags(ctx, &choice); err != nil {
+			return err
+		}
 		if err := n.mayMove(ctx, reason); err != nil {
 			return err
 		}
 		header := http.Header{}
-		if err := sign(header, n.secret, n.clock.expiry.Load()); err != nil {
+		if err := sign(header, n.secret, cmp.Or(n.clock.issued.Load(), time.Now().Unix())); err != nil {
 			return err
 		}
 		return n.unsigned.Ask(rpc.NewContextWithHeaders(ctx, header), &reply, method, choice, attributes)
@@ -119,10 +129,21 @@ func (n *Node) choose(
 	return reply.PayloadID, reply.PayloadStatus.err(method)
 }
 
+// fillTags repeats the node's own tags. The Engine API allows a zero hash only until a block has been finalized.
+func (n *Node) fillTags(ctx context.Context, choice *Forkchoice) error {
+	finalized, err := n.Tagged(ctx, "finalized")
+	if err != nil {
+		return err
+	}
+	safe, err := n.Tagged(ctx, "safe")
+	choice.Safe, choice.Finalized = cmp.Or(choice.Safe, safe.Hash, finalized.Hash), finalized.Hash
+	return err
+}
+
 // nodeClock is a transport that reads the date of each reply. A node's clock may be a minute from the agent's.
 type nodeClock struct {
-	// expiry is the Unix time at which a forkchoice lapses, or zero if the node dates no reply.
-	expiry atomic.Int64
+	// issued is the Unix time for a forkchoice's token, or zero if the node dates no reply.
+	issued atomic.Int64
 }
 
 // RoundTrip implements [http.RoundTripper].
@@ -130,7 +151,7 @@ func (c *nodeClock) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := http.DefaultTransport.RoundTrip(request)
 	if err == nil {
 		if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
-			c.expiry.Store(date.Unix() + tokenLastsSeconds)
+			c.issued.Store(date.Unix() + tokenLastsSeconds - tokenWindowSeconds)
 		}
 	}
 	return response, err

@@ -1,9 +1,23 @@
 package engine
 
 import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/config"
 )
 
 func TestASteadilySlowNodeIsNotTakenForAPause(t *testing.T) {
@@ -15,5 +29,34 @@ func TestASteadilySlowNodeIsNotTakenForAPause(t *testing.T) {
 				t.Errorf("%d looks of %v each gave %v", made, takes, err)
 			}
 		})
+	}
+}
+
+// The node's clock is 20 s ahead, and it reads only the one claim that the Engine API defines.
+func TestAForkchoiceLapsesAtANodeThatKnowsNoExpiry(t *testing.T) {
+	nodesTime, lapses := time.Now().Add(20*time.Second).Truncate(time.Second), make(chan time.Time, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); bytes.Contains(body, []byte("engine_forkchoice")) {
+			var claims jwt.RegisteredClaims
+			_, _, _ = jwt.NewParser().ParseUnverified(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "), &claims)
+			lapses <- claims.IssuedAt.Add(time.Minute)
+		}
+		w.Header().Set("Date", nodesTime.UTC().Format(http.TimeFormat))
+		_, _ = io.WriteString(w, `{"id": 1, "result": {"number": "0x1", "payloadStatus": {"status": "VALID"}}}`)
+	}))
+	defer server.Close()
+	secret := filepath.Join(t.TempDir(), "secret")
+	err := os.WriteFile(secret, []byte(strings.Repeat("e5", 32)), 0o600)
+	node, failure := Open(&config.Agent{Engine: &config.AgentEngine{URL: server.URL, JWTSecretFile: secret}})
+	if err := errors.Join(err, failure); err != nil {
+		t.Fatal(err)
+	}
+	defer node.Close()
+	head := api.Block{Number: 1}
+	if err := node.MoveTo(t.Context(), func(context.Context) (Expected, error) { return Expected{Block: head}, nil }, head); err != nil {
+		t.Fatal(err)
+	}
+	if lasts := (<-lapses).Sub(nodesTime); lasts != 2*time.Second {
+		t.Errorf("the token lasts for %v", lasts)
 	}
 }

@@ -32,14 +32,30 @@ func IsDeposit(transaction hexutil.Bytes) bool {
 // Replacement returns the recipe of the block that takes an invalid one's place, on top of another. On the OP Stack
 // that is the block which its own rules prescribe: the same one, with only its deposits. It changes nothing.
 func (n *Node) Replacement(ctx context.Context, replaced, on *Header) (Recipe, error) {
-	if replaced.ParentBeaconBlockRoot == nil {
-		return Recipe{}, fmt.Errorf("%w, as it is from before Ecotone or Cancun", ErrIrreplaceable)
+	// A posted block that the chain is sent back to may be later than the one that it leaves, and of a later fork.
+	newer := replaced
+	if on.Timestamp >= replaced.Timestamp {
+		newer = on
 	}
-	recipe := Recipe{Choice: Forkchoice{Head: on.Hash}, Attributes: Attributes{}, Version: 3}
-	if replaced.RequestsHash != nil {
-		recipe.Version = 4
+	version, err := newer.version()
+	if err == nil {
+		err = n.serves(ctx, version)
 	}
-	// A posted block that the chain is sent back to may be later than the one that it leaves.
+	if err != nil {
+		return Recipe{}, err
+	}
+	recipe := Recipe{Choice: Forkchoice{Head: on.Hash}, Attributes: Attributes{}, Version: version}
+	if recipe.Choice.Safe, err = n.safeWithout(ctx, replaced); err != nil {
+		return Recipe{}, err
+	}
+	if version >= amsterdam {
+		slot := *newer.SlotNumber
+		if newer == on {
+			slot++
+		}
+		recipe.Attributes.set("slotNumber", slot)
+		recipe.Attributes.set("targetGasLimit", replaced.GasLimit)
+	}
 	recipe.Attributes.set("timestamp", max(replaced.Timestamp, on.Timestamp+1))
 	recipe.Attributes.set("prevRandao", replaced.MixHash)
 	recipe.Attributes.set("suggestedFeeRecipient", replaced.Miner)
@@ -54,6 +70,23 @@ func (n *Node) Replacement(ctx context.Context, replaced, on *Header) (Recipe, e
 		return Recipe{}, fmt.Errorf("%w, as only derivation can bring the chain back to %v", ErrIrreplaceable, on.Block())
 	}
 	return recipe, n.addOPStackAttributes(ctx, recipe.Attributes, replaced)
+}
+
+// safeWithout returns the safe block once another is replaced, or zero if that stays where it is.
+// The node must not go on calling a block safe that it has left. Only a chain with an inbox leaves one.
+func (n *Node) safeWithout(ctx context.Context, replaced *Header) (common.Hash, error) {
+	finalized, err := n.Tagged(ctx, "finalized")
+	if err != nil {
+		return common.Hash{}, err
+	}
+	if finalized.Number >= uint64(replaced.Number) {
+		return common.Hash{}, fmt.Errorf("%w, as the node has finalized it", ErrIrreplaceable)
+	}
+	safe, err := n.Tagged(ctx, "safe")
+	if safe.Number >= uint64(replaced.Number) {
+		return replaced.ParentHash, nil
+	}
+	return common.Hash{}, err
 }
 
 // nearestGasLimit returns the wanted limit, or the nearest that a child of a block may have.

@@ -53,6 +53,8 @@ type failsafe struct {
 	// reviewed is the last review that Belay answered, and failure is why the latest one failed, or nil.
 	reviewed latest.Value[review]
 	failure  latest.Value[error]
+	// gate is the last that Belay gave.
+	gate latest.Value[api.Gate]
 	// halted is set while a halt covers every message to the chain. shown is the last poll's answer.
 	halted, shown atomic.Bool
 
@@ -186,6 +188,7 @@ func (f *failsafe) review(ctx context.Context) error {
 	gate, err := f.belay.Gate(ctx, f.chain)
 	var why string
 	if err == nil {
+		f.gate.Store(gate)
 		f.noteHalt(whollyHalted(f.chain, gate))
 		why, err = f.withdrawal(ctx, taken, gate)
 	}

@@ -2,7 +2,8 @@
 //
 // Such a pool drops a new transaction on any error, even a retry, so the filter holds each check for as long as the
 // pool will wait. The pool then trusts the answer for hours. Only the failsafe takes it back, by making the pool drop
-// all its cross-chain transactions.
+// all its cross-chain transactions. A pool may never hear that, so the filter admits nothing unless each block also
+// passes through the agent, which checks its messages again.
 package filter
 
 import (
@@ -40,15 +41,19 @@ type Filter struct {
 	belay    *client.Client
 	server   *rpc.Server
 	failsafe *failsafe
+	// guarded fails unless the chain's blocks pass through the agent.
+	guarded func() error
 	// beside is nil unless the pool gets another filter's answers.
 	beside *beside
 
 	admitted, refused atomic.Uint64
 }
 
-// New returns the filter of an agent whose configuration has one.
-func New(cfg *config.Agent, belay *client.Client, logger *slog.Logger) (*Filter, error) {
-	f := &Filter{chain: cfg.Chain, belay: belay, server: rpc.NewServer(), failsafe: newFailsafe(cfg, belay, logger)}
+// New returns the filter of an agent whose configuration has one. It admits nothing while guarded fails.
+func New(cfg *config.Agent, belay *client.Client, guarded func() error, logger *slog.Logger) (*Filter, error) {
+	f := &Filter{
+		chain: cfg.Chain, belay: belay, guarded: guarded, server: rpc.NewServer(), failsafe: newFailsafe(cfg, belay, logger),
+	}
 	f.server.SetBatchLimits(maxBatchCalls, 0)
 	var interop, supervisor, admin any = interopMethods{f}, interopMethods{f}, adminMethods{f}
 	if cfg.Filter.Beside != "" {
@@ -83,6 +88,8 @@ func (f *Filter) Report(status *agentlink.Status) {
 	}
 	if b := f.beside; b != nil {
 		part.Beside, part.Stricter, part.Looser = true, hexutil.Uint64(b.stricter.Load()), hexutil.Uint64(b.looser.Load())
+	} else if err := f.guarded(); err != nil && f.refused.Load() > 0 {
+		status.Troubles = append(status.Troubles, "its filter admits nothing, as "+err.Error())
 	} else if f.failsafe.unpolled() {
 		status.Troubles = append(status.Troubles, "its pool does not poll admin_getFailsafeEnabled, "+
 			"and so may seal a message that was withdrawn")
@@ -99,6 +106,9 @@ type (
 )
 
 func (m adminMethods) GetFailsafeEnabled(ctx context.Context) bool {
+	if err := m.filter.guarded(); err != nil {
+		m.filter.Evict(err.Error())
+	}
 	return m.filter.failsafe.poll(ctx)
 }
 
@@ -108,6 +118,10 @@ func (m interopMethods) CheckAccessList(
 	safety string,
 	at descriptor,
 ) error {
+	if err := m.filter.guarded(); err != nil {
+		m.filter.refused.Add(1)
+		return refusal{api.CodeRetry, "retry: " + err.Error()}
+	}
 	return m.filter.check(ctx, entries, safety, at)
 }
 
@@ -167,7 +181,10 @@ func (f *Filter) ask(ctx context.Context, entries []common.Hash, safety string, 
 	if answer := worst(answers); answer.Verdict != api.Valid {
 		wholeChain := answer.HaltedAltogether || f.failsafe.halted.Load()
 		answer.HaltedAltogether = answer.Reason == api.ReasonHalted && wholeChain
-		return refusal{int(opstack.Code(answer)), fmt.Sprintf("%s: %s", answer.Verdict, answer.Reason)}
+		if answer.Reason == api.ReasonTooYoung {
+			answer.OldEnoughAt = f.failsafe.gate.Load().OldEnoughAt(claims)
+		}
+		return refusal{int(opstack.Code(answer)), string(opstack.AppendMessage(nil, answer))}
 	}
 	for i, claims := range sources {
 		f.failsafe.admit(claims, answers[i])

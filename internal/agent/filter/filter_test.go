@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http/httptest"
+	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -49,16 +50,25 @@ func newRig(t *testing.T, changes ...func(*config.Agent)) *rig {
 		change(cfg)
 	}
 	belay := agenttest.NewBelay(t)
-	f, err := New(cfg, belay.Client, slog.New(slog.DiscardHandler))
+	f, err := New(cfg, belay.Client, func() error { return nil }, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
 	f.failsafe.raisedFor, f.failsafe.maxPollWait = 0, time.Minute
 	var running sync.WaitGroup
 	running.Go(func() { f.Run(t.Context()) })
-	server := httptest.NewServer(f)
-	t.Cleanup(func() { server.Close(); running.Wait() })
-	return &rig{t, belay, f, server.URL, optest.NewPool(t, server.URL)}
+	t.Cleanup(running.Wait)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	running.Go(func() {
+		if err := f.Serve(t.Context(), listener, f); err != nil {
+			t.Error(err)
+		}
+	})
+	url := "http://" + listener.Addr().String()
+	return &rig{t, belay, f, url, optest.NewPool(t, url)}
 }
 
 func (r *rig) offer() error { return r.pool.Offer(hexutil.Bytes{2}, entries, 100) }
@@ -304,4 +314,19 @@ func TestAnotherFilterGetsThePoolsOwnMethod(t *testing.T) {
 	if err := optest.Dial(t, r.url).Call(nil, "supervisor_checkAccessList", entries, "cross-unsafe", at); err != nil {
 		t.Errorf("the pool is refused: %v", err)
 	}
+}
+
+func TestASenderWhoseMessageIsTooYoungIsToldWhenToTry(t *testing.T) {
+	r := newRig(t)
+	r.belay.With(func(s *script) {
+		s.Young = []uint64{10}
+		s.Gate.Routes = []api.RouteLevel{
+			{Route: api.Route{To: chain}, MinLevel: api.CrossUnsafe, MinAge: 12},
+			{Route: api.Route{From: other}, MinLevel: api.CrossUnsafe, MinAge: 60},
+		}
+	})
+	eventually.Holds(t, "the time is named", func() bool {
+		r.pool.Poll()
+		return strings.Contains(fmt.Sprint(r.offer()), "send the transaction again after 1970-01-01T00:00:12Z")
+	})
 }

@@ -14,6 +14,8 @@ const (
 	keptOldHeads = 256
 	// maxHeads bounds all that are kept. A head that finds no room is as old as the next one that does.
 	maxHeads = 4096
+	// stuckAfter is how long past the hold the batcher may get nothing before the operator is told.
+	stuckAfter = time.Minute
 )
 
 // blockID names a block as op-node does, with a plain number.
@@ -51,9 +53,10 @@ type seenHead struct {
 type allowance struct {
 	// height is the highest block that it may have. head is the node's.
 	height, head uint64
-	// opened is set if nothing is held back, because the batcher has waited too long.
-	opened bool
-	heads  []seenHead
+	// starting is set for the first hold, in which no block is known to be old enough.
+	// stuck is set if the chain has long replaced each new block within the hold.
+	starting, stuck bool
+	heads           []seenHead
 }
 
 // has reports whether the batcher may have a block, which was read before the allowance was.
@@ -103,9 +106,8 @@ func countStanding(heads []seenHead, ask onBranch) (int, error) {
 	return low, nil
 }
 
-// allowed returns what the batcher may have. For the first hold no block is known to be old enough, so it may have
-// those heights that count as released anyway.
-func (a *ages) allowed(now time.Time, released uint64) allowance {
+// allowed returns what the batcher may have.
+func (a *ages) allowed(now time.Time) allowance {
 	old := 0
 	for old < len(a.heads) && now.Sub(a.heads[old].at) >= a.hold {
 		old++
@@ -113,8 +115,6 @@ func (a *ages) allowed(now time.Time, released uint64) allowance {
 	var height uint64
 	if old > 0 {
 		height = a.heads[old-1].Number
-	} else if now.Sub(a.began) < a.hold {
-		height = min(released, a.head)
 	}
 	a.heads = a.heads[max(0, old-keptOldHeads):]
 
@@ -126,9 +126,8 @@ func (a *ages) allowed(now time.Time, released uint64) allowance {
 	} else if a.stuckSince.IsZero() {
 		a.stuckSince = now
 	}
-	opened := height < a.head && now.Sub(a.stuckSince) >= a.hold+openAfter
-	if opened {
-		height = a.head
+	return allowance{
+		height: height, head: a.head, heads: a.heads, starting: now.Sub(a.began) < a.hold,
+		stuck: height < a.head && now.Sub(a.stuckSince) >= a.hold+stuckAfter,
 	}
-	return allowance{height: height, head: a.head, opened: opened, heads: a.heads}
 }

@@ -20,7 +20,6 @@ func (m ethMethods) ChainId(ctx context.Context) (json.RawMessage, error) { //no
 	return m.proxy.node.Pass(ctx, "eth_chainId")
 }
 
-// BlockNumber releases nothing, as nobody can post a block by its number.
 func (m ethMethods) BlockNumber(ctx context.Context) (hexutil.Uint64, error) {
 	allowed, err := m.proxy.allowed(ctx)
 	return hexutil.Uint64(allowed.height), err
@@ -60,14 +59,7 @@ func (p *Proxy) blockAt(ctx context.Context, method string, number rpc.BlockNumb
 		}
 		params[0] = hexutil.Uint64(allowed.height)
 	case rpc.SafeBlockNumber, rpc.FinalizedBlockNumber: // These are posted already, however young they are.
-		reply, id, err := p.readBlock(ctx, method, params)
-		if reply == nil {
-			return nil, err
-		}
-		if err := p.notePosted(ctx, id.Number); err != nil {
-			return nil, err
-		}
-		return reply, p.released.raise(id.Number)
+		return p.node.Pass(ctx, method, params...)
 	}
 	return p.block(ctx, method, params...)
 }
@@ -80,10 +72,13 @@ func (p *Proxy) block(ctx context.Context, method string, params ...any) (json.R
 		return nil, err
 	}
 	allowed, err := p.allowed(ctx)
+	if errors.Is(err, errStarting) {
+		return nil, nil
+	}
 	if err != nil || !allowed.has(id) {
 		return nil, err
 	}
-	return reply, p.released.raise(id.Number)
+	return reply, nil
 }
 
 // readBlock returns a nil reply if the node has no such block.

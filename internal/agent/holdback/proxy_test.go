@@ -13,14 +13,11 @@ func TestOpBatcherGetsEachBlockOnceItIsOldEnough(t *testing.T) {
 	r := newRig(t)
 	batcher, blocks := &opBatcher{rig: r}, r.build(8)
 	batcher.wantThrough(blocks[2])
-	r.wantUnsent(false, blocks[:3]...)
-	r.wantUnsent(true, blocks[3:]...)
 	if held := r.status().HeldBlocks; held != 5 {
 		t.Errorf("%d blocks are said to be held", held)
 	}
 	r.pass(hold) // The chain builds nothing more.
 	batcher.wantThrough(blocks[7])
-	r.wantUnsent(false, blocks...)
 }
 
 func TestNoCallShowsAHeldBlock(t *testing.T) {
@@ -47,8 +44,6 @@ func TestNoCallShowsAHeldBlock(t *testing.T) {
 	if r.call(nil, "debug_getRawReceipts", young.Hash) == nil || r.call(nil, "optimism_syncStatus") == nil {
 		t.Error("a call that the batcher does not need was passed on")
 	}
-	r.wantUnsent(false, old)
-	r.wantUnsent(true, young)
 }
 
 func TestARivalAtAnAllowedHeightWaitsItsOwnTime(t *testing.T) {
@@ -63,7 +58,6 @@ func TestARivalAtAnAllowedHeightWaitsItsOwnTime(t *testing.T) {
 		t.Errorf("the batcher got %v", r.chain.Find(got))
 	}
 	batcher.wantThrough(blocks[1])
-	r.wantUnsent(false, blocks...) // It has unloaded nothing.
 	r.pass(hold)
 	batcher.wantThrough(head)
 	if r.load(rival.Number) != rival.Hash {
@@ -92,6 +86,7 @@ func TestSyncStatusChangesOnlyInItsUnsafeHead(t *testing.T) {
 	}
 	r.stop()
 	r.start()
+	r.pass(hold)
 	if err := r.call(nil, "optimism_syncStatus"); err == nil {
 		t.Error("with no reference to give, the proxy gave a status")
 	}
@@ -119,16 +114,17 @@ func TestOpBatcherOutlivesItsNode(t *testing.T) {
 	}
 }
 
-func TestTheProxyOpensWhenNoBlockLasts(t *testing.T) {
+func TestTheStatusSaysWhenNoBlockLasts(t *testing.T) {
 	r := newRig(t)
 	batcher, base := &opBatcher{rig: r}, r.chain.Head()
-	for waited := time.Duration(0); waited < hold+openAfter; waited += hold / 2 {
+	r.pass(hold)
+	for waited := time.Duration(0); waited < hold+stuckAfter; waited += hold / 2 {
 		r.move(base.Child())
 		batcher.wantThrough(base)
 		r.pass(hold / 2)
 	}
-	batcher.wantThrough(r.move(base.Child()))
-	r.wantUnsent(false, r.chain.Head())
+	r.move(base.Child())
+	batcher.wantThrough(base)
 	if len(r.status().Troubles) != 1 {
 		t.Errorf("the troubles are %q", r.status().Troubles)
 	}
@@ -154,19 +150,45 @@ func TestARivalOfEveryHeadThatWasSeenWaitsItsOwnTime(t *testing.T) {
 	}
 }
 
-func TestNoPollHidesThatTheBatcherHasAnotherSource(t *testing.T) {
-	for method, params := range map[string][]any{"optimism_syncStatus": nil, "eth_getBlockByNumber": {"safe", false}} {
-		t.Run(method, func(t *testing.T) {
-			r := newRig(t)
-			blocks := r.build(3)
-			r.must(r.call(nil, method, params...))
-			r.wantUnsent(true, blocks...)
-			r.safe.Store(blocks[1])
-			r.must(r.call(nil, method, params...))
-			r.wantUnsent(false, blocks...)
-			if r.proxy.Withhold(blocks[2].Number, blocks[2].Time) || len(r.status().Troubles) != 1 {
-				t.Errorf("the agent still trusts its word, or has the troubles %q", r.status().Troubles)
-			}
-		})
+func TestARivalIsHeldJustAfterARestart(t *testing.T) {
+	r := newRig(t)
+	sent := r.build(2)[1]
+	r.pass(hold)
+	(&opBatcher{rig: r}).wantThrough(sent)
+	r.stop()
+	r.start()
+	rival := r.move(sent.Parent.Child())
+	if r.load(rival.Number) == rival.Hash {
+		t.Error("the batcher gets a new rival at once")
 	}
+	if r.call(nil, "eth_getBlockByNumber", "latest", true) == nil {
+		t.Error("the batcher is shown a head before any block has been held")
+	}
+	r.pass(hold)
+	(&opBatcher{rig: r}).wantThrough(rival)
+}
+
+func TestARivalIsHeldThoughNoBlockHasLastedForAMinute(t *testing.T) {
+	r := newRig(t)
+	base := r.chain.Head()
+	r.pass(hold)
+	for range 4 * stuckAfter / hold {
+		if rival := r.move(base.Child()); r.load(rival.Number) == rival.Hash {
+			t.Fatal("the batcher gets a new rival at once")
+		}
+		r.pass(hold / 2)
+	}
+}
+
+func TestABlockThatIsBeingReplacedIsWithheldWhateverItsAge(t *testing.T) {
+	r := newRig(t)
+	blocks, batcher := r.build(3), opBatcher{rig: r}
+	r.pass(hold)
+	r.proxy.Withhold(blocks[1].Number)
+	batcher.wantThrough(blocks[0])
+	if r.load(blocks[1].Number) != (common.Hash{}) {
+		t.Error("a withheld block is released")
+	}
+	r.proxy.StopWithholding()
+	batcher.wantThrough(blocks[2])
 }

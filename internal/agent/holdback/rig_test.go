@@ -55,8 +55,8 @@ func newRig(t *testing.T, changes ...func(*config.Agent)) *rig {
 	}))
 	t.Cleanup(node.Close)
 	r.config = config.Agent{
-		Chain: r.chain.ID, Node: node.URL + "/secret", RollupNode: node.URL + "/secret", DataDir: t.TempDir(),
-		Batcher: &config.AgentBatcher{Hold: hold, SoleSource: true},
+		Chain: r.chain.ID, Node: node.URL + "/secret", RollupNode: node.URL + "/secret",
+		Batcher: &config.AgentBatcher{Hold: hold},
 	}
 	for _, change := range changes {
 		change(&r.config)
@@ -132,15 +132,6 @@ func (r *rig) load(number uint64) common.Hash {
 func (r *rig) status() (status agentlink.Status) {
 	r.proxy.Report(&status)
 	return status
-}
-
-func (r *rig) wantUnsent(want bool, blocks ...*chaintest.Block) {
-	r.Helper()
-	for _, b := range blocks {
-		if got := r.status().Released.Excludes(b.Number, b.Time, r.now()); got != want {
-			r.Errorf("the word on %v is unsent: %v", b, got)
-		}
-	}
 }
 
 type l2Reference struct {

@@ -63,7 +63,7 @@ func (m rollupMethods) SyncStatus(ctx context.Context) (syncStatus, error) {
 	if status.reference("cross_unsafe_l2").Number > newest.Number {
 		status["cross_unsafe_l2"] = newest.whole
 	}
-	return status, p.released.raise(newest.Number)
+	return status, nil
 }
 
 // readSyncStatus asks the rollup node, and keeps its reference to the unsafe head.
@@ -74,9 +74,6 @@ func (p *Proxy) readSyncStatus(ctx context.Context) (status syncStatus, err erro
 	}
 	if json.Unmarshal(reply, &status) != nil || status == nil {
 		return nil, errNoSyncStatus
-	}
-	if err := p.notePosted(ctx, status.posted().Number); err != nil {
-		return nil, err
 	}
 	return status, p.inTurn(ctx, func(context.Context) error {
 		p.references.add(status.reference("unsafe_l2"), p.last.Load().height)

@@ -1,189 +1,147 @@
 package obey
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/ethereum/go-ethereum/common"
+	"sync"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/agent/upstream"
 )
 
-// raftServer names a conductor among the others.
-type raftServer struct {
-	ID   string `json:"id"`
-	Addr string `json:"addr"`
+// Conductors would take a stopped sequencer for a failure. And their record of the head only rises, so they stop a
+// sequencer that is below it. So they stay paused until the new branch has passed the old one.
+
+// conductorTimeout is short, as each pass of a rebuild waits for a conductor that is silent.
+const conductorTimeout = time.Second
+
+type conductor struct {
+	*upstream.Client
+	// name is its host and port, and its place in the list if others share those. A URL's path may be secret.
+	name string
+	// toResume is set from when this process finds it paused for a rebuild, until it has seen it resume.
+	toResume bool
 }
 
-// pauseConductors keeps them from taking the stop for a failure. A minority that fails can elect nobody, and is left.
-func (o *Obeyer) pauseConductors(ctx context.Context) error {
-	var failures []error
-	for _, conductor := range o.conductors {
-		if err := o.pause(ctx, conductor); err != nil {
-			failures = append(failures, err)
+func newConductors(urls []string) (all []*conductor) {
+	namesakes := map[string]int{}
+	for _, url := range urls {
+		c := &conductor{Client: upstream.New(url).Within(conductorTimeout)}
+		c.name, all = printable(c.Name()), append(all, c)
+		namesakes[c.name]++
+	}
+	for i, c := range all {
+		if namesakes[c.name] > 1 {
+			c.name = fmt.Sprint(c.name, "#", i)
 		}
 	}
-	err := errors.Join(failures...)
-	if err != nil && o.isMajority(len(o.conductors)-len(failures)) {
-		o.logger.Warn("going on without a conductor", "error", err)
-		return nil
-	}
-	return err
+	return all
 }
 
-func (o *Obeyer) isMajority(conductors int) bool { return 2*conductors > len(o.conductors) }
-
-// nameOf gives the plan's name for a conductor. Several may share a host and port, and a URL's path may be secret.
-func (o *Obeyer) nameOf(conductor *upstream.Client) string {
-	isNamesake := func(other *upstream.Client) bool { return other != conductor && other.Name() == conductor.Name() }
-	if !slices.ContainsFunc(o.conductors, isNamesake) {
-		return conductor.Name()
+// askConductors calls them all at once, and returns each one's error.
+func (o *Obeyer) askConductors(ask func(i int, c *conductor) error) []error {
+	failures := make([]error, len(o.conductors))
+	var asking sync.WaitGroup
+	for i, c := range o.conductors {
+		asking.Go(func() { failures[i] = ask(i, c) })
 	}
-	return fmt.Sprint(conductor.Name(), "#", slices.Index(o.conductors, conductor))
-}
-
-// pause leaves alone a conductor that an operator has paused.
-func (o *Obeyer) pause(ctx context.Context, conductor *upstream.Client) error {
-	var paused bool
-	if err := conductor.Ask(ctx, &paused, "conductor_paused"); paused || err != nil {
-		return err
-	}
-	if name := o.nameOf(conductor); !slices.Contains(o.plan.Conductors, name) {
-		var leader raftServer
-		if err := conductor.Ask(ctx, &leader, "conductor_leaderWithID"); err != nil { // That need not stop a rebuild.
-			o.logger.Warn("an election during this rebuild may need an operator", "error", err)
-		}
-		o.amend(func(p *plan) { p.Conductors, p.Leader = append(p.Conductors, name), cmp.Or(p.Leader, leader) })
-	}
-	return conductor.Ask(ctx, nil, "conductor_pause")
-}
-
-// conductorsHaveResumed reports whether most of those that answer are not paused. They then choose the sequencer.
-// Those that the agent has paused decide a tie, as any other may only have missed the pause.
-func (o *Obeyer) conductorsHaveResumed(ctx context.Context) (bool, error) {
-	var failures error
-	saying, oursSay := map[bool]int{}, map[bool]bool{}
-	for _, conductor := range o.conductors {
-		var paused bool
-		if err := conductor.Ask(ctx, &paused, "conductor_paused"); err != nil {
-			failures = errors.Join(failures, err)
-			continue
-		}
-		oursSay[paused] = oursSay[paused] || slices.Contains(o.plan.Conductors, o.nameOf(conductor))
-		if saying[paused]++; o.isMajority(saying[paused]) {
-			break
-		}
-	}
-	switch {
-	case len(saying) == 0 || ctx.Err() != nil:
-		return false, cmp.Or(failures, ctx.Err())
-	case saying[false] == saying[true]:
-		return oursSay[false] || !oursSay[true], nil
-	}
-	return saying[false] > saying[true], nil
-}
-
-// askAny puts a call to one conductor after another, until one takes it.
-func (o *Obeyer) askAny(ctx context.Context, result any, method string, params ...any) (failures error) {
-	for _, conductor := range o.conductors {
-		err := conductor.Ask(ctx, result, method, params...)
-		if err == nil {
-			return nil
-		}
-		failures = errors.Join(failures, err)
-	}
+	asking.Wait()
 	return failures
 }
 
-// regainLead is for a sequencer that will not start on its head. Conductors elect even while they are paused, and only
-// the leader's sequencer starts. But if an operator has started that one, it keeps the lead, and this one is overtaken.
-func (o *Obeyer) regainLead(ctx context.Context, head api.Block) (overtaken bool, err error) {
-	var leader raftServer
-	ours := o.plan.Leader
-	if ours == leader {
-		return false, nil
-	}
-	if err := o.askAny(ctx, &leader, "conductor_leaderWithID"); err != nil || leader == ours {
-		return false, err
-	}
-	if o.plan.Left && head.Number > o.plan.Owed.FirstReplaced.Number {
-		return true, nil
-	}
-	if overtaken, err := o.overtaken(ctx, head); overtaken || err != nil {
-		return overtaken, err
-	}
-	o.logger.Info("asking the conductors for the lead", "from", leader.ID, "to", ours.ID)
-	return false, o.askAny(ctx, nil, "conductor_transferLeaderToServer", ours.ID, ours.Addr)
-}
-
-// undoNeedlessPause is for a pause that came in mid-handover. Until it ends, the conductors start no other sequencer.
-// Once another node has the replacement, its agent relies on the pause, which then ends as after any rebuild.
-func (o *Obeyer) undoNeedlessPause(ctx context.Context) {
-	if o.plan.Sequencer || o.plan.Recipe != nil {
-		return
-	}
-	o.amend(func(p *plan) { p.Leader = raftServer{} })
-	if len(o.plan.Conductors) == 0 || o.plan.Owed.Agreed != (common.Hash{}) {
-		return
-	}
-	_, err := o.orders.replacementElsewhere(ctx, o.plan.Owed.FirstReplaced, o.unmatched)
-	if !errors.Is(err, errNotReplacedElsewhere) {
-		return
-	}
-	if err := o.resumeConductors(ctx, false); err != nil { // The next pass tries again.
-		o.logger.Warn("a conductor is still paused", "error", err)
-	}
-}
-
-// resumeConductors first waits for a new branch to pass the old one. A conductor's record of the head only rises,
-// and it stops a sequencer that is below that. But if the head has long stood still, this sequencer will not pass it.
-func (o *Obeyer) resumeConductors(ctx context.Context, replaced bool) error {
-	if len(o.plan.Conductors) == 0 {
+// unlessMinority passes over the failures of a minority, as that can elect nobody.
+func unlessMinority(failures []error) error {
+	failed := slices.DeleteFunc(slices.Clone(failures), func(err error) bool { return err == nil })
+	if 2*len(failed) < len(failures) {
 		return nil
 	}
-	if replaced {
-		head, err := o.node.Head(ctx)
-		if err != nil {
-			return err
+	return errors.Join(failed...)
+}
+
+// pauseConductors returns nil once most are paused. It looks in every pass, as one that restarts forgets its pause.
+func (o *Obeyer) pauseConductors(ctx context.Context) error {
+	if len(o.conductors) == 0 {
+		return nil
+	}
+	paused := make([]bool, len(o.conductors))
+	silent := o.askConductors(func(i int, c *conductor) error { return c.Ask(ctx, &paused[i], "conductor_paused") })
+	if err := unlessMinority(silent); err != nil {
+		return err
+	}
+	if err := o.takeChargeOfConductors(ctx, paused, silent); err != nil {
+		return err
+	}
+	return unlessMinority(o.askConductors(func(i int, c *conductor) error {
+		if silent[i] != nil {
+			return silent[i]
 		}
-		if head.Number != o.risenTo {
-			o.risenTo, o.rising = head.Number, patience{}
+		c.toResume = !slices.Contains(o.plan.Record.LeftPaused, c.name)
+		if paused[i] {
+			return nil
 		}
-		if head.Number <= o.plan.OldHead && !o.rising.spent() {
-			return o.whyNotRisen(ctx)
+		return c.Ask(ctx, nil, "conductor_pause")
+	}))
+}
+
+// takeChargeOfConductors records those that an operator had paused. If the others were at work, they wanted a sequencer.
+func (o *Obeyer) takeChargeOfConductors(ctx context.Context, paused []bool, silent []error) error {
+	if o.plan.Record.Conductors {
+		return nil
+	}
+	var leftPaused []string
+	atWork := false
+	for i, c := range o.conductors {
+		if paused[i] && !c.toResume {
+			leftPaused = append(leftPaused, c.name)
+		} else if silent[i] == nil {
+			atWork = true
 		}
 	}
-	var err error
-	for _, name := range o.plan.Conductors {
-		err = errors.Join(err, o.resume(ctx, name))
+	return o.write(ctx, func(r *api.RebuildRecord) {
+		r.Conductors, r.LeftPaused, r.Elected = true, leftPaused, r.Elected || atWork
+	})
+}
+
+// resumeConductors goes on after the record is closed, for a conductor that did not answer or was paused late.
+// If no other pause can come, it takes them out of the record.
+func (o *Obeyer) resumeConductors(ctx context.Context, settled bool) error {
+	r := o.plan.Record
+	if inCharge(r) || len(o.conductors) == 0 {
+		return nil
+	}
+	inRecord := r.Open() && r.Conductors
+	failures := o.askConductors(func(_ int, c *conductor) error {
+		if c.toResume || (inRecord && !slices.Contains(r.LeftPaused, c.name)) {
+			return c.resume(ctx)
+		}
+		return nil
+	})
+	err := unlessMinority(failures)
+	if err == nil && inRecord && settled {
+		err = o.write(ctx, func(r *api.RebuildRecord) { r.Conductors = false })
+	}
+	for i, c := range o.conductors {
+		if c.toResume && err == nil {
+			err = fmt.Errorf("a conductor may still be paused: %w", failures[i])
+		}
 	}
 	return err
 }
 
-// resume takes a conductor out of the plan, so that an operator can pause it while another is yet to answer.
-func (o *Obeyer) resume(ctx context.Context, name string) error {
-	for _, conductor := range o.conductors {
-		if o.nameOf(conductor) != name && conductor.Name() != name { // 659892ff saved only the second.
-			continue
-		}
-		if err := conductor.Ask(ctx, nil, "conductor_resume"); err != nil {
-			return err
-		}
+// resume looks afterwards, as a call to pause that got no reply may have lain there until now.
+func (c *conductor) resume(ctx context.Context) error {
+	if err := c.Ask(ctx, nil, "conductor_resume"); err != nil {
+		return err
 	}
-	rest := slices.DeleteFunc(slices.Clone(o.plan.Conductors), func(other string) bool { return other == name })
-	o.amend(func(p *plan) { p.Conductors = rest })
+	var paused bool
+	if err := c.Ask(ctx, &paused, "conductor_paused"); err != nil {
+		return err
+	}
+	if c.toResume = paused; paused {
+		return fmt.Errorf("%s is paused again", c.name)
+	}
 	return nil
-}
-
-// whyNotRisen always fails.
-func (o *Obeyer) whyNotRisen(ctx context.Context) error {
-	waiting := fmt.Errorf("the conductors stay paused until the chain has passed block %d", o.plan.OldHead)
-	if active, err := o.sequencing(ctx); active || err != nil {
-		return waiting
-	}
-	return fmt.Errorf("%w. This sequencer is stopped, and not by the agent: unless another runs, call admin_startSequencer", waiting)
 }

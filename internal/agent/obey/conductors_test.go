@@ -6,61 +6,79 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/test/agenttest"
 	"github.com/meridian-network/belay/test/optest"
 )
 
-// electedInMidRebuild returns a pair whose conductors have elected the second node's, while they are paused.
-func electedInMidRebuild(t *testing.T) *pair {
+func TestARebuildOutlastsAnElectionOfTheConductors(t *testing.T) {
 	p := newPair(t, asStandby)
 	p.heldUpBy("to pass settlement's block")
-	p.rollup.SetLeader(false)
-	p.second.SetLeader(true)
+	p.elect()
 	p.restart()
-	return p
+	p.bothPass()
+	p.wantSequencing(false, true)
+	p.wantSecondToFinish(p.replacement())
 }
 
-func TestARebuildOutlastsAnElectionOfTheConductors(t *testing.T) {
-	p := electedInMidRebuild(t)
+func TestARebuildOutlastsAnElectionAfterTheSequencersStart(t *testing.T) {
+	p := newPair(t, asStandby)
+	p.heldUpBy("the conductors stay paused")
+	p.wantAnElectionOutlasted()
+}
+
+func TestARebuildThatBeginsWithNoLeaderOutlastsTheElection(t *testing.T) {
+	p := newPair(t, asStandby)
+	p.rollup.SetLeader(false)
+	p.heldUpBy("to pass settlement's block")
+	p.wantAnElectionOutlasted()
+}
+
+func (p *pair) wantAnElectionOutlasted() {
+	p.elect()
+	p.bothPass()
+	p.wantSequencing(false, true)
+	p.wantSecondToFinish(p.replacement())
+}
+
+func TestANewLeaderWaitsForTheLastOnesBlocks(t *testing.T) {
+	p := newPair(t, asStandby)
+	p.heldUpBy("the conductors stay paused")
+	sound := p.seal()
+	p.belayHas(sound)
+	p.elect()
+	if p.bothPass(); p.second.Active() {
+		t.Fatal("the new leader would undo a sound block")
+	}
+	must(t, p.second.CatchUp())
+	p.wantSecondToFinish(sound.Block())
+}
+
+// Its agent is held up between its look at Belay and its start, and the first sequencer seals meanwhile.
+func TestANewLeaderLooksAgainBeforeItSeals(t *testing.T) {
+	p := newPair(t, asStandby)
+	p.heldUpBy("the conductors stay paused")
+	p.rollup.Replicas = nil
+	during(p.second.Server, "admin_startSequencer", func() { p.belayHas(p.seal()); p.elect() })
 	for range 12 {
-		_, _ = p.obeyer.pass(t.Context()), p.itsAgent.pass(t.Context())
+		if _ = p.itsAgent.pass(t.Context()); p.itsAgent.maySeal() == nil {
+			t.Fatal("the new leader would undo a sound block")
+		}
 	}
-	if p.second.Active() == p.rollup.Active() {
-		t.Fatal("nobody sequences, or both do")
+	if !p.second.Leads() {
+		t.Error("it never tried to start")
 	}
+}
+
+func TestAPauseThatComesLateIsUndone(t *testing.T) {
+	p := newPair(t, asStandby)
+	during(p.conductors[0].Server, "conductor_pause", func() { panic(http.ErrAbortHandler) })
+	_ = p.itsAgent.pass(t.Context())
 	p.settle()
+	must(t, optest.Dial(t, p.conductors[0].URL).Call(nil, "conductor_pause")) // The standby's call arrives.
+	p.itsPasses()
 	p.wantRunningOn(p.replacement())
 }
 
-func TestTheLeadStaysWithASequencerThatAnOperatorHasStarted(t *testing.T) {
-	p := electedInMidRebuild(t)
-	p.heldUpBy("waiting for the rollup node to reset")
-	p.second.SetActive(true)
-	p.belay.Intercept(optest.Down)
-	p.passes()
-	p.belay.Intercept(nil)
-	p.belay.With(func(s *agenttest.Script) { // No gossip has brought that block.
-		s.Blocks["0x3"] = api.BlockReport{Standing: api.Live, ParentHash: p.replacement().Hash}
-	})
-	p.passes()
-	if running, _ := p.batcher.State(); !running || p.rollup.Active() || !p.second.Leads() {
-		t.Errorf("the batcher runs: %t; the old leader sequences: %t; the new one leads: %t",
-			running, p.rollup.Active(), p.second.Leads())
-	}
-}
-
-func TestTheStatusSaysHowToStartASequencerThatHasStoppedAgain(t *testing.T) {
-	r := newRig(t)
-	r.heldUpBy("the conductors stay paused")
-	r.rollup.SetActive(false)
-	r.heldUpBy("call admin_startSequencer")
-	r.rollup.SetActive(true)
-	r.settle()
-	r.wantRunningOn(r.replacement())
-}
-
-func TestAConductorThatMissedThePauseIsNoSignOfAResume(t *testing.T) {
+func TestAConductorThatMissedThePauseHoldsUpNoStart(t *testing.T) {
 	late := optest.Serve(t, func(optest.Call) (any, error) { return false, nil })
 	late.Intercept(optest.Down)
 	r := newRig(t, func(r *rig) { r.config.Obey.Conductors = append(r.config.Obey.Conductors, late.URL) })
@@ -88,5 +106,15 @@ func TestConductorsBehindOneProxyAreToldApart(t *testing.T) {
 	first, _ := r.conductors[0].Look()
 	if second, _ := r.conductors[1].Look(); first || !second {
 		t.Errorf("the agent's pause lasts: %t; the operator's: %t", first, second)
+	}
+}
+
+// op-batcher replies to a stop only once its transactions have ended.
+func TestTheConductorsArePausedWhileTheBatcherIsSlowToStop(t *testing.T) {
+	r := newRig(t)
+	var paused bool
+	during(r.batcher.Server, "admin_stopBatcher", func() { paused, _ = r.conductors[0].Look() })
+	if r.settle(); !paused {
+		t.Error("they were at work, though the sequencer could not seal")
 	}
 }

@@ -18,8 +18,8 @@ import (
 // mayBuild allows a move from the ordered block's branch, or from the block to rebuild on if nothing is built there.
 func (o *Obeyer) mayBuild(ctx context.Context) (engine.Expected, error) {
 	order := o.plan.Order
-	if active, err := o.sequencing(ctx); active || err != nil {
-		return engine.Expected{}, cmp.Or(err, errors.New("the sequencer runs"))
+	if err := o.requireStopped(ctx); err != nil {
+		return engine.Expected{}, err
 	}
 	if err := o.refuseIfPosted(ctx, order); err != nil {
 		return engine.Expected{}, err
@@ -28,6 +28,25 @@ func (o *Obeyer) mayBuild(ctx context.Context) (engine.Expected, error) {
 		return engine.Expected{Block: order.RebuildOn}, err
 	}
 	return engine.Expected{Block: order.FirstReplaced, OrAbove: true}, o.orders.unchanged(ctx)
+}
+
+// requireGuard fails if a sequencer may be making blocks that do not pass through the agent. A forkchoice cannot name
+// the head that it expects, so one of the agent's could undo such a block.
+func (o *Obeyer) requireGuard() error {
+	if o.rollup != nil && !o.active {
+		return nil
+	}
+	if err := o.guarded(); err != nil {
+		return fmt.Errorf("no rebuild begins, as %w", err)
+	}
+	return nil
+}
+
+func (o *Obeyer) requireStopped(ctx context.Context) error {
+	if active, err := o.sequencing(ctx); active || err != nil {
+		return cmp.Or(err, errors.New("the sequencer runs"))
+	}
+	return nil
 }
 
 // mayAdopt also demands that the chain has no other block in the place of the one that was built.
@@ -39,7 +58,11 @@ func (o *Obeyer) mayAdopt(built api.Block) engine.Reason {
 		}
 		agreed, err := o.orders.belay.BlockByNumber(ctx, o.orders.chain, built.Number)
 		if agreed.Standing == api.Live && agreed.Block != built {
-			err = goneOnWith(agreed.Block.Hash)
+			return from, goneOnWith(agreed.Block.Hash)
+		}
+		// After a restore Belay may not know until this very node has come to the others' branch.
+		if r := o.plan.Record; hasReplacement(r) && r.Replacement == built && !holding(r) {
+			return from, nil
 		}
 		return from, err
 	}

@@ -1,8 +1,18 @@
 // Package obey is the part of an agent that replaces its node's invalid blocks. It stops the chain's programs, builds
-// the replacement through the Engine API, and starts them again.
+// the replacement through the Engine API, and starts them again. See docs/using/rebuilds.md.
 //
 // It keeps no list of the steps that it has done, as any call may succeed after its caller has died or given up.
-// Each pass looks at the programs, and does what is still missing. It saves only what no program can tell it later.
+// Each pass reads the chain's agreed record, looks at the programs, and makes them as the record says.
+//
+//	pass.go                       the order of a pass's steps
+//	record.go                     the record, and when it is opened and closed
+//	batches.go, batcher.go        keeping the batcher stopped until no batch can come
+//	conductors.go, sequencer.go   letting one sequencer run, or none
+//	orders.go, replace.go         which block this node must leave, and building its replacement
+//	look.go, posted.go            what must hold as the head is moved
+//	head.go, reset.go             what must hold before a sequencer starts, and bringing the rollup node there
+//	first_batch.go                holding the chain until its first new block is posted
+//	plan.go                       the agent's own file
 package obey
 
 import (
@@ -14,7 +24,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
@@ -32,15 +41,11 @@ const (
 	idlePace, busyPace = time.Second, 100 * time.Millisecond
 	// troubleAfter is how long passes must fail, or one must last, before an operator is told.
 	troubleAfter = 3 * time.Second
-	// conductorTimeout is short, as the batcher runs on while a silent conductor is waited for.
-	conductorTimeout = 5 * time.Second
-	// handBackAfter is how long the other programs wait for the sequencer, once it may run.
-	handBackAfter = 5 * time.Minute
 )
 
 // Holdback is the agent's proxy for the batcher.
 type Holdback interface {
-	Withhold(number, timestamp uint64) (unsent bool)
+	Withhold(number uint64)
 	StopWithholding()
 }
 
@@ -51,29 +56,41 @@ type Obeyer struct {
 	orders orders
 	node   *engine.Node
 	// rollup, batcher and holdback are nil if the agent has none.
-	rollup, batcher *upstream.Client
-	holdback        Holdback
-	conductors      []*upstream.Client
+	rollup     *upstream.Client
+	batcher    *batcher
+	holdback   Holdback
+	conductors []*conductor
+	hasKey     bool
+	// guarded fails unless the node gets its blocks through the agent.
+	guarded func() error
 
 	// Only Run's goroutine uses these.
 	file *planFile
 	plan plan
 	wait batchWait
-	// restarting is the wait for the sequencer to start, and rising for the head to pass risenTo.
-	restarting, rising patience
-	risenTo            uint64
+	// stageSeenAt is when this process first saw the record in its present stage.
+	stageSeenAt time.Time
+	// active is set if the sequencer ran at this pass's last look.
+	active bool
+	// stoppedBatcher is set from a call that may have stopped it, until the record says so or it is started again.
+	stoppedBatcher bool
+	// flushedAt is when the agent last flushed the batcher, or zero if it has not in this stage.
+	flushedAt time.Time
 	// resetAt is when the rollup node was last told to reset, or zero if the head has been moved since.
 	resetAt time.Time
-	// left is the last block that the agent chose not to replace, and leftFor says why. That is nil in a dry run.
-	left    api.Block
+	// startedToReset, unless zero, is the record's version at which the sequencer was started on a stale head.
+	startedToReset hexutil.Uint64
+	// trailed has the rollup node's head and the node's, when the first was last found below the second.
+	trailed [2]api.Block
+	// left is the last order that the agent chose not to carry out, and leftFor says why. That is nil in a dry run.
+	left    order
 	leftFor error
-	// orderIsLeft is set while the present order is for that block.
+	// orderIsLeft is set while that is the present order.
 	orderIsLeft bool
-	// unmatched, unless zero, is the last block that the agent built. It was not adopted, as another node had another.
-	unmatched common.Hash
-	// startedOn is the head on which this process last started the sequencer.
-	startedOn api.Block
 
+	// sealing is what the record lets this agent's sequencer do, and stale is nil unless its rollup node must reset.
+	sealing  atomic.Pointer[sealing]
+	stale    atomic.Pointer[staleHead]
 	rebuilds atomic.Uint64
 	failure  atomic.Pointer[failure]
 	// unsaved is why the last save of the plan failed, or nil.
@@ -92,26 +109,32 @@ type failure struct {
 
 // Open returns the obeyer of an agent whose configuration has one. It locks its folder until Run returns.
 func Open(
-	cfg *config.Agent, belay *client.Client, node *engine.Node, holdback Holdback, logger *slog.Logger,
+	cfg *config.Agent, belay *client.Client, node *engine.Node, holdback Holdback, guarded func() error,
+	logger *slog.Logger,
 ) (o *Obeyer, err error) {
 	o = &Obeyer{
 		config: cfg.Obey, logger: logger, orders: orders{chain: cfg.Chain, belay: belay, node: node}, node: node,
-		rollup: upstream.New(cfg.RollupNode), batcher: upstream.New(cfg.Obey.Batcher), holdback: holdback,
+		rollup: upstream.New(cfg.RollupNode), batcher: newBatcher(cfg.Obey.Batcher), holdback: holdback,
+		conductors: newConductors(cfg.Obey.Conductors), hasKey: cfg.Belay.Key != "", guarded: guarded,
+		stageSeenAt: time.Now(),
 	}
-	for _, url := range cfg.Obey.Conductors {
-		o.conductors = append(o.conductors, upstream.New(url).Within(conductorTimeout))
+	if o.file, o.plan, err = openPlan(cfg.DataDir); err != nil {
+		return nil, err
 	}
-	o.file, o.plan, err = openPlan(cfg.DataDir)
-	if first := o.plan.Owed.FirstReplaced.Number; first > 0 && holdback != nil {
-		holdback.Withhold(first, 0)
+	if o.plan.Name == "" {
+		o.amend(func(p *plan) { p.Name = newName() })
 	}
-	return o, err
+	o.noteWhoMaySeal()
+	if !o.config.DryRun {
+		o.withhold(o.plan.Withheld)
+	}
+	return o, nil
 }
 
 // Run obeys until ctx ends. If a rebuild is under way then, the next process finishes it.
 func (o *Obeyer) Run(ctx context.Context) {
 	defer o.close()
-	o.logger.Info("obeying Belay", "dry_run", o.config.DryRun)
+	o.logger.Info("obeying Belay", "name", o.plan.Name, "dry_run", o.config.DryRun)
 	prompt := latest.NewPrompt()
 	var prompting sync.WaitGroup
 	defer prompting.Wait()
@@ -121,7 +144,7 @@ func (o *Obeyer) Run(ctx context.Context) {
 			o.note(err)
 		}
 		pace := idlePace
-		if o.plan.begun() {
+		if o.busy() {
 			pace = busyPace
 		}
 		select {
@@ -149,77 +172,21 @@ func (o *Obeyer) promptWhenOwed(ctx context.Context, prompt latest.Prompt) {
 
 func (o *Obeyer) close() {
 	o.file.close()
-	for _, program := range append([]*upstream.Client{o.rollup, o.batcher}, o.conductors...) {
-		program.Close()
+	if o.batcher != nil {
+		o.batcher.Close()
+	}
+	o.rollup.Close()
+	for _, c := range o.conductors {
+		c.Close()
 	}
 }
 
-// pass returns nil once the node is on no block that it must leave, and all that the agent stopped runs again.
-func (o *Obeyer) pass(ctx context.Context) error {
-	o.passBegan.Store(new(time.Now()))
-	defer o.passBegan.Store(nil)
-	finishing, interrupt := context.WithCancel(ctx)
-	defer interrupt()
-	o.interrupt.Store(interrupt)
-	if o.unsaved.Load() != nil {
-		o.save()
-	}
-	return errors.Join(o.stopStandingIn(finishing), o.followOrder(ctx, finishing))
-}
-
-// followOrder carries out the present order, if there is one. It then finishes, unless a new order ends that.
-func (o *Obeyer) followOrder(ctx, finishing context.Context) error {
-	if o.mayTryAgain(ctx) {
-		o.left, o.leftFor = api.Block{}, nil
-	}
-	order, unknown := o.orders.current(ctx, o.underWay)
-	o.orderIsLeft = order != nil && order.FirstReplaced == o.left
-	if order == nil {
-		return errors.Join(o.finish(finishing), unknown) // Once the node has left the block, that needs no validator.
-	}
-	if !o.orderIsLeft {
-		o.restarting, o.rising = patience{}, patience{}
-		if err := o.carryOut(ctx, *order); errors.Is(err, engine.ErrIrreplaceable) {
-			o.left, o.leftFor = order.FirstReplaced, fmt.Errorf("block %v must go, but %w", order.FirstReplaced, err)
-		} else if err != nil {
-			return fmt.Errorf("replacing block %v: %w", order.FirstReplaced, err)
-		}
-	}
-	if o.orderIsLeft = order.FirstReplaced == o.left; o.orderIsLeft {
-		return errors.Join(o.leftFor, o.finish(finishing))
-	}
-	return o.finish(finishing)
-}
-
-// mayTryAgain reports whether the reason for leaving a block may have ended.
-func (o *Obeyer) mayTryAgain(ctx context.Context) bool {
-	if o.orderIsLeft && errors.Is(o.leftFor, errGoneOn) && o.unmatched != (common.Hash{}) {
-		// The node that had another block may be stale, or lie.
-		shown, err := o.orders.replacementElsewhere(ctx, o.left, o.unmatched)
-		return err == nil && shown == o.unmatched
-	}
-	if !o.orderIsLeft || !errors.Is(o.leftFor, errPosted) {
-		return errors.Is(o.leftFor, errLost) // The node may have got it again.
-	}
-	if o.rollup != nil { // Settlement may drop a batch, but a reset only hides it.
-		if status, err := o.syncStatus(ctx); err != nil || !status.caughtUp() {
-			return false
-		}
-	}
-	return o.refuseIfPosted(ctx, order{FirstReplaced: o.left}) == nil
-}
-
-// underWay reports whether the chain is stopped for a block that is yet to be replaced, or for one above it.
-func (o *Obeyer) underWay(block api.Block) bool {
-	return block == o.unbuilt() || block.Number < o.plan.Owed.FirstReplaced.Number
-}
-
-// unbuilt returns the block that is owed, unless the agent has come to moving the head for it.
-func (o *Obeyer) unbuilt() api.Block {
-	if first := o.plan.Owed.FirstReplaced; first != o.plan.Order.FirstReplaced {
-		return first
-	}
-	return api.Block{}
+func (o *Obeyer) busy() bool {
+	movesHead := o.plan.Recipe != nil || o.plan.Built != (api.Block{})
+	// A lost host can keep the last stage open for days.
+	lingers := o.plan.Record.Stage == api.StageResuming && time.Since(o.stageSeenAt) >= troubleAfter
+	enforces := o.plan.Record.Open() && !lingers
+	return !o.config.DryRun && (enforces || o.plan.Withheld > 0 || movesHead)
 }
 
 // note logs the outcome of a pass, if it is news.

@@ -30,6 +30,11 @@ type order struct {
 	Agreed common.Hash `json:"agreed,omitzero"`
 }
 
+// isLike passes over the replacement.
+func (o order) isLike(other order) bool {
+	return o.FirstReplaced == other.FirstReplaced && o.RebuildOn == other.RebuildOn
+}
+
 // orders finds out what one node must do.
 //
 // The gate says what the chain owes, and that ends once enough nodes have obeyed. A node whose agent was slower is
@@ -48,7 +53,7 @@ type orders struct {
 
 // current returns nil if the node is on no block that it must leave. A node that has merely fallen back to the
 // parent of a block that is under way, as in a restart, still needs that block's replacement.
-func (o *orders) current(ctx context.Context, underWay func(api.Block) bool) (*order, error) {
+func (o *orders) current(ctx context.Context, record api.RebuildRecord) (*order, error) {
 	gate, err := o.askGate(ctx)
 	if err != nil {
 		return nil, err
@@ -56,7 +61,8 @@ func (o *orders) current(ctx context.Context, underWay func(api.Block) bool) (*o
 	o.gate = gate
 	if owed := gate.Rebuild; owed != nil {
 		applies, err := o.node.OnBranch(ctx, owed.FirstReplaced)
-		if err == nil && !applies && underWay(owed.FirstReplaced) {
+		underWay := holding(record) && owed.FirstReplaced.Number <= record.FirstReplaced.Number
+		if err == nil && !applies && underWay {
 			var head api.Block
 			head, err = o.node.Head(ctx)
 			applies = head == owed.RebuildOn
@@ -74,7 +80,7 @@ func (o *orders) current(ctx context.Context, underWay func(api.Block) bool) (*o
 		return nil, err
 	}
 	for _, fall := range o.falls {
-		if missed, err := o.missed(ctx, fall); missed != nil || err != nil {
+		if missed, err := o.missed(ctx, fall, record); missed != nil || err != nil {
 			return missed, err
 		}
 	}
@@ -100,8 +106,8 @@ func (o *orders) unchanged(ctx context.Context) error {
 	return err
 }
 
-// missed returns an order if the chain has replaced an invalid block, and the node has not.
-func (o *orders) missed(ctx context.Context, fall order) (*order, error) {
+// missed returns an order if another node has replaced an invalid block, and this one has not.
+func (o *orders) missed(ctx context.Context, fall order, record api.RebuildRecord) (*order, error) {
 	if applies, err := o.node.OnBranch(ctx, fall.FirstReplaced); !applies {
 		return nil, err
 	}
@@ -110,41 +116,16 @@ func (o *orders) missed(ctx context.Context, fall order) (*order, error) {
 		return nil, err
 	}
 	agreed, err := o.belay.BlockByNumber(ctx, o.chain, fall.RebuildOn.Number+1)
-	if agreed.Standing != api.Live || agreed.ParentHash != fall.RebuildOn.Hash {
-		return nil, err
+	switch {
+	case agreed.Standing == api.Live && agreed.ParentHash == fall.RebuildOn.Hash:
+		fall.Agreed = agreed.Block.Hash
+		return &fall, nil
+	case agreed.Standing != api.Live && fall.isOf(record) && hasReplacement(record):
+		// After a restore the gate may give no order until the nodes agree, and they may need this one for that.
+		return &fall, nil
 	}
-	fall.Agreed = agreed.Block.Hash
-	return &fall, nil
+	return nil, err
 }
-
-// replacementElsewhere returns the block that another of the chain's nodes has in the place of one that is owed.
-// That is the wanted one if any node has it, and otherwise the first. Belay lists a marked sequencer's node first.
-func (o *orders) replacementElsewhere(ctx context.Context, owed api.Block, wanted common.Hash) (common.Hash, error) {
-	status, err := o.belay.Status(ctx)
-	if err != nil {
-		return common.Hash{}, fmt.Errorf("asking Belay: %w", err)
-	}
-	var shown []common.Hash
-	for _, chain := range status.Chains {
-		if chain.ChainID != o.chain || chain.Rebuild == nil || chain.Rebuild.FirstReplaced != owed {
-			continue
-		}
-		for _, node := range chain.Nodes {
-			if node.Replacement != nil {
-				shown = append(shown, node.Replacement.Hash)
-			}
-		}
-	}
-	if slices.Contains(shown, wanted) {
-		return wanted, nil
-	}
-	if len(shown) > 0 {
-		return shown[0], nil
-	}
-	return common.Hash{}, errNotReplacedElsewhere
-}
-
-var errNotReplacedElsewhere = errors.New("its batch may be on its way, so Belay must first see the sequencer's node replace it")
 
 func (o *orders) readUpTo(ctx context.Context, newest uint64) error {
 	if o.read == 0 || o.read > newest {

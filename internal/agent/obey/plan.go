@@ -1,7 +1,7 @@
 package obey
 
 import (
-	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/agent/engine"
@@ -16,39 +17,31 @@ import (
 	"github.com/meridian-network/belay/internal/base/format"
 )
 
-const planFormat = 1
+const planFormat = 2
 
-// plan is what the agent must remember of a rebuild that is under way. Each field is saved before the call that it
-// accounts for. So whatever the agent has stopped, the next process starts, and it starts nothing else.
+// plan is what the agent keeps on its own disk. What it has stopped is in the agreed record, and not here.
 type plan struct {
-	// Owed is the newest order for which anything is stopped or withheld. Left is set if the node, when it last
-	// answered, had another block at that height.
-	Owed order `json:"owed,omitzero"`
-	Left bool  `json:"left,omitempty"`
-	// Conductors names those that the agent has paused. Sequencer and Batcher are set if it has stopped them.
-	Conductors []string `json:"conductors,omitempty"`
-	Sequencer  bool     `json:"sequencer,omitempty"`
-	Batcher    bool     `json:"batcher,omitempty"`
-	// Leader is the conductor that led as the first was paused, and so the one of the agent's own sequencer.
-	Leader raftServer `json:"leader,omitzero"`
-	// BatcherUnsure is set if a call to stop the batcher has had no reply. An operator may have stopped it before.
-	BatcherUnsure bool `json:"batcherUnsure,omitempty"`
-	// StoodInFor is the last block for which the agent, as a standby's, has seen the batcher stopped.
-	StoodInFor api.Block `json:"stoodInFor,omitzero"`
-	// LastOrdered is the last block that Belay has wanted replaced while the agent stood in. The node may lack it.
-	LastOrdered api.Block `json:"lastOrdered,omitzero"`
-	// Order and Recipe are set once the agent begins to move the head, as the node may then forget the old blocks.
+	// Name stands for this agent, and its sequencer, in the record.
+	Name string `json:"name"`
+	// Record is the last that the agent has read or written. It keeps a sequencer from sealing just after a restart,
+	// and is put back if a restore has lost it.
+	Record api.RebuildRecord `json:"record,omitzero"`
+	// Withheld, unless zero, is the height from which the batcher gets no block.
+	Withheld uint64 `json:"withheld,omitempty"`
+	// Order and Recipe are set while the agent moves the head, as the node may then forget the old blocks.
 	Order  order          `json:"order,omitzero"`
 	Recipe *engine.Recipe `json:"recipe,omitempty"`
-	// Built is the last replacement that the agent has come to adopt.
+	// Built is the last block that the agent has come to make the head, until the rollup node follows it.
 	Built api.Block `json:"built,omitzero"`
-	// OldHead is the highest that the node has been since the sequencer stopped.
-	OldHead uint64 `json:"oldHead,omitempty"`
+	// Inherited is set until the record has what a plan of format 1 had stopped.
+	Inherited *inherited `json:"inherited,omitempty"`
 }
 
-func (p *plan) begun() bool { return p.stoppedAny() || p.Recipe != nil || p.Owed != (order{}) }
-
-func (p *plan) stoppedAny() bool { return len(p.Conductors) > 0 || p.Sequencer || p.Batcher }
+// newName is unlike any other agent's, even on one host, and says where the agent runs.
+func newName() string {
+	host, _ := os.Hostname()
+	return fmt.Sprintf("%.64s-%s", printable(host), strings.ToLower(rand.Text()[:6]))
+}
 
 // savedPlan is the content of the file.
 type savedPlan struct {
@@ -87,18 +80,19 @@ func (f *planFile) read() (plan, error) {
 	if saved.Format > planFormat {
 		return plan{}, format.Later(f.path, saved.Format, planFormat)
 	}
-	if err != nil {
-		return plan{}, fmt.Errorf("%s is damaged: %w. Delete it, and start the chain's sequencer, batcher and "+
-			"conductors if they are stopped", f.path, err)
+	if err == nil && saved.Format < planFormat {
+		err = saved.readFormat1(text)
 	}
-	saved.Owed = cmp.Or(saved.Owed, saved.Order) // 659892ff saved only the order for which it moved the head.
+	if err != nil {
+		return plan{}, fmt.Errorf("%s is damaged: %w. Delete it. The agent then has a new name, so if a rebuild waits "+
+			"for the old one, run `belay rebuild start`", f.path, err)
+	}
 	return saved.plan, nil
 }
 
 func (f *planFile) close() { f.folder.Close() }
 
 // amend changes the plan, and saves it. A disk that fails stops no rebuild, or the invalid block would be posted.
-// A crash then leaves the programs stopped for an operator.
 func (o *Obeyer) amend(change func(*plan)) {
 	before := o.plan
 	if change(&o.plan); !reflect.DeepEqual(before, o.plan) {
@@ -110,9 +104,6 @@ func (o *Obeyer) save() {
 	err := durable.Replace(o.file.path, func(draft *os.File) error {
 		return json.NewEncoder(draft).Encode(savedPlan{planFormat, o.plan})
 	})
-	if err != nil && reflect.DeepEqual(o.plan, plan{}) {
-		_ = os.Remove(o.file.path) // That needs no room. The next process must not finish this rebuild again.
-	}
 	if err != nil && o.unsaved.Load() == nil {
 		o.logger.Error(troubleUnsaved, "error", err)
 	}

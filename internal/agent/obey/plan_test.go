@@ -24,7 +24,7 @@ func (r *rig) troubles() string {
 }
 
 func TestADiskThatFailsStopsNoRebuild(t *testing.T) {
-	proxy := new(neverSent)
+	proxy := new(proxied)
 	r := newRig(t, func(r *rig) { r.holdback = proxy })
 	mend := r.failSaves()
 	r.heldUpBy("waiting for the rollup node to reset")

@@ -1,11 +1,9 @@
 package obey
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -44,15 +42,19 @@ func (o *Obeyer) syncStatus(ctx context.Context) (status syncStatus, err error) 
 	return status, err
 }
 
-// safeTag returns the zero block if the node calls none safe.
-// It says that with an error. Any other proves nothing.
-func (o *Obeyer) safeTag(ctx context.Context) (safe api.Block, err error) {
-	err = o.node.Ask(ctx, &safe, "eth_getBlockByNumber", "safe", false)
-	if says(err, "block not found") || says(err, "header not found") || says(err, "unknown block") {
-		return api.Block{}, nil
+// caughtUpStatus fails while the rollup node's safe head proves nothing. With no rollup node, the status is zero.
+func (o *Obeyer) caughtUpStatus(ctx context.Context) (status syncStatus, err error) {
+	if o.rollup == nil {
+		return status, nil
 	}
-	return safe, err
+	if status, err = o.syncStatus(ctx); err == nil && !status.caughtUp() {
+		err = errors.New("waiting for the rollup node to catch up with settlement")
+	}
+	return status, err
 }
+
+// keptAsPosted is the record's reason for a block that is posted.
+const keptAsPosted = "it is posted"
 
 var errPosted = fmt.Errorf("%w, as it is posted", engine.ErrIrreplaceable)
 
@@ -61,84 +63,27 @@ func (o *Obeyer) refuseIfPosted(ctx context.Context, order order) error {
 	if o.config.Inbox {
 		return nil
 	}
-	safe, err := o.safeTag(ctx)
-	posted := safe.Number
-	if err == nil && o.rollup != nil {
-		var status syncStatus
-		status, err = o.syncStatus(ctx)
-		posted = max(posted, status.Safe.Number, status.LocalSafe.Number)
-	}
-	if posted >= order.FirstReplaced.Number {
-		return errPosted
-	}
-	return err
-}
-
-// batchWait is the wait for what a stopped batcher had sent. A new process begins it again.
-type batchWait struct {
-	stoppedAt time.Time
-	// landedBy, unless nil, is settlement's head once batch_wait had passed.
-	landedBy *uint64
-	// passes counts those in which a standby's agent has waited for the sequencer's.
-	passes int
-}
-
-// stopsBatcher is false beside a replica. Of several sequencers, only the agent of the active one stops the batcher.
-func (o *Obeyer) stopsBatcher() bool {
-	besideStandby := len(o.conductors) > 0 && !o.plan.Sequencer
-	return o.batcher != nil && !besideStandby
-}
-
-// follows is true of an agent that cannot know whether a batch is on its way. It leaves that to the sequencer's.
-func (o *Obeyer) follows() bool { return o.rollup != nil && !o.config.Inbox && !o.stopsBatcher() }
-
-// awaitBatches is for a block that the batcher may have had. It returns nil once the safe head shows whether that
-// block is posted.
-func (o *Obeyer) awaitBatches(ctx context.Context) error {
-	stopsBatcher := o.stopsBatcher()
-	if stopsBatcher && o.wait.stoppedAt.IsZero() {
-		if _, err := o.stopBatcher(ctx); err != nil {
-			return err
-		}
-		o.wait.stoppedAt = time.Now()
-	}
-	if o.config.Inbox {
-		return nil
-	}
-	if err := o.awaitSettlement(ctx, stopsBatcher); err != nil || !stopsBatcher {
+	posted, err := o.postedHead(ctx)
+	if posted.Number < order.FirstReplaced.Number {
 		return err
 	}
-	// A batcher runs again once its process restarts.
-	wasRunning, err := o.stopBatcher(ctx)
-	if wasRunning {
-		o.wait = batchWait{}
-		return cmp.Or(err, errors.New("the batcher had started again, so the wait begins anew"))
+	if replaced, err := o.hasAnother(ctx, order.FirstReplaced); replaced || err != nil { // Then that one is posted.
+		return err
 	}
-	return err
+	return errPosted
 }
 
-// awaitSettlement returns nil once the rollup node has read all that can have landed.
-func (o *Obeyer) awaitSettlement(ctx context.Context, stopsBatcher bool) error {
-	if stopsBatcher && time.Since(o.wait.stoppedAt) < o.config.BatchWait {
-		return fmt.Errorf("waiting %v for what the batcher has sent to land", o.config.BatchWait)
-	}
-	if o.rollup == nil {
-		return nil
+// postedHead returns the highest block that the node or its rollup node calls safe. With an error, it may be higher.
+func (o *Obeyer) postedHead(ctx context.Context) (api.Block, error) {
+	posted, err := o.node.Tagged(ctx, "safe")
+	if err != nil || o.rollup == nil {
+		return posted, err
 	}
 	status, err := o.syncStatus(ctx)
-	switch {
-	case err != nil:
-		return err
-	case !status.caughtUp():
-		return errors.New("waiting for the rollup node to catch up with settlement")
-	case !stopsBatcher:
-		return nil
-	case o.wait.landedBy == nil:
-		o.wait.landedBy = new(max(status.HeadL1.Number, status.CurrentL1.Number)) // head_l1 may stand still.
+	for _, safe := range []reference{status.Safe, status.LocalSafe} {
+		if safe.Number > posted.Number {
+			posted = api.Block(safe)
+		}
 	}
-	// current_l1 names the block that the node is reading, and the safe head may not have all of that one yet.
-	if status.CurrentL1.Number <= *o.wait.landedBy {
-		return fmt.Errorf("waiting for the rollup node to pass settlement's block %d", *o.wait.landedBy)
-	}
-	return nil
+	return posted, err
 }

@@ -3,26 +3,14 @@ package obey
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/test/agenttest"
 	"github.com/meridian-network/belay/test/eventually"
 	"github.com/meridian-network/belay/test/optest"
 )
 
 // These tests have one of the chain's programs die, fail or restart during a rebuild.
-
-// loseAllPatience has each wait run out that the next pass finds.
-func (r *rig) loseAllPatience() {
-	_ = r.obeyer.pass(r.t.Context())
-	for _, wait := range []*patience{&r.obeyer.restarting, &r.obeyer.rising} {
-		if !wait.since.IsZero() {
-			wait.since = wait.since.Add(-handBackAfter)
-		}
-	}
-}
 
 func (r *rig) awaitResumed(conductor *optest.Conductor) {
 	r.t.Helper()
@@ -38,7 +26,7 @@ func (r *rig) awaitResumed(conductor *optest.Conductor) {
 
 func TestADeadBatcherKeepsNoConductorPaused(t *testing.T) {
 	r := newRig(t)
-	r.heldUpBy("waiting for the rollup node to reset")
+	r.heldUpBy("first new block to be posted") // Its batch has then been sent.
 	r.batcher.Intercept(optest.Down)
 	r.awaitResumed(r.conductors[0])
 	r.batcher.Intercept(nil)
@@ -46,36 +34,32 @@ func TestADeadBatcherKeepsNoConductorPaused(t *testing.T) {
 	r.wantRunningOn(r.replacement())
 }
 
-func TestTheConductorsMayReplaceASequencerThatDiesWhileItIsStopped(t *testing.T) {
-	for name, node := range map[string]optest.Interceptor{"its node lives": nil, "its node dies too": optest.Down} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
-			r.heldUpBy("waiting for the rollup node to reset")
-			r.rollup.Intercept(optest.Down)
-			r.execution.Intercept(node)
-			r.loseAllPatience()
-			r.awaitResumed(r.conductors[0])
-			if running, _ := r.batcher.State(); !running {
-				t.Error("the batcher is still stopped")
-			}
-			r.rollup.Intercept(nil)
-			r.execution.Intercept(nil)
-			eventually.Holds(t, "the rebuild ends", func() bool {
-				_ = r.obeyer.pass(t.Context())
-				return !r.obeyer.plan.begun()
-			})
-			if r.rollup.Active() {
-				t.Error("the agent has started its sequencer, though another may run by now")
-			}
+func TestAnotherSequencerFinishesForOneThatDiesWhileItIsStopped(t *testing.T) {
+	for _, step := range []string{"to pass settlement's block", "waiting for the rollup node to reset", "stay paused"} {
+		t.Run(step, func(t *testing.T) {
+			p := newPair(t, asStandby)
+			p.heldUpBy(step)
+			p.rollup.Intercept(optest.Down)
+			p.execution.Intercept(optest.Down)
+			p.elect()
+			p.wantSecondToFinish(p.replacement())
+
+			p.rollup.Restart()
+			p.rollup.Intercept(nil)
+			p.execution.Intercept(nil)
+			p.bothPass()
+			p.wantSequencing(false, true)
 		})
 	}
 }
 
 func TestADeadConductorSpoilsNoLaterPauseOrRebuild(t *testing.T) {
-	r := newRig(t)
+	r := newRig(t, func(r *rig) {
+		r.conductors = append(r.conductors, optest.NewConductor(t, r.rollup))
+		r.config.Obey.Conductors = append(r.config.Obey.Conductors, r.conductors[2].URL)
+	})
 	r.heldUpBy("waiting for the rollup node to reset")
 	r.conductors[1].Intercept(optest.Down)
-	r.restart()
 	r.awaitResumed(r.conductors[0])
 	must(t, optest.Dial(t, r.conductors[0].URL).Call(nil, "conductor_pause"))
 	r.heldUpBy("conductor_resume")
@@ -83,26 +67,13 @@ func TestADeadConductorSpoilsNoLaterPauseOrRebuild(t *testing.T) {
 		t.Error("the agent has resumed a conductor that an operator had paused")
 	}
 
-	r.loseAllPatience()
-	on, invalid := r.seal(), r.seal()
-	r.belay.With(func(s *agenttest.Script) {
-		s.Gate.Rebuild = &api.Rebuild{FirstReplaced: invalid.Block(), RebuildOn: on.Block()}
-	})
+	r.seal()
+	r.order(r.seal())
 	r.conductors[1].Intercept(nil)
 	r.settle()
-}
-
-func TestABatcherThatRestartsIsWaitedForAfresh(t *testing.T) {
-	r := newRig(t, func(r *rig) { r.config.Obey.BatchWait = time.Hour })
-	r.heldUpBy("what the batcher has sent")
-	must(t, optest.Dial(t, r.batcher.URL).Call(nil, "admin_startBatcher"))
-	must(t, r.batcher.Load())
-	r.batcher.Send()
-	r.obeyer.wait.stoppedAt = r.obeyer.wait.stoppedAt.Add(-time.Hour)
-	r.heldUpBy("what the batcher has sent")
-	must(t, r.batcher.Land())
-	r.heldUpBy("as it is posted")
-	r.wantRunningOn(r.oldHead.Block())
+	if paused, _ := r.conductors[1].Look(); paused {
+		t.Error("the conductor that was down stays paused")
+	}
 }
 
 func TestANodeThatFailsIsNoProofThatABlockIsUnposted(t *testing.T) {
@@ -124,14 +95,44 @@ func TestANodeThatFailsIsNoProofThatABlockIsUnposted(t *testing.T) {
 	}
 }
 
-func TestAStartThatFailsIsTriedAgainWhileBelayIsDown(t *testing.T) {
+func TestAStartThatFailsIsTriedAgain(t *testing.T) {
 	r := newRig(t)
 	r.heldUpBy("to pass settlement's block")
-	r.belay.Intercept(optest.Down)
 	r.batcher.Intercept(optest.Down)
 	must(t, r.rollup.Derive(r.invalid.Block()))
 	r.heldUpBy("admin_startBatcher")
 	r.batcher.Intercept(nil)
-	r.heldUpBy("asking Belay")
+	r.passes()
 	r.wantRunningOn(r.oldHead.Block())
+}
+
+func TestARebuildOutlastsARestartOfTheRollupNode(t *testing.T) {
+	r := newRig(t)
+	r.heldUpBy("the conductors stay paused")
+	r.rollup.SetActive(false)
+	if r.passes(); !r.rollup.Active() {
+		t.Fatal("nobody sequences")
+	}
+	r.settle()
+	r.wantRunningOn(r.replacement())
+}
+
+func TestARollupNodeThatHasMissedItsLastReplyUndoesNoBlock(t *testing.T) {
+	r := newRig(t)
+	r.heldUpBy("the conductors stay paused")
+	r.execution.Intercept(func(c optest.Call, next optest.Handler) (any, error) {
+		result, err := next(c)
+		if c.Method == "engine_forkchoiceUpdatedV3" && optest.Param[*optest.Attributes](c, 1) == nil {
+			return optest.Down(c, next)
+		}
+		return result, err
+	})
+	if _, err := r.rollup.Seal(100); err == nil {
+		t.Fatal("it got the reply")
+	}
+	r.execution.Intercept(nil)
+	r.rollup.SetActive(false)
+	sound := r.execution.Head().Block()
+	r.settle()
+	r.wantRunningOn(sound)
 }

@@ -1,9 +1,7 @@
 package obey
 
 import (
-	"fmt"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -26,10 +24,11 @@ func (r *rig) wantBatcherStopped() {
 }
 
 func TestASecondRebuildOutlastsAMomentWithoutBelay(t *testing.T) {
-	r := newRig(t, patientWithBatches, func(r *rig) { r.holdback = sentUpTo(2) })
+	r := newRig(t)
 	r.order(r.oldHead)
 	r.heldUpBy("waiting for the rollup node to reset")
 	r.order(r.invalid)
+	r.config.Obey.BatchWait = time.Hour
 	r.heldUpBy("what the batcher has sent")
 	r.belay.Intercept(optest.Down)
 	r.passes()
@@ -45,7 +44,7 @@ func TestANodeThatIsBehindHasNotLeftTheBlock(t *testing.T) {
 }
 
 func TestARestartedAgentStillWithholdsTheBlock(t *testing.T) {
-	proxy := new(neverSent)
+	proxy := new(proxied)
 	r := newRig(t, func(r *rig) { r.holdback = proxy })
 	during(r.execution.Server, "engine_newPayloadV4", func() { panic(http.ErrAbortHandler) })
 	r.heldUpBy("engine_newPayloadV4")
@@ -57,26 +56,27 @@ func TestARestartedAgentStillWithholdsTheBlock(t *testing.T) {
 	}
 }
 
-func TestTheConductorsAreResumedThoughTheSequencerComesBackStopped(t *testing.T) {
-	r := newRig(t)
-	r.heldUpBy("the conductors stay paused")
-	r.rollup.SetActive(false)
-	r.passes()
-	r.loseAllPatience()
-	r.passes()
-	if paused, _ := r.conductors[0].Look(); paused && !r.rollup.Active() {
-		t.Error("nobody will sequence")
+// Nothing shows whether that call stopped it, and the chain must be able to go on.
+func TestABatcherIsStartedIfItsFirstStopGotNoReply(t *testing.T) {
+	for _, takesEffect := range []bool{false, true} {
+		r := newRig(t)
+		during(r.batcher.Server, "admin_stopBatcher", func() {
+			if takesEffect {
+				must(t, optest.Dial(t, r.batcher.URL).Call(nil, "admin_stopBatcher"))
+			}
+			panic(http.ErrAbortHandler)
+		})
+		r.settle()
+		r.wantRunningOn(r.replacement())
 	}
 }
 
-func TestALostCallStartsNoBatcherThatAnOperatorStopped(t *testing.T) {
-	r := newRig(t)
+func TestALostCallStartsNoBatcherWhoseStatusSaidThatItWasStopped(t *testing.T) {
+	r := newRig(t, batchers["Base's"])
 	must(t, optest.Dial(t, r.batcher.URL).Call(nil, "admin_stopBatcher"))
 	during(r.batcher.Server, "admin_stopBatcher", func() { panic(http.ErrAbortHandler) })
-	r.asksForAnOperator()
-	if running, _ := r.batcher.State(); running {
-		t.Error("the agent has started the batcher")
-	}
+	r.goOnUnposted()
+	r.wantBatcherStopped()
 }
 
 func TestAReplicaCatchesUpAfterNineRebuilds(t *testing.T) {
@@ -95,7 +95,7 @@ func TestAReplicaCatchesUpAfterNineRebuilds(t *testing.T) {
 func TestAStepThatHangsIsReported(t *testing.T) {
 	r := newRig(t)
 	var status agentlink.Status
-	during(r.conductors[0].Server, "conductor_paused", func() {
+	during(r.batcher.Server, "admin_stopBatcher", func() {
 		time.Sleep(troubleAfter + time.Second)
 		r.obeyer.Report(&status)
 	})
@@ -116,7 +116,7 @@ func TestNoTimeOutPostsAnInvalidBlock(t *testing.T) {
 			r.heldUpBy("to pass settlement's block")
 			failing(r).Intercept(optest.Down)
 			r.restart()
-			r.loseAllPatience()
+			r.obeyer.wait.stoppedAt = time.Now().Add(-24 * time.Hour)
 			if r.passes(); r.obeyer.pass(t.Context()) == nil {
 				t.Error("the agent reports no failure")
 			}
@@ -145,16 +145,21 @@ func TestADeadMinorityOfConductorsStopsNoRebuild(t *testing.T) {
 	r.wantRunningOn(r.replacement())
 }
 
-func TestTheAgentStartsNoSequencerOnceTheConductorsHaveBeenResumed(t *testing.T) {
+func TestConductorsThatRestartInMidRebuildArePausedAgain(t *testing.T) {
 	r := newRig(t)
 	r.heldUpBy("waiting for the rollup node to reset")
 	for _, conductor := range r.conductors {
-		must(t, optest.Dial(t, conductor.URL).Call(nil, "conductor_resume"))
+		conductor.Restart()
 	}
 	r.restart()
-	if r.passes(); r.rollup.Active() {
-		t.Error("the agent has started its sequencer, though another may run by now")
+	r.heldUpBy("the conductors stay paused")
+	for i, conductor := range r.conductors {
+		if paused, _ := conductor.Look(); !paused {
+			t.Errorf("conductor %d is at work below its record of the head", i)
+		}
 	}
+	eventually.Succeeds(t, func() error { r.seal(); return r.obeyer.pass(t.Context()) })
+	r.wantTheReplacementBatched()
 }
 
 func TestAStaleHeadOfSettlementEndsNoWaitForBatches(t *testing.T) {
@@ -165,15 +170,6 @@ func TestAStaleHeadOfSettlementEndsNoWaitForBatches(t *testing.T) {
 	r.settlement.Add(1)
 	r.settle()
 	r.wantRunningOn(r.replacement())
-}
-
-// asksForAnOperator makes passes until only the batcher is left, which the agent cannot tell who stopped.
-func (r *rig) asksForAnOperator() {
-	r.t.Helper()
-	eventually.Holds(r.t, "the agent asks for an operator", func() bool {
-		r.seal()
-		return strings.Contains(fmt.Sprint(r.obeyer.pass(r.t.Context())), "call admin_startBatcher")
-	})
 }
 
 // The node crashes during the wait, and an operator voids the first block that it has lost.
@@ -198,6 +194,7 @@ func TestADeeperOrderEndsTheWaitForANodeThatIsBehind(t *testing.T) {
 			t.Error("the chain runs on the voided block")
 		}
 		r.execution.Intercept(nil)
+		r.dropFirstBatch()
 		must(t, r.rollup.MoveTo(r.oldHead.Block())) // Gossip brings it back.
 		r.settle()
 		r.wantRunningOn(r.replacement())

@@ -28,11 +28,11 @@ func TestASilentConductorHoldsUpNoStop(t *testing.T) {
 	r.wantBatcherStopped()
 }
 
-// watchedProxy is [neverSent] for an agent that makes its own passes.
+// watchedProxy is [proxied] for an agent that makes its own passes.
 type watchedProxy struct{ from atomic.Uint64 }
 
-func (p *watchedProxy) Withhold(number, _ uint64) bool { p.from.Store(number); return true }
-func (p *watchedProxy) StopWithholding()               {}
+func (p *watchedProxy) Withhold(number uint64) { p.from.Store(number) }
+func (p *watchedProxy) StopWithholding()       {}
 
 func TestANewOrderDoesNotWaitForTheEndOfTheLastRebuild(t *testing.T) {
 	t.Parallel()

@@ -9,6 +9,8 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/agenttest"
+	"github.com/meridian-network/belay/test/eventually"
+	"github.com/meridian-network/belay/test/known"
 	"github.com/meridian-network/belay/test/optest"
 )
 
@@ -59,11 +61,27 @@ func TestAnAgentThatIsHeldUpLeavesAChainThatHasGoneOn(t *testing.T) {
 			for _, server := range []*optest.Server{conductor, r.execution.Server} {
 				during(server, method, func() { sound = r.goOnWithoutTheAgent() })
 			}
-			r.obeyer.holdback = new(neverSent)
+			r.obeyer.holdback = new(proxied)
 			r.passes()
 			r.settle()
 			r.wantRunningOn(sound)
 		})
+	}
+}
+
+// The node is given the same calls whether or not those blocks were made, and the agent has had the same replies.
+func TestAForkchoiceThatIsOnItsWayUndoesNoBlockThatWentRoundTheAgent(t *testing.T) {
+	if known.Bug(t, "round-the-agent", "has undone the sound block") {
+		return
+	}
+	r := newRig(t, func(r *rig) { r.conductors, r.config.Obey.Conductors = nil, nil })
+	var sound api.Block
+	during(r.execution.Server, "engine_newPayloadV4", func() {
+		during(r.execution.Server, "engine_forkchoiceUpdatedV3", func() { sound = r.goOnWithoutTheAgent() })
+	})
+	r.heldUpBy("waiting for the rollup node to reset")
+	if has, _ := r.obeyer.node.OnBranch(t.Context(), sound); !has {
+		t.Errorf("the agent has undone the sound block %v", sound)
 	}
 }
 
@@ -144,21 +162,18 @@ func TestASavedOrderIsFinishedOnlyIfItStillHolds(t *testing.T) {
 					t.Error("the sequencer runs, and will split the chain")
 				}
 				imported := r.goOnWithoutTheAgent()
+				r.belayHas(optest.Payload{Number: 2, Parent: r.sound.Hash, Hash: r.execution.Head().Parent})
 				r.settle()
 				r.wantRunningOn(imported)
 			}
-			if r.obeyer.plan.begun() {
-				t.Errorf("the rebuild has not ended: %+v", r.obeyer.plan)
-			}
+			eventually.Holds(t, "the rebuild ends", func() bool {
+				r.seal()
+				_ = r.obeyer.pass(t.Context())
+				return !r.obeyer.busy()
+			})
 		})
 	}
 }
-
-// sentUpTo is a proxy that has released the blocks up to a height.
-type sentUpTo uint64
-
-func (s sentUpTo) Withhold(number, _ uint64) bool { return number > uint64(s) }
-func (sentUpTo) StopWithholding()                 {}
 
 // order has Belay demand that a block be replaced.
 func (r *rig) order(first optest.Payload) {
@@ -170,15 +185,11 @@ func (r *rig) order(first optest.Payload) {
 
 func TestABlockThatWasSentStaysWhoeverHasStoppedTheSequencer(t *testing.T) {
 	for name, stop := range map[string]func(*rig){
-		"an earlier rebuild": func(r *rig) {
-			r.order(r.oldHead)
-			r.heldUpBy("waiting for the rollup node to reset")
-			r.order(r.invalid)
-		},
+		"nobody":      func(*rig) {},
 		"an operator": func(r *rig) { r.rollup.SetActive(false) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t, func(r *rig) { r.holdback, r.config.Obey.Batcher = sentUpTo(2), "" })
+			r := newRig(t, func(r *rig) { r.holdback, r.config.Obey.Batcher = new(proxied), "" })
 			stop(r)
 			r.passes()
 			if err := r.obeyer.pass(t.Context()); err == nil || !strings.Contains(err.Error(), "without obey.batcher") {

@@ -2,13 +2,9 @@ package obey
 
 import (
 	"testing"
+	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
-	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/test/agenttest"
 	"github.com/meridian-network/belay/test/eventually"
-	"github.com/meridian-network/belay/test/known"
 	"github.com/meridian-network/belay/test/optest"
 )
 
@@ -20,17 +16,6 @@ func TestTheBatcherIsStoppedThoughNoSequencerIsActive(t *testing.T) {
 	if running, _ := r.batcher.State(); running {
 		t.Error("the batcher runs on with the invalid block")
 	}
-}
-
-func (p *pair) itsPasses() {
-	for range pausedPasses {
-		_ = p.itsAgent.pass(p.t.Context())
-	}
-}
-
-func (p *pair) itSettles() {
-	p.t.Helper()
-	eventually.Succeeds(p.t, func() error { return p.itsAgent.pass(p.t.Context()) })
 }
 
 func (r *rig) wantTheReplacementBatched() {
@@ -48,7 +33,6 @@ func (p *pair) failOver() {
 	p.rollup.SetActive(false)
 	p.itsPasses()
 	p.wantBatcherStopped()
-	p.wantSecondOnOldHead()
 	p.rollup.SetActive(true)
 }
 
@@ -59,7 +43,6 @@ func TestTheBatcherIsStoppedThoughAnOperatorHasPausedTheConductors(t *testing.T)
 	}
 	p.failOver()
 	p.settle()
-	p.belaySees(api.NodeStatus{Sequencer: true, Replacement: new(p.replacement())})
 	eventually.Succeeds(t, func() error {
 		p.seal()
 		return p.itsAgent.pass(t.Context())
@@ -70,10 +53,11 @@ func TestTheBatcherIsStoppedThoughAnOperatorHasPausedTheConductors(t *testing.T)
 func TestAStandbyThatHasStoppedTheBatcherAndIsChosenRebuilds(t *testing.T) {
 	r := newRig(t)
 	r.rollup.SetActive(false)
+	r.rollup.SetLeader(false)
 	r.passes()
 	r.wantBatcherStopped()
 	r.restart()
-	r.rollup.SetActive(true)
+	r.rollup.SetLeader(true)
 	r.settle()
 	r.wantTheReplacementBatched()
 }
@@ -82,7 +66,6 @@ func TestAStandbyStartsTheBatcherOnlyOnceTheSequencerHasGoneOn(t *testing.T) {
 	p := newPair(t, asStandby)
 	p.failOver()
 	p.heldUpBy("waiting for the rollup node to reset")
-	p.belaySees(api.NodeStatus{Sequencer: true, Replacement: new(p.replacement())})
 	p.itsPasses()
 	p.wantBatcherStopped()
 	p.settle()
@@ -90,23 +73,11 @@ func TestAStandbyStartsTheBatcherOnlyOnceTheSequencerHasGoneOn(t *testing.T) {
 	p.wantTheReplacementBatched()
 }
 
-func TestAStandbyStartsTheBatcherIfItMustImportTheReplacement(t *testing.T) {
-	p := newPair(t, asStandby)
-	p.failOver()
-	p.belaySees(api.NodeStatus{Sequencer: true, Replacement: &api.Block{Number: 2, Hash: common.Hash{9}}})
-	eventually.Holds(t, "the batcher runs", func() bool {
-		_ = p.itsAgent.pass(t.Context())
-		running, _ := p.batcher.State()
-		return running
-	})
-}
-
 func TestAStandbyStartsNoBatcherThatAnOperatorHadStopped(t *testing.T) {
 	p := newPair(t, asStandby)
 	must(t, optest.Dial(t, p.batcher.URL).Call(nil, "admin_stopBatcher"))
 	p.failOver()
-	p.settle()
-	p.belaySees(api.NodeStatus{Sequencer: true, Replacement: new(p.replacement())})
+	p.goOnUnposted()
 	p.itSettles()
 	p.wantBatcherStopped()
 }
@@ -124,34 +95,21 @@ func TestAStandbyLeavesTheBatcherToTheActiveSequencersAgent(t *testing.T) {
 	p.wantRunningOn(p.replacement())
 }
 
-// belayGoesOnTo makes Belay owe nothing, and show a sound block at a height.
-func (r *rig) belayGoesOnTo(number string) {
-	r.belay.With(func(s *agenttest.Script) {
-		s.Gate.Rebuild, s.Blocks[number] = nil, api.BlockReport{Standing: api.Live, Level: api.CrossUnsafe}
-	})
-}
-
 func TestAStandbyStartsNoBatcherDuringALaterRebuild(t *testing.T) {
 	p := newPair(t, asStandby)
 	p.failOver()
-	p.heldUpBy("waiting for the rollup node to reset")
-	p.belaySees(api.NodeStatus{Sequencer: true, Replacement: new(p.replacement())})
-	p.itsPasses()
 	p.settle()
-	p.belay.With(func(s *agenttest.Script) {
-		s.Gate.Rebuild = &api.Rebuild{FirstReplaced: api.Block{Number: 0x100, Hash: common.Hash{9}}}
-	})
-	for _, change := range []func(){
-		func() {},
-		func() { p.belay.Intercept(optest.Down) },
-		func() { p.belay.Intercept(nil); p.belayGoesOnTo("0x3") },
-	} {
-		change()
+	p.rollup.Replicas = nil // The standby never has the next invalid block.
+	p.order(p.seal())
+	p.standsStill.Store(true)
+	p.heldUpBy("to pass settlement's block")
+	for _, belay := range []optest.Interceptor{nil, optest.Down, nil} {
+		p.belay.Intercept(belay)
 		_ = p.itsAgent.pass(t.Context())
 		p.wantBatcherStopped()
 	}
-	p.belayGoesOnTo("0x101")
-	p.itSettles()
+	p.standsStill.Store(false)
+	p.settle()
 	p.wantTheReplacementBatched()
 }
 
@@ -164,14 +122,10 @@ func TestAStandbyStartsTheBatcherThoughItsOwnProgramsFail(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p := newPair(t, asStandby)
 			p.failOver()
-			p.settle()
+			p.batcher.Intercept(optest.Down)
+			p.heldUpBy("admin_startBatcher")
+			p.batcher.Intercept(nil)
 			fail(p)
-			_ = p.itsAgent.pass(t.Context())
-			p.wantBatcherStopped()
-			p.belay.With(func(s *agenttest.Script) {
-				s.Blocks["0x2"] = api.BlockReport{Standing: api.Live, Block: p.replacement(), ParentHash: p.sound.Hash}
-			})
-			p.belayGoesOnTo("0x3")
 			_ = p.itsAgent.pass(t.Context())
 			p.wantTheReplacementBatched()
 		})
@@ -179,13 +133,78 @@ func TestAStandbyStartsTheBatcherThoughItsOwnProgramsFail(t *testing.T) {
 }
 
 func TestAStandbyStopsABatcherThatHasRestarted(t *testing.T) {
-	if known.Bug(t, "batcher-restarts-in-failover", `the batcher runs on the invalid block`) {
-		return
-	}
 	p := newPair(t, asStandby)
 	p.rollup.SetActive(false)
 	p.itsPasses()
 	must(t, optest.Dial(t, p.batcher.URL).Call(nil, "admin_startBatcher"))
 	p.itsPasses()
 	p.wantBatcherStopped()
+}
+
+// The standby finds the batcher running, and stops it. The other agent's next stop then shows nothing.
+func TestEveryAgentWaitsAfreshForABatcherThatOneHasFoundRunning(t *testing.T) {
+	p := newPair(t, asStandby)
+	p.config.Obey.BatchWait = time.Hour
+	p.bothPass()
+	must(t, optest.Dial(t, p.batcher.URL).Call(nil, "admin_startBatcher"))
+	p.itsPasses()
+	p.obeyer.wait.stoppedAt = p.obeyer.wait.stoppedAt.Add(-time.Hour)
+	if p.passes(); p.execution.Head().Hash != p.oldHead.Hash {
+		t.Error("the block was replaced, though a batch may be on its way")
+	}
+}
+
+func TestAStopOfTheBatcherThatComesLateIsUndone(t *testing.T) {
+	p := newPair(t, asStandby)
+	during(p.batcher.Server, "admin_stopBatcher", p.settle)
+	p.itsPasses()
+	p.wantRunningOn(p.replacement())
+}
+
+// The standby's stops come late, and the first agent starts the batcher again after each.
+func TestAStandbyTakesNoBatcherThatOthersStartForOneThatShowsNothing(t *testing.T) {
+	p := newPair(t, asStandby)
+	during(p.batcher.Server, "admin_stopBatcher", func() {
+		p.settle()
+		p.batcher.Intercept(func(c optest.Call, next optest.Handler) (any, error) {
+			p.batcher.Restart()
+			return next(c)
+		})
+	})
+	_ = p.itsAgent.pass(t.Context())
+	p.batcher.Intercept(nil)
+	if p.itsPasses(); p.itsBlocks.At(2) != p.replacement() || p.itsAgent.batcher.stopsTwice {
+		t.Errorf("its node is at %v; it would look at the batcher by a flush: %t",
+			p.itsBlocks.Head().Block(), p.itsAgent.batcher.stopsTwice)
+	}
+}
+
+func TestAStopThatComesADayLateIsUndoneThoughItsAgentDies(t *testing.T) {
+	p := newPair(t, asStandby)
+	_ = p.itsAgent.pass(t.Context())
+	p.awaitResumed(p.conductors[0])
+	p.obeyer.stageSeenAt = p.obeyer.stageSeenAt.Add(-24 * time.Hour)
+	p.passes()
+	must(t, optest.Dial(t, p.batcher.URL).Call(nil, "admin_stopBatcher"))
+	must(t, optest.Dial(t, p.conductors[1].URL).Call(nil, "conductor_pause"))
+	p.heldUpBy("waiting for " + p.itsAgent.plan.Name)
+	p.wantRunningOn(p.replacement())
+
+	t.Log("the record closes once that agent is back")
+	p.itsAgent.close()
+	p.itsAgent = p.open(p.itsConfig)
+	if p.bothPass(); p.record().Open() {
+		t.Errorf("the record is %+v", p.record())
+	}
+}
+
+// The standby's calls were decided on a reading from just before the first agent started the programs.
+func TestLateStopsOfAnAgentThatThenDiesAreUndone(t *testing.T) {
+	p := newPair(t, asStandby)
+	_ = p.itsAgent.pass(t.Context())
+	p.awaitResumed(p.conductors[0])
+	must(t, optest.Dial(t, p.batcher.URL).Call(nil, "admin_stopBatcher"))
+	must(t, optest.Dial(t, p.conductors[1].URL).Call(nil, "conductor_pause"))
+	p.settle()
+	p.wantRunningOn(p.replacement())
 }

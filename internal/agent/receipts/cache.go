@@ -5,11 +5,15 @@
 package receipts
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -22,8 +26,9 @@ import (
 const (
 	// keptFor is how long a whole block stays. By then a validator has read it, and any other has stepped in.
 	keptFor = 5 * time.Second
-	// One that nobody has asked for stays unreadTimes as long. Validators that are behind can least afford a slower read.
-	unreadTimes = 6
+	// One that has yet to be sent for both its hashings stays unreadTimes as long. The second waits behind a burst, and
+	// validators that are behind can least afford a slower read.
+	hashings, unreadTimes = 2, 12
 	// maxBytes bounds the frames that are kept. It has room for two blocks of a million logs.
 	maxBytes = 512 << 20
 	// frameOverheadBytes covers a frame's place in its block's list, as that grows.
@@ -48,6 +53,7 @@ type Cache struct {
 	keptFor  time.Duration
 	// lastDraft is the latest push to begin.
 	lastDraft latest.Value[agentlink.Draft]
+	lastHead  atomic.Uint64
 
 	mu sync.Mutex
 	// blocks has all that take memory. byHash has those whose hashes are known.
@@ -64,13 +70,19 @@ func New(life context.Context, source *ethrpc.Chain) *Cache {
 	}
 }
 
-// Prefetch begins to read a block that validators are about to ask for.
-func (c *Cache) Prefetch(header ethrpc.Header) { _, _ = c.find(c.life, header.Hash) }
+// Prefetch is given each new head in turn, and begins to read it, as validators are about to ask for it. A lower head
+// than the last is nearly always the block that the chain has rewound to, which they have read.
+func (c *Cache) Prefetch(header ethrpc.Header) {
+	if header.Number >= c.lastHead.Swap(header.Number) {
+		_, _ = c.find(c.life, header.Hash)
+	}
+}
 
 // Serve adds the paths at which validators get receipts.
 func (c *Cache) Serve(paths *http.ServeMux) {
 	paths.HandleFunc("GET "+agentlink.DraftsPath, c.announceDrafts)
 	paths.HandleFunc("GET "+agentlink.DraftsPath+"/{id}", c.sendDraft)
+	paths.HandleFunc("GET "+agentlink.LogsPath+"{hash}", c.sendLogs)
 	paths.HandleFunc("GET "+agentlink.ReceiptsPath+"{hash}", func(w http.ResponseWriter, r *http.Request) {
 		b, err := c.find(r.Context(), common.HexToHash(r.PathValue("hash")))
 		if err != nil {
@@ -140,6 +152,7 @@ func (c *Cache) admit(b *block) error {
 		return errBusy
 	}
 	c.filling++
+	b.admitted = time.Now()
 	c.blocks[b] = struct{}{}
 	return nil
 }
@@ -158,7 +171,7 @@ func (c *Cache) fill(b *block, write func(frames io.Writer) error) {
 	b.expiry = time.AfterFunc(c.keptFor, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if timesLeft--; timesLeft > 0 && !b.asked.Load() {
+		if timesLeft--; timesLeft > 0 && b.asks.Load() < hashings {
 			b.expiry.Reset(c.keptFor)
 			return
 		}
@@ -170,12 +183,11 @@ func (c *Cache) fill(b *block, write func(frames io.Writer) error) {
 func (c *Cache) reserve(b *block, bytes int) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for other := range c.blocks {
-		if c.bytes+bytes <= c.maxBytes {
-			break
-		}
-		if other.expiry != nil && other.expiry.Stop() {
-			c.forget(other)
+	if c.bytes+bytes > c.maxBytes {
+		for _, other := range slices.SortedFunc(maps.Keys(c.blocks), leastNeededFirst) {
+			if c.bytes+bytes > c.maxBytes && other.expiry != nil && other.expiry.Stop() {
+				c.forget(other)
+			}
 		}
 	}
 	if c.bytes+bytes > c.maxBytes {
@@ -183,6 +195,11 @@ func (c *Cache) reserve(b *block, bytes int) error {
 	}
 	c.bytes, b.bytes = c.bytes+bytes, b.bytes+bytes
 	return nil
+}
+
+// leastNeededFirst puts the blocks that have been sent for both hashings first, and then the oldest.
+func leastNeededFirst(a, b *block) int {
+	return cmp.Or(cmp.Compare(min(b.asks.Load(), hashings), min(a.asks.Load(), hashings)), a.admitted.Compare(b.admitted))
 }
 
 // forget is called with the lock held. Whoever is being sent the block still gets it.

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/agent/engine"
 )
@@ -16,6 +18,7 @@ func (g *Guard) noteForkchoice(c call, issued int64, result json.RawMessage) {
 	var recipe engine.Recipe
 	c.param(0, &recipe.Choice)
 	c.param(1, &recipe.Attributes)
+	g.requested.Add(recipe.Choice.Head, struct{}{})
 	var begun struct {
 		PayloadID     string
 		PayloadStatus struct{ Status string }
@@ -26,7 +29,7 @@ func (g *Guard) noteForkchoice(c call, issued int64, result json.RawMessage) {
 	if begun.PayloadStatus.Status != "VALID" {
 		return
 	}
-	g.chosen = datedHead{recipe.Choice.Head, g.clock.atLeast(issued)}
+	g.chosen = datedHead{hash: recipe.Choice.Head, since: g.clock.atLeast(issued)}
 	g.parents.Remove(g.chosen.hash)
 	if g.chosen.hash != g.head.hash {
 		g.sawABlock.Store(true)
@@ -46,9 +49,8 @@ func (g *Guard) recipeOf(getPayload call) (recipe engine.Recipe, known bool) {
 	return g.building.Get(id)
 }
 
-// maySeal judges the block that a call of engine_getPayload gave.
-func (g *Guard) maySeal(ctx context.Context, c call, envelope json.RawMessage) bool {
-	err := g.checkFetched(ctx, c, envelope)
+// maySeal takes the outcome of a fetched block's check.
+func (g *Guard) maySeal(err error) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if err == nil {
@@ -62,19 +64,35 @@ func (g *Guard) maySeal(ctx context.Context, c call, envelope json.RawMessage) b
 	return false
 }
 
-func (g *Guard) checkFetched(ctx context.Context, c call, envelope json.RawMessage) error {
+// checkFetched says why a fetched block must be begun anew, or else why its messages may not be sealed.
+func (g *Guard) checkFetched(ctx context.Context, c call, envelope json.RawMessage) (orphaned, unfit error) {
 	payload, err := engine.ParsePayload(envelope)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	if err := g.noteFetched(ctx, payload); err != nil {
+		return err, nil
 	}
 	// The sequencer builds blocks from batches by the same calls. Their transactions are forced, and must pass.
 	recipe, _ := g.recipeOf(c)
-	block, err := blockOf(payload, len(recipe.Attributes.Forced()))
+	unfit = g.checkPayload(ctx, payload, len(recipe.Attributes.Forced()))
+	return g.refuseIfOrphaned(ctx, payload.Block.Hash), unfit // The block may have been held for its parent's fate.
+}
+
+func (g *Guard) checkPayload(ctx context.Context, payload *engine.Payload, forced int) error {
+	block, err := blockOf(payload, forced)
 	if err != nil || len(block.claims) == 0 {
 		g.sealed.Remove(block.Hash) // The same block may once have come from the pool.
 		return err
 	}
-	if err = g.check(ctx, block); err == nil {
+	if err = g.check(ctx, block); err == nil && g.holdForBranch(ctx, block.Hash) {
+		g.sealed.Remove(block.Hash)
+		err = g.check(ctx, block)
+	}
+	if err == nil {
+		err = g.refuseIfDoubted(block.Hash)
+	}
+	if err == nil {
 		g.passed.Add(1)
 	}
 	return err
@@ -85,22 +103,34 @@ func (g *Guard) judgeFetched(ctx context.Context, c call, envelope json.RawMessa
 	refusal := func(text string) reply {
 		return reply{Version: "2.0", ID: c.ID, Error: &api.Error{Code: codeUnknownPayload, Message: text}}
 	}
-	if err := g.noteFetched(ctx, envelope); err != nil {
-		g.logger.Warn("a block was not passed on", "reason", err)
-		return refusal(err.Error()), true
+	orphaned, err := g.checkFetched(ctx, c, envelope)
+	if orphaned != nil {
+		g.logger.Warn("a block was not passed on", "reason", orphaned)
+		return refusal(orphaned.Error()), true
 	}
-	if g.maySeal(ctx, c, envelope) {
+	var payload *engine.Payload
+	for range 2 { // The gate is asked, and so warns, only once no message is too young.
+		if why, is := errors.AsType[putOff](err); is {
+			payload, err = g.buildWithoutPutOff(ctx, c, envelope, why)
+		}
+		if payload != nil {
+			envelope = payload.Envelope
+		}
+	}
+	if !g.maySeal(err) {
+		if payload, err = g.buildAgain(ctx, c, envelope); err != nil {
+			return refusal("the block's messages may not be sealed, and " + err.Error()), true
+		}
+	}
+	if payload == nil {
 		return reply{}, false
-	}
-	payload, err := g.buildAgain(ctx, c, envelope)
-	if err != nil {
-		return refusal("the block's messages may not be sealed, and " + err.Error()), true
 	}
 	g.parents.Add(payload.Block.Hash, payload.Parent)
 	return reply{Version: "2.0", ID: c.ID, Result: payload.Envelope}, true
 }
 
-func (g *Guard) buildAgain(ctx context.Context, c call, envelope json.RawMessage) (_ *engine.Payload, err error) {
+// buildWith builds a fetched block again, with just some transactions after the forced ones.
+func (g *Guard) buildWith(ctx context.Context, c call, pooled []hexutil.Bytes) (_ *engine.Payload, err error) {
 	recipe, known := g.recipeOf(c)
 	if !known {
 		return nil, errors.New("the agent did not see it begun")
@@ -117,15 +147,21 @@ func (g *Guard) buildAgain(ctx context.Context, c call, envelope json.RawMessage
 	}
 	recipe.Choice = engine.Forkchoice{Head: head.Hash} // The safe and the finalized head may have risen since.
 	onParent := func(context.Context) (engine.Expected, error) { return engine.Expected{Block: head}, nil }
-	forced := recipe.Attributes.Forced()
-	if plain := plainTransactions(envelope, len(forced)); len(plain) > 0 {
-		fuller := recipe
-		fuller.Attributes = recipe.Attributes.Forcing(append(forced, plain...))
-		payload, err := g.node.Build(ctx, onParent, fuller)
+	if len(pooled) > 0 {
+		recipe.Attributes = recipe.Attributes.Forcing(append(recipe.Attributes.Forced(), pooled...))
+	}
+	return g.node.Build(ctx, onParent, recipe)
+}
+
+// buildAgain builds a fetched block without its messages.
+func (g *Guard) buildAgain(ctx context.Context, c call, envelope json.RawMessage) (*engine.Payload, error) {
+	recipe, _ := g.recipeOf(c)
+	if plain := plainTransactions(envelope, len(recipe.Attributes.Forced())); len(plain) > 0 {
+		payload, err := g.buildWith(ctx, c, plain)
 		if err == nil {
 			return payload, nil
 		}
-		g.logger.Warn("the block's other transactions need its messages, so it gets only its deposits", "error", err)
+		g.logger.Warn("the block cannot be built with its other transactions, so it gets only its deposits", "error", err)
 	}
-	return g.node.Build(ctx, onParent, recipe)
+	return g.buildWith(ctx, c, nil)
 }

@@ -1,15 +1,12 @@
 package seal
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
@@ -22,8 +19,18 @@ const claimsPerCheck = 256
 
 // blockOf reads a block's messages. Its first few transactions are forced, and are not judged.
 func blockOf(payload *engine.Payload, forced int) (checkedBlock, error) {
-	claims, err := claimsOf(payload.Transactions[min(forced, len(payload.Transactions)):])
-	return checkedBlock{Block: payload.Block, timestamp: payload.Timestamp, claims: claims}, err
+	block := checkedBlock{Block: payload.Block, timestamp: payload.Timestamp}
+	for k := forced; k < len(payload.Transactions); k++ {
+		claims, err := engine.ClaimsOf(payload.Transactions[k : k+1])
+		if err != nil {
+			return block, err
+		}
+		if len(claims) > 0 {
+			block.claims = append(block.claims, claims...)
+			block.relays = append(block.relays, relay{payload.Transactions[k], claims})
+		}
+	}
+	return block, nil
 }
 
 // check returns nil if a block may be sealed now, and keeps its pass.
@@ -59,16 +66,15 @@ func (g *Guard) newDraft() client.Draft {
 func (g *Guard) draft(ctx context.Context, claims []message.Claim, timestamp uint64) (client.Draft, error) {
 	var checks []api.Check
 	for some := range slices.Chunk(claims, claimsPerCheck) {
-		checks = append(checks, api.Check{
-			AccessList: message.AccessList(some...), MinLevel: g.minLevel,
-			Executing: api.Executing{ChainID: g.chain, Timestamp: hexutil.Uint64(timestamp)},
-			WaitMS:    hexutil.Uint64((g.blockTime / 8).Milliseconds()), // A moment's doubt should not empty the pool.
-		})
+		checks = append(checks, g.checkOf(some, timestamp))
 	}
 	draft := g.newDraft()
-	answers, err := g.belay.CheckAll(ctx, checks)
+	answers, err := g.answers(ctx, checks)
 	if err != nil {
 		return draft, fmt.Errorf("asking Belay: %w", err)
+	}
+	if slices.ContainsFunc(answers, isYoung) {
+		return draft, errTooYoung
 	}
 	for i, claim := range claims {
 		answer := answers[i/claimsPerCheck]
@@ -80,26 +86,25 @@ func (g *Guard) draft(ctx context.Context, claims []message.Claim, timestamp uin
 	return draft, nil
 }
 
-// claimsOf returns the messages that some transactions may consume. The inbox lets a transaction consume only those
-// in its access list, and a deposit has no such list.
-func claimsOf(transactions []hexutil.Bytes) (claims []message.Claim, err error) {
-	for _, encoded := range transactions {
-		if engine.IsDeposit(encoded) || !bytes.Contains(encoded, message.Inbox[:]) {
-			continue
-		}
-		var transaction types.Transaction
-		if err := transaction.UnmarshalBinary(encoded); err != nil {
-			return nil, fmt.Errorf("a transaction names the inbox, and cannot be read: %w", err)
-		}
-		var entries []common.Hash
-		for _, tuple := range transaction.AccessList() {
-			if tuple.Address == message.Inbox {
-				entries = append(entries, tuple.StorageKeys...)
-			}
-		}
-		if claims, err = message.AppendClaims(claims, entries); err != nil {
-			return nil, fmt.Errorf("transaction %v: %w", transaction.Hash(), err)
-		}
+// answers asks again, with a short wait, if a check gets retry: a moment's doubt should not empty the pool.
+// A message that is too young would take all of that wait, and is left for a later block at once.
+func (g *Guard) answers(ctx context.Context, checks []api.Check) ([]api.Answer, error) {
+	answers, err := g.belay.CheckAll(ctx, checks)
+	isRetry := func(a api.Answer) bool { return a.Verdict == api.Retry }
+	if err == nil && (!slices.ContainsFunc(answers, isRetry) || slices.ContainsFunc(answers, isYoung)) {
+		return answers, nil
 	}
-	return claims, nil
+	for k := range checks {
+		checks[k].WaitMS = hexutil.Uint64((g.blockTime / 8).Milliseconds())
+	}
+	return g.belay.CheckAll(ctx, checks)
 }
+
+func (g *Guard) checkOf(claims []message.Claim, timestamp uint64) api.Check {
+	executing := api.Executing{ChainID: g.chain, Timestamp: hexutil.Uint64(timestamp)}
+	return api.Check{AccessList: message.AccessList(claims...), MinLevel: g.minLevel, Executing: executing}
+}
+
+var errTooYoung = putOff{error: errors.New("a message is too young for its route")}
+
+func isYoung(answer api.Answer) bool { return answer.Reason == api.ReasonTooYoung }

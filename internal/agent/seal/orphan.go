@@ -2,7 +2,6 @@ package seal
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -13,14 +12,10 @@ import (
 // The agent may replace a block while a sequencer that it cannot stop builds above it. To publish what that has built
 // would bring the invalid block back.
 
-var errOrphaned = fmt.Errorf("%w: the node has left its parent", errUnfit)
+var errOrphaned = fmt.Errorf("%w: the node has left its parent", engine.ErrUnfit)
 
 // noteFetched remembers the parent of a block that the sequencer fetches, and fails if that is orphaned already.
-func (g *Guard) noteFetched(ctx context.Context, envelope json.RawMessage) error {
-	payload, err := engine.ParsePayload(envelope)
-	if err != nil {
-		return nil // It cannot pass its check either.
-	}
+func (g *Guard) noteFetched(ctx context.Context, payload *engine.Payload) error {
 	g.parents.Add(payload.Block.Hash, payload.Parent)
 	return g.refuseIfOrphaned(ctx, payload.Block.Hash)
 }

@@ -39,7 +39,7 @@ func (g *Guard) renewPass(ctx context.Context, chosen common.Hash) error {
 		return nil
 	}
 	g.evict("a block could not be published: " + refusal.Error())
-	return fmt.Errorf("%w: its pass has lapsed, and %w", errUnfit, refusal)
+	return fmt.Errorf("%w: its pass has lapsed, and %w", engine.ErrUnfit, refusal)
 }
 
 // awaitingPublication returns a block that has passed, or may have in an earlier process, and has never been the head.

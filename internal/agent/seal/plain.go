@@ -10,24 +10,39 @@ import (
 	"github.com/meridian-network/belay/internal/agent/engine"
 )
 
-// plainTransactions returns those of a block's transactions, after the forced ones, that can stay when its messages
-// go. Once one goes, so do its sender's later ones, whose nonces would be too high.
+// refundsType is that of the transaction with which a block may end, from Lagoon on. It refunds gas to the others by
+// their indexes, which change when any of them goes.
+const refundsType = 0x7d
+
+// plainTransactions returns those of a block's transactions, after the forced ones, that can stay when its messages go.
 func plainTransactions(envelope json.RawMessage, forced int) (plain []hexutil.Bytes) {
 	payload, err := engine.ParsePayload(envelope)
 	if err != nil {
 		return nil
 	}
+	pooled := payload.Transactions[min(forced, len(payload.Transactions)):]
+	return without(pooled, func(k int) bool {
+		claims, err := engine.ClaimsOf(pooled[k : k+1])
+		return err != nil || len(claims) > 0
+	})
+}
+
+// without returns the transactions that can stay when some go. Once one goes, so do its sender's later ones, whose
+// nonces would be too high.
+func without(transactions []hexutil.Bytes, goes func(k int) bool) (staying []hexutil.Bytes) {
 	leftOut := map[common.Address]bool{}
-	for _, encoded := range payload.Transactions[min(forced, len(payload.Transactions)):] {
-		claims, err := claimsOf([]hexutil.Bytes{encoded})
+	for k, encoded := range transactions {
+		if len(encoded) > 0 && encoded[0] == refundsType {
+			continue
+		}
 		hasBlobs := len(encoded) > 0 && encoded[0] == types.BlobTxType // They are not in the block, to build it again.
-		if err != nil || len(claims) > 0 || hasBlobs {
+		if hasBlobs || goes(k) {
 			leftOut[senderOf(encoded)] = true
 		} else if len(leftOut) == 0 || !leftOut[senderOf(encoded)] {
-			plain = append(plain, encoded)
+			staying = append(staying, encoded)
 		}
 	}
-	return plain
+	return staying
 }
 
 // senderOf returns the zero address for a transaction that cannot be read.

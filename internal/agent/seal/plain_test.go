@@ -38,3 +38,14 @@ func TestAMessageThatStaysInThePoolKeepsNoOtherTransactionOut(t *testing.T) {
 	})
 	r.wantSealed()
 }
+
+func TestABlockThatLosesItsMessagesKeepsNoRefunds(t *testing.T) {
+	plain := signedBy(2, 0)
+	r := newRig(t, time.Hour, signedBy(1, 0, types.AccessTuple{
+		Address: message.Inbox, StorageKeys: message.AccessList(messageOf(10).Claim()),
+	}), plain)
+	pooled := append(r.execution.Pooled(), hexutil.Bytes{0x7d, 0xc0})
+	r.execution.Pooled = func() []hexutil.Bytes { return pooled }
+	r.belay.With(func(s *script) { s.Answer = invalid })
+	r.wantSealed(plain)
+}

@@ -23,6 +23,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/lru"
+	jsonv1 "github.com/go-json-experiment/json/v1" // It does as encoding/json does, in half the time.
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
@@ -45,8 +46,14 @@ const (
 	troubleAfterEmptied = 10
 )
 
+// Veto fails if a forkchoice of a head must not reach the node. builds says that it begins a block from the pool.
+type Veto func(head common.Hash, builds bool) error
+
 // Guard serves the Engine API to one sequencer.
 type Guard struct {
+	// MayChoose, unless nil, has a say in each forkchoice. Set it before the first call.
+	MayChoose Veto
+
 	chain     message.ChainID
 	blockTime time.Duration
 	minLevel  api.Level
@@ -54,6 +61,8 @@ type Guard struct {
 	belay     *client.Client
 	node      *engine.Node
 	logger    *slog.Logger
+	// receipts is the node's ordinary port. The Engine API's need not serve them.
+	receipts *upstream.Client
 	// evict makes the pool drop its cross-chain transactions, or else the next block would have them again.
 	evict func(why string)
 	// forward passes the sequencer's own token on, so only those whom the node lets in get anything done.
@@ -69,6 +78,8 @@ type Guard struct {
 	// own clock dates it. All three are used only within [engine.Node.Alone].
 	head, chosen datedHead
 	clock        sequencerClock
+	// requested has the last heads that the node was asked for through the guard, by a caller that it lets in.
+	requested *lru.Cache[common.Hash, struct{}]
 	// sawABlock is set once the sequencer has published a block through this process.
 	sawABlock atomic.Bool
 
@@ -100,6 +111,7 @@ func New(
 		belay:     belay,
 		node:      node,
 		logger:    logger,
+		receipts:  upstream.New(cfg.Node),
 		evict:     evict,
 		forward: httputil.ReverseProxy{
 			Rewrite: func(r *httputil.ProxyRequest) {
@@ -113,8 +125,15 @@ func New(
 		),
 		sealed:    lru.NewCache[common.Hash, checkedBlock](remembered),
 		parents:   lru.NewCache[common.Hash, api.Block](remembered),
+		requested: lru.NewCache[common.Hash, struct{}](remembered),
 		published: make(chan checkedBlock, remembered),
 	}, nil
+}
+
+// Passed reports whether a head came to the node through the guard. Its parent will do, as the node may show a head
+// before it replies to the call.
+func (g *Guard) Passed(head, parent common.Hash) bool {
+	return g.requested.Contains(head) || g.requested.Contains(parent)
 }
 
 // Report adds this part to the agent's status. It never waits.
@@ -200,7 +219,7 @@ func (g *Guard) intercept(r *http.Request, c call, response *http.Response) erro
 		return err
 	}
 	var got reply
-	if err := json.Unmarshal(body, &got); err != nil {
+	if err := jsonv1.Unmarshal(body, &got); err != nil {
 		return err
 	}
 	switch {

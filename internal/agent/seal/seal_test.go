@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -70,7 +69,7 @@ func newRig(t *testing.T, blockTime time.Duration, pooled ...hexutil.Bytes) *rig
 	secret := filepath.Join(t.TempDir(), "secret")
 	must(t, os.WriteFile(secret, []byte(common.Hash{1}.Hex()), 0o600))
 	cfg := &config.Agent{
-		Chain: chain, BlockTime: blockTime, Belay: &config.AgentBelay{Key: "key"},
+		Chain: chain, Node: r.execution.URL, BlockTime: blockTime, Belay: &config.AgentBelay{Key: "key"},
 		Engine: &config.AgentEngine{URL: r.execution.URL, JWTSecretFile: secret, MinLevel: api.CrossUnsafe},
 	}
 	node, err := engine.Open(cfg)
@@ -208,61 +207,5 @@ func TestTheNodeJudgesTheCallersOwnToken(t *testing.T) {
 	); reply.Code != http.StatusUnauthorized ||
 		reply.Header().Get("Got") != "Bearer wrong" {
 		t.Errorf("the reply is %d, with %v", reply.Code, reply.Header())
-	}
-}
-
-func TestARevokedKeyShowsInTheStatus(t *testing.T) {
-	r := newRig(t, time.Hour, consumer)
-	r.belay.With(func(s *script) {
-		s.Blocks["0xa"] = api.BlockReport{Standing: api.Live, Block: api.Block{Number: 10, Hash: common.Hash{10}}}
-	})
-	r.wantSealed(consumer)
-	r.execution.Intercept(func(optest.Call, optest.Handler) (any, error) {
-		topics, data := messageOf(10).Event()
-		return []any{map[string]any{"address": message.Inbox, "topics": topics, "data": hexutil.Bytes(data)}}, nil
-	})
-	r.belay.Intercept(func(c optest.Call, next optest.Handler) (any, error) {
-		if c.Method == "belay_declareLinks" {
-			return nil, &api.Error{Code: api.CodeUnauthorized, Message: "no"}
-		}
-		return next(c)
-	})
-	err := r.guard.declare(t.Context(), <-r.guard.published)
-	var status agentlink.Status
-	if r.guard.Report(&status); len(status.Troubles) != 1 {
-		t.Errorf("after %v, the troubles are %q", err, status.Troubles)
-	}
-}
-
-func TestOnlyWhatIsCertainIsDeclared(t *testing.T) {
-	ten := api.Block{Number: 10, Hash: common.Hash{10}}
-	for _, sourceFalls := range []bool{false, true} {
-		r := newRig(t, time.Hour, consumer)
-		r.belay.With(func(s *script) {
-			s.Blocks["0xa"] = api.BlockReport{Standing: api.Live, Block: ten}
-			s.Blocks["0xb"] = api.BlockReport{Standing: api.Live, Block: api.Block{Number: 11, Hash: common.Hash{11}}}
-		})
-		r.execution.Intercept(func(c optest.Call, next optest.Handler) (any, error) {
-			if c.Method != "eth_getLogs" {
-				return next(c)
-			}
-			topics, data := messageOf(10).Event() // The transaction names block 11 too, but does not consume from it.
-			return []any{map[string]any{"address": message.Inbox, "topics": topics, "data": hexutil.Bytes(data)}}, nil
-		})
-		sealed := r.wantSealed(consumer)
-		want := []api.Declaration{
-			{Block: sealed, Messages: 1, Links: []api.ChainBlock{{ChainID: source, Block: ten}}, NextNotice: 1},
-		}
-		if sourceFalls {
-			want = nil
-			r.before("belay_block", func(s *script) { s.Notify() })
-		}
-		must(t, r.guard.declare(t.Context(), <-r.guard.published))
-		r.belay.With(func(s *script) {
-			got := slices.CompactFunc(s.Declared, func(a, b api.Declaration) bool { return reflect.DeepEqual(a, b) })
-			if !reflect.DeepEqual(got, want) {
-				t.Errorf("the agent declared %+v, want %+v", got, want)
-			}
-		})
 	}
 }

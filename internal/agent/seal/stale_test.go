@@ -79,6 +79,16 @@ func TestAForkchoiceUndoesOnlyBlocksThatAreOlderThanItself(t *testing.T) {
 	r.wantHead(old)
 }
 
+func TestACallThatHasWaitedUndoesNoBlockThoughItsSequencersClockIsAhead(t *testing.T) {
+	r := newRig(t, time.Hour)
+	genesis := r.execution.Head().Block()
+	old, made := r.wantSealed(), time.Now().Add(50*time.Second)
+	sound := r.sealDirectly(genesis)
+	_ = r.chooseAsOf(made, old)
+	r.wantHead(sound)
+	eventually.Succeeds(t, func() error { return r.chooseAsOf(time.Now().Add(50*time.Second), old) })
+}
+
 func TestASequencerWithAnOldTokenBuildsAndReorganizes(t *testing.T) {
 	r, made := newRig(t, time.Hour), time.Now().Add(-50*time.Second)
 	genesis := r.execution.Head().Block()

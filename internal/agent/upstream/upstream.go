@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -97,6 +98,12 @@ type refusal struct {
 func (r *refusal) Error() string  { return r.text }
 func (r *refusal) ErrorCode() int { return r.code }
 func (r *refusal) ErrorData() any { return r.data }
+
+// Says reports whether a program refused a call with some words, in lower case. Some give no code that would tell.
+func Says(err error, words string) bool {
+	refusal, refused := errors.AsType[rpc.Error](err)
+	return refused && strings.Contains(strings.ToLower(refusal.Error()), words)
+}
 
 // Ask is [Client.Call] with the method's name in any error.
 func (u *Client) Ask(ctx context.Context, result any, method string, params ...any) error {

@@ -14,13 +14,9 @@ var longTurns = [...]chan struct{}{newTurns(), newTurns(), newTurns()}
 
 func newTurns() chan struct{} { return make(chan struct{}, max(1, cores/2)) }
 
-// GoFor is [Go] for a job whose input may be of any length. If long jobs took the workers, each of another
-// block's many short ones would wait for one. So a long job waits only for those of about its own size.
-func GoFor(inputBytes int, done *sync.WaitGroup, job func()) {
-	if inputBytes <= shortBytes {
-		giveToWorker(done, job)
-		return
-	}
+// goLong runs a long job. If those took the workers, each of another block's many short ones would wait for one.
+// So a long job waits only for those of about its own size.
+func goLong(inputBytes int, done *sync.WaitGroup, job func()) {
 	size := 0
 	for most := sizeStep * shortBytes; inputBytes > most && size < len(longTurns)-1; most *= sizeStep {
 		size++

@@ -6,7 +6,7 @@
 //
 // The tag lets a test crash a validator at an exact step. It is off by default, as with it a variable could kill or
 // corrupt a released validator. Turn it on only for tests, as `make test` does. See journal/switches.md and
-// docs/cases.md.
+// test/cases.md.
 package crashpoint
 
 // Variable is the environment variable that arms a crash point. It is unset by default, as it kills or stops the

@@ -1,4 +1,4 @@
-// Package format has the errors with which every reader refuses what another release has stored. See docs/formats.md.
+// Package format has the errors with which every reader refuses what another release has stored. See docs/internals/formats.md.
 package format
 
 import (

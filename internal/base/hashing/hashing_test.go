@@ -1,7 +1,6 @@
 package hashing
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -16,15 +15,16 @@ import (
 
 // Every length of data up to three blocks is tried, in batches of every size up to two rounds of lanes.
 func TestAgreesWithPackageMessage(t *testing.T) {
-	for _, lanes := range []int{4, bestLanes()} {
-		agreesWithPackageMessage(t, &Batch{lanes: lanes})
+	for _, k := range kernels() {
+		agreesWithPackageMessage(t, newBatch(k))
 	}
 }
 
 // The longest inputs are too long for a group.
 func TestReservedInputsAgreeWithGoEthereum(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{})
-	for _, batch := range []*Batch{{lanes: 4}, NewBatch()} {
+	for _, k := range kernels() {
+		batch := newBatch(k)
 		for length := range 10 * blockBytes {
 			want := make([]common.Hash, length%19)
 			for i := range want {
@@ -35,13 +35,13 @@ func TestReservedInputsAgreeWithGoEthereum(t *testing.T) {
 			got := make([]common.Hash, len(want))
 			batch.Sum(got)
 			if !slices.Equal(got, want) {
-				t.Fatalf("%d lanes, length %d: got %v, want %v", batch.lanes, length, got, want)
+				t.Fatalf("%s, length %d: got %v, want %v", batch.name, length, got, want)
 			}
 		}
 	}
 }
 
-// The two tests above use AVX2 for four lanes, where the processor has it.
+// In the two tests above the portable kernel's library uses AVX2, where the processor has it.
 func TestThePortableCodeGivesTheSame(t *testing.T) {
 	again := exec.CommandContext(t.Context(), os.Args[0], "-test.run=Agree")
 	again.Env = append(os.Environ(), "GODEBUG=cpu.all=off")
@@ -76,15 +76,48 @@ func agreesWithPackageMessage(t *testing.T, batch *Batch) {
 		batch.Checksums(got, func(i int) message.Position { return positions[i] })
 		for i := range want {
 			if got[i] != want[i] {
-				t.Fatalf("%d lanes, length %d, log %d of %d: got %v, want %v", batch.lanes, length, i, len(want), got[i], want[i])
+				t.Fatalf("%s, length %d, log %d of %d: got %v, want %v", batch.name, length, i, len(want), got[i], want[i])
 			}
 		}
 	}
 }
 
+// FuzzEveryKernelAgreesWithGoEthereum cuts its bytes into inputs. Each two bytes of lengths give one's length.
+func FuzzEveryKernelAgreesWithGoEthereum(f *testing.F) {
+	random := rand.NewChaCha8([32]byte{})
+	for count := range 40 {
+		lengths, data := make([]byte, 2*count), make([]byte, 300)
+		_, _ = random.Read(lengths)
+		_, _ = random.Read(data)
+		f.Add(lengths, data)
+	}
+	f.Fuzz(func(t *testing.T, lengths, data []byte) {
+		var inputs [][]byte
+		var want []common.Hash
+		for ; len(lengths) >= 2 && len(inputs) < 64; lengths = lengths[2:] {
+			input := make([]byte, int(lengths[0])<<(lengths[1]%6)+int(lengths[1]/6))
+			for at := 0; at < len(input); at += len(data) + 1 {
+				input[at] = byte(len(inputs) + at)
+				copy(input[at+1:], data)
+			}
+			inputs, want = append(inputs, input), append(want, crypto.Keccak256Hash(input))
+		}
+		for _, k := range kernels() {
+			batch, got := newBatch(k), make([]common.Hash, len(inputs))
+			for _, input := range inputs {
+				batch.Add(input, nil)
+			}
+			if batch.Sum(got); !slices.Equal(got, want) {
+				t.Fatalf("%s: got %v, want %v", k.name, got, want)
+			}
+		}
+	})
+}
+
 func BenchmarkChecksums(b *testing.B) {
-	for _, batch := range []*Batch{{lanes: 4}, NewBatch()} {
-		b.Run(fmt.Sprint("lanes=", batch.lanes), func(b *testing.B) {
+	for _, k := range kernels() {
+		batch := newBatch(k)
+		b.Run(k.name, func(b *testing.B) {
 			hashes := make([]common.Hash, 128)
 			for b.Loop() {
 				batch.Checksums(hashes, func(int) message.Position { return message.Position{} })

@@ -1,73 +1,51 @@
 package hashing
 
 import (
-	"encoding/binary"
+	"math"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// lane is one of the hashes in progress.
-type lane struct {
-	// words begins with the lane's first word. The others follow at intervals of step.
-	words []uint64
-	step  int
-	rest  []byte
-	sum   *common.Hash // nil while the lane is idle
-}
+// simdLane is one of the hashes in progress. It has the blocks from next to just below end left, and is idle if that is none.
+type simdLane struct{ input, next, end int }
 
-// sumInLanes hashes the long inputs. A lane takes the next one as soon as it is free, so they may differ in length.
+// sumInLanes hashes inputs of any lengths. A lane takes the next as soon as it is free. The longest go first, or they
+// would end alone.
 func (b *Batch) sumInLanes(sums []common.Hash) {
-	words := b.wide[:]
-	if b.lanes < maxLanes {
-		words = b.narrow.Initialize(false)
-	}
-	var all [maxLanes]lane
-	work := all[:b.lanes]
-	for waiting, left := b.long, len(b.long); left > 0; {
-		for k := range work {
-			if work[k].sum == nil && len(waiting) > 0 {
-				work[k] = lane{words[k:], b.lanes, b.input(waiting[0]), &sums[waiting[0]]}
-				waiting = waiting[1:]
-				for w := range 25 {
-					words[w*b.lanes+k] = 0
+	slices.SortFunc(b.rest, func(i, k int) int { return b.blocksOf(k) - b.blocksOf(i) })
+	var all [maxLanes]simdLane
+	lanes := all[:b.lanes]
+	for waiting, left := b.rest, len(b.rest); left > 0; {
+		for k := range lanes {
+			if lanes[k].next == lanes[k].end && len(waiting) > 0 {
+				i := waiting[0]
+				lanes[k], waiting = simdLane{i, b.starts[i], b.starts[i+1]}, waiting[1:]
+				for w := range stateWords {
+					b.words[w*b.lanes+k] = 0
 				}
 			}
-			work[k].absorb()
 		}
-		b.permute()
-		for k := range work {
-			if work[k].finish() {
-				left--
+		blocks := b.advance(lanes)
+		for k := range lanes {
+			if l := &lanes[k]; l.next < l.end {
+				if l.next += blocks; l.next == l.end {
+					squeeze(&sums[l.input], b.words[k:], b.lanes)
+					left--
+				}
 			}
 		}
 	}
 }
 
-func (b *Batch) input(i int) []byte {
-	if i == 0 {
-		return b.blocks[:b.ends[0]]
+// advance absorbs as many blocks as every busy lane has left. An idle lane absorbs the batch's first ones.
+func (b *Batch) advance(lanes []simdLane) (blocks int) {
+	blocks = math.MaxInt
+	for k, l := range lanes {
+		if b.inputs[k] = &b.blocks[0]; l.next < l.end {
+			b.inputs[k], blocks = &b.blocks[l.next*blockBytes], min(blocks, l.end-l.next)
+		}
 	}
-	return b.blocks[b.ends[i-1]:b.ends[i]]
-}
-
-func (l *lane) absorb() {
-	if l.sum == nil {
-		return
-	}
-	block, words, step := (*[blockBytes]byte)(l.rest), l.words, l.step
-	for w := range blockBytes / 8 {
-		words[w*step] ^= binary.LittleEndian.Uint64(block[8*w:])
-	}
-	l.rest = l.rest[blockBytes:]
-}
-
-func (l *lane) finish() bool {
-	if l.sum == nil || len(l.rest) > 0 {
-		return false
-	}
-	for w := range common.HashLength / 8 {
-		binary.LittleEndian.PutUint64(l.sum[8*w:], l.words[w*l.step])
-	}
-	l.sum = nil
-	return true
+	b.absorb(&b.words, &b.inputs, blocks)
+	return blocks
 }

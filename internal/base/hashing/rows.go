@@ -58,15 +58,14 @@ func (b *Batch) Checksums(hashes []common.Hash, at func(i int) message.Position)
 
 // sumRows hashes the start of one row for each sum. The length is from 52 to 64 bytes.
 func (b *Batch) sumRows(length int, sums []common.Hash) {
-	var g group
 	for i := range sums {
 		*(*[16]byte)(b.rows[i][length:]), b.rows[i][blockBytes-1] = [16]byte{0x01}, 0x80
 	}
-	for i := range sums {
-		g.inputs[g.count], g.sums[g.count] = b.rows[i][:], &sums[i]
-		g.count++
-		if g.count == b.lanes || i == len(sums)-1 {
-			b.sumGroup(&g, 1)
+	for first := 0; first < len(sums); first += b.lanes {
+		for lane := range b.lanes {
+			b.inputs[lane] = &b.rows[first+lane][0]
 		}
+		b.sum(&b.inputs, &b.sums, 1)
+		copy(sums[first:], b.sums[:b.lanes])
 	}
 }

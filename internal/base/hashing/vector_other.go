@@ -2,10 +2,6 @@
 
 package hashing
 
-func bestLanes() int { return 4 }
-
-func (b *Batch) permute() { b.narrow.Permute() }
-
-func (b *Batch) sumFullGroup(g *group, blocks int) { b.sumFour(g, blocks) }
+func kernels() []*kernel { return []*kernel{portable} }
 
 func sumKeyedInHardware([]Keyed) (done bool) { return false }

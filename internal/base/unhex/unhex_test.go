@@ -44,3 +44,17 @@ func BenchmarkReceipt(b *testing.B) {
 		})
 	}
 }
+
+func TestCheckedAgreesWithTheStandardLibraryOnAnyTwoNeighbours(t *testing.T) {
+	for at := range 15 {
+		for pair := range 1 << 16 {
+			digits := []byte("0123456789abcDEF")
+			digits[at], digits[at+1] = byte(pair), byte(pair>>8)
+			var got, want [8]byte
+			_, err := hex.Decode(want[:], digits)
+			if sound := Checked(got[:], digits); sound != (err == nil) || (sound && got != want) {
+				t.Fatalf("%q gives %x, %v", digits, got, sound)
+			}
+		}
+	}
+}

@@ -10,8 +10,10 @@ import (
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/logindex/fill"
+	"github.com/meridian-network/belay/internal/logindex/fill/filltest"
+	"github.com/meridian-network/belay/internal/match"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -24,15 +26,9 @@ type announcedScene struct {
 var announcement = safety.Announce{Number: 1, First: blockOf(0, 2), Last: blockOf(0, 2)}
 
 func newAnnouncedScene(t *testing.T, consumes uint64, cameFirst bool) announcedScene {
-	index, err := logindex.Open(t.TempDir(), logindex.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(index.Close)
-	filler := logindex.NewFiller(index, nil, func() []string { return nil })
-	t.Cleanup(filler.Close)
+	index, filler := filltest.Start(t, fill.Options{})
 	replica := cluster.NewReplica(nil, slog.New(slog.DiscardHandler), nil)
-	d := New(Options{Replica: replica, Logs: verdict.Logs{Index: index, Filler: filler}, Chains: func() []Chain { return nil }}, http.NewServeMux())
+	d := New(Options{Replica: replica, Logs: match.Logs{Index: index, Filler: filler}, Chains: func() []Chain { return nil }}, http.NewServeMux())
 
 	w, consumer, logHash := newWorld(t, 1, 2), &task{chain: 1, block: blockOf(1, 1)}, common.Hash{7}
 	w.publish(0, 2)
@@ -45,7 +41,7 @@ func newAnnouncedScene(t *testing.T, consumes uint64, cameFirst bool) announcedS
 	consumer.noteAgreed(w.state, w.index)
 
 	at := message.Position{ChainID: w.state.Chain(0).ID(), BlockNumber: consumes, Timestamp: consumes}
-	_ = filler.Share(logindex.Block{Chain: at.ChainID, Number: consumes, Hash: blockOf(0, consumes).Hash, Parent: blockOf(0, consumes-1).Hash, Time: consumes}, ethrpc.LogsOf([]common.Hash{logHash}))
+	_ = filler.Share(logindex.Block{Chain: at.ChainID, Number: consumes, Hash: blockOf(0, consumes).Hash, Parent: blockOf(0, consumes-1).Hash, Time: consumes}, &ethrpc.Logs{Hashes: []common.Hash{logHash}})
 	header := ethrpc.Header{Number: 1, Hash: consumer.block.Hash, Parent: blockOf(1, 0).Hash, Time: consumes}
 	logs := &ethrpc.Logs{Consumed: []ethrpc.Consumed{{Claim: message.Claim{Position: at, Checksum: at.Checksum(logHash)}}}}
 	return announcedScene{w, d.newMatching(consumer, header, logs)}

@@ -9,18 +9,16 @@ import (
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/logindex/fill"
+	"github.com/meridian-network/belay/internal/logindex/fill/filltest"
 	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/eventually"
 )
 
 // startIndex returns an empty index that serves its peers at an address.
-func startIndex(t *testing.T, peers ...string) (_ *logindex.Index, _ *logindex.Filler, addr string) {
+func startIndex(t *testing.T, peers ...string) (_ *logindex.Index, _ *fill.Filler, addr string) {
 	transport, err := peer.New("test", nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	index, err := logindex.Open(t.TempDir(), logindex.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -28,10 +26,10 @@ func startIndex(t *testing.T, peers ...string) (_ *logindex.Index, _ *logindex.F
 	if err != nil {
 		t.Fatal(err)
 	}
-	filler, mux := logindex.NewFiller(index, transport, func() []string { return peers }), http.NewServeMux()
+	index, filler := filltest.Start(t, fill.Options{Transport: transport, Peers: func() []string { return peers }})
+	mux := http.NewServeMux()
 	filler.Register(mux)
 	go func() { _ = transport.Serve(t.Context(), listener, mux) }()
-	t.Cleanup(func() { filler.Close(); index.Close() })
 	return index, filler, listener.Addr().String()
 }
 
@@ -45,16 +43,16 @@ func TestAnAuditOfOnePageDoesNotCountForTheWholeBlock(t *testing.T) {
 	t.Cleanup(nodes.Close)
 	d.Chains()[0].RPC = nodes
 
-	header, logs, err := d.readAgain(t.Context(), question{Block: b.Block}, "first")
+	header, logs, err := d.readAgain(t.Context(), question{Block: b.Block}, "first", 0)
 	if err != nil {
 		t.Fatal(err)
 	}
 	misread := slices.Clone(logs.Hashes)
 	misread[spoiled][0] ^= 1
 	holdersIndex, holder, addr := startIndex(t)
-	_ = holder.Share(indexBlock(d.Replica.Load().Chain(0), header), ethrpc.LogsOf(misread))
+	_ = holder.Share(indexBlock(d.Replica.Load().Chain(0), header), &ethrpc.Logs{Hashes: misread})
 	index, filler, _ := startIndex(t, addr)
-	filler.AddChain(chain.ID, nodes)
+	filler.AddChain(chain.ID, nodes, nil)
 	d.Logs.Index, d.Logs.Filler = index, filler
 	d.workers.Go(func() { d.keepAuditing(t.Context()) })
 	t.Cleanup(d.workers.Wait)
@@ -62,7 +60,7 @@ func TestAnAuditOfOnePageDoesNotCountForTheWholeBlock(t *testing.T) {
 	checkAndAudit := func(log uint32, want logindex.Result) {
 		claim := b.Message(log).Claim()
 		eventually.Holds(t, "the page comes", func() bool {
-			filler.WantLog(b.Hash, claim.Position, logindex.Public)
+			filler.WantLog(b.Hash, claim.Position, fill.Public)
 			return index.Match(b.Hash, claim) == want
 		})
 		d.Suspect(chain.ID, b.Block)

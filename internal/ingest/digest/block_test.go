@@ -11,6 +11,7 @@ import (
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/match"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
 )
@@ -24,7 +25,7 @@ func waitingBlock(t *testing.T, number uint64, before func(*Digester)) (lookedAt
 	w.apply(&safety.Digest{Block: b, Parent: blockOf(0, number-1).Hash, Time: number, Messages: 1, Waits: []safety.Wait{{Chain: 1, Number: 1}}})
 	replica := cluster.NewReplica(nil, slog.New(slog.DiscardHandler), nil)
 	replica.Store(&cluster.Snapshot{State: w.state})
-	d := New(Options{Replica: replica, Logs: verdict.Logs{Index: new(logindex.Index)}}, http.NewServeMux())
+	d := New(Options{Replica: replica, Logs: match.Logs{Index: new(logindex.Index)}}, http.NewServeMux())
 	d.planner.queues = w.validators[0].queues
 
 	var consumed ethrpc.Consumed
@@ -39,7 +40,7 @@ func waitingBlock(t *testing.T, number uint64, before func(*Digester)) (lookedAt
 	return func(within time.Duration) (looked bool) {
 		time.Sleep(within)
 		synctest.Wait()
-		d.note(waiting, func(*queue) { looked, waiting.phase = waiting.phase == comparing, idle }) // Each look sets the phase.
+		d.note(waiting, func(*worklist) { looked, waiting.phase = waiting.phase == comparing, idle }) // Each look sets the phase.
 		return looked
 	}
 }

@@ -17,7 +17,8 @@ import (
 const maxRivals = 6
 
 // takeRivals takes in the blocks of such a branch. A chain gets maxRivals until its agreed branch gains a block.
-func (q *queue) takeRivals(c safety.Chain, rivals []ethrpc.Header, now time.Time) {
+// It returns the new tasks.
+func (q *worklist) takeRivals(c safety.Chain, rivals []ethrpc.Header, now time.Time) (taken []*task) {
 	if q.rivalsAsOf != c.Newest() {
 		q.rivalsAsOf, q.rivals = c.Newest(), nil
 	}
@@ -33,7 +34,17 @@ func (q *queue) takeRivals(c safety.Chain, rivals []ethrpc.Header, now time.Time
 			parent.Time = c.TimeOf(parent.Block)
 		}
 		q.rivals = append(q.rivals, h.Block())
-		q.addOn(c, parent, h.Block(), h.Time, now).rivalAsOf = c.Newest()
+		t := q.addOn(c, parent, h.Block(), h.Time, now)
+		t.rivalAsOf, taken = c.Newest(), append(taken, t)
+	}
+	return taken
+}
+
+// date hands new tasks to [Digester.keepDatingSights]. The caller holds d.mu.
+func (d *Digester) date(tasks ...*task) {
+	if len(tasks) > 0 && d.Confirm != nil {
+		d.undated = append(d.undated, tasks...)
+		d.sighted.Send()
 	}
 }
 

@@ -11,8 +11,10 @@ import (
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/logindex/fill"
+	"github.com/meridian-network/belay/internal/logindex/fill/filltest"
+	"github.com/meridian-network/belay/internal/match"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -21,21 +23,15 @@ import (
 func TestAMatchWithABlockThatWasRolledBackAndForgottenCompletesNoDigest(t *testing.T) {
 	const source, consumer, later = 0, 1, 2060
 	w := newWorld(t, 1, 2)
-	index, err := logindex.Open(t.TempDir(), logindex.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer index.Close()
-	filler := logindex.NewFiller(index, nil, func() []string { return nil })
-	defer filler.Close()
+	index, filler := filltest.Start(t, fill.Options{})
 	replica := cluster.NewReplica(nil, slog.New(slog.DiscardHandler), nil)
-	d := New(Options{Replica: replica, Logs: verdict.Logs{Index: index, Filler: filler}, Chains: func() []Chain { return nil }}, http.NewServeMux())
+	d := New(Options{Replica: replica, Logs: match.Logs{Index: index, Filler: filler}, Chains: func() []Chain { return nil }}, http.NewServeMux())
 
 	lost, b, logHash := api.Block{Number: 1, Hash: common.Hash{0xdd}}, blockOf(consumer, 1), common.Hash{7}
 	w.apply(&safety.Head{Chain: source, Base: blockOf(source, 0), Headers: []safety.Header{{Hash: lost.Hash, Time: 1}}})
 	w.publish(consumer, 1)
 	at := message.Position{ChainID: w.state.Chain(source).ID(), BlockNumber: 1, Timestamp: 1}
-	_ = filler.Share(logindex.Block{Chain: at.ChainID, Number: 1, Hash: lost.Hash, Time: 1}, ethrpc.LogsOf([]common.Hash{logHash}))
+	_ = filler.Share(logindex.Block{Chain: at.ChainID, Number: 1, Hash: lost.Hash, Time: 1}, &ethrpc.Logs{Hashes: []common.Hash{logHash}})
 	m := d.newMatching(&task{chain: consumer, block: b}, ethrpc.Header{Number: 1, Hash: b.Hash, Parent: blockOf(consumer, 0).Hash, Time: 1},
 		&ethrpc.Logs{Consumed: []ethrpc.Consumed{{Claim: message.Claim{Position: at, Checksum: at.Checksum(logHash)}}}})
 	if _, matched := m.advance(w.state); !matched {

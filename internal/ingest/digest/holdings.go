@@ -11,13 +11,13 @@ import (
 
 // noteFresh counts the messages of a block that awaits its first look. They hold up further readings. But most
 // will match at once, so no other block lets go for their sake: it would only be read again.
-func (q *queue) noteFresh(t *task, claims int) {
+func (q *worklist) noteFresh(t *task, claims int) {
 	q.freshClaims += claims - t.freshClaims
 	t.freshClaims = claims
 }
 
 // keep is [queue.enter] for a block that has had a look. Messages that have matched may take half of the room.
-func (q *queue) keep(t *task, next phase, m *matching) {
+func (q *worklist) keep(t *task, next phase, m *matching) {
 	if q.heldClaims-t.heldClaims+m.held() > maxHeldClaims/2 {
 		m.forgetMatched()
 	}

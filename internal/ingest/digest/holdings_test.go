@@ -12,8 +12,10 @@ import (
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/logindex/fill"
+	"github.com/meridian-network/belay/internal/logindex/fill/filltest"
+	"github.com/meridian-network/belay/internal/match"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -33,19 +35,14 @@ func newCrowd(t *testing.T, blocks uint64) crowd {
 		head.Headers = append(head.Headers, safety.Header{Hash: blockOf(1, n+1).Hash, Time: 1})
 	}
 	w.apply(head)
-	index, err := logindex.Open(t.TempDir(), logindex.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	filler := logindex.NewFiller(index, nil, func() []string { return nil })
-	t.Cleanup(func() { filler.Close(); index.Close() })
+	index, filler := filltest.Start(t, fill.Options{})
 	replica := cluster.NewReplica(nil, slog.New(slog.DiscardHandler), nil)
 	replica.Store(&cluster.Snapshot{State: w.state})
-	logs := verdict.Logs{Index: index, Filler: filler}
+	logs := match.Logs{Index: index, Filler: filler}
 	d := New(Options{Replica: replica, Logs: logs, Chains: func() []Chain { return nil }}, http.NewServeMux())
 	d.planner.queues = w.validators[0].queues
 	at, logHash := message.Position{ChainID: w.state.Chain(0).ID(), BlockNumber: 1, Timestamp: 1}, common.Hash{7}
-	_ = filler.Share(logindex.Block{Chain: at.ChainID, Number: 1, Hash: blockOf(0, 1).Hash, Time: 1}, ethrpc.LogsOf([]common.Hash{logHash}))
+	_ = filler.Share(logindex.Block{Chain: at.ChainID, Number: 1, Hash: blockOf(0, 1).Hash, Time: 1}, &ethrpc.Logs{Hashes: []common.Hash{logHash}})
 	return crowd{w, d, ethrpc.Consumed{Claim: message.Claim{Position: at, Checksum: at.Checksum(logHash)}}}
 }
 

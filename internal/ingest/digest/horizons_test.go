@@ -14,25 +14,22 @@ import (
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/logindex/fill"
+	"github.com/meridian-network/belay/internal/logindex/fill/filltest"
+	"github.com/meridian-network/belay/internal/match"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
 )
 
 // consuming returns the matching of chain 1's first block, which consumes the only log of a first block of chain 0.
 func consuming(t *testing.T, w *world, source api.Block) *matching {
-	index, err := logindex.Open(t.TempDir(), logindex.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	filler := logindex.NewFiller(index, nil, func() []string { return nil })
-	t.Cleanup(func() { filler.Close(); index.Close() })
+	index, filler := filltest.Start(t, fill.Options{})
 	replica := cluster.NewReplica(nil, slog.New(slog.DiscardHandler), nil)
-	d := New(Options{Replica: replica, Logs: verdict.Logs{Index: index, Filler: filler}, Chains: func() []Chain { return nil }}, http.NewServeMux())
+	d := New(Options{Replica: replica, Logs: match.Logs{Index: index, Filler: filler}, Chains: func() []Chain { return nil }}, http.NewServeMux())
 
 	w.publish(1, 1)
 	at, logHash := message.Position{ChainID: w.state.Chain(0).ID(), BlockNumber: 1, Timestamp: 1}, common.Hash{7}
-	_ = filler.Share(logindex.Block{Chain: at.ChainID, Number: 1, Hash: source.Hash, Time: 1}, ethrpc.LogsOf([]common.Hash{logHash}))
+	_ = filler.Share(logindex.Block{Chain: at.ChainID, Number: 1, Hash: source.Hash, Time: 1}, &ethrpc.Logs{Hashes: []common.Hash{logHash}})
 	return d.newMatching(&task{chain: 1, block: blockOf(1, 1)}, ethrpc.Header{Number: 1, Hash: blockOf(1, 1).Hash, Parent: blockOf(1, 0).Hash, Time: 1},
 		&ethrpc.Logs{Consumed: []ethrpc.Consumed{{Claim: message.Claim{Position: at, Checksum: at.Checksum(logHash)}}}})
 }

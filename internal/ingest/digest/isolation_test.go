@@ -12,15 +12,16 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/ethrpc"
-	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/logindex/fill"
+	"github.com/meridian-network/belay/internal/logindex/fill/filltest"
+	"github.com/meridian-network/belay/internal/match"
 	"github.com/meridian-network/belay/internal/safety"
-	"github.com/meridian-network/belay/internal/verdict"
 	"github.com/meridian-network/belay/message"
 )
 
 // slowSource never gives a block. It tells when it is asked for one of them.
 type slowSource struct {
-	logindex.Source
+	fill.Source
 	awaited uint64
 	asked   context.CancelFunc
 }
@@ -54,18 +55,12 @@ func TestABlocksManyOldMessagesDelayNoOtherChains(t *testing.T) {
 		t.Fatal(err)
 	}
 	replica.Store(&cluster.Snapshot{State: state})
-	index, err := logindex.Open(t.TempDir(), logindex.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer index.Close()
-	filler := logindex.NewFiller(index, nil, func() []string { return nil })
-	defer filler.Close()
+	index, filler := filltest.Start(t, fill.Options{})
 	asked, tell := context.WithCancel(t.Context())
 	defer tell()
-	filler.AddChain(network.Chains[source].ID, slowSource{awaited: awaited, asked: tell})
+	filler.AddChain(network.Chains[source].ID, slowSource{awaited: awaited, asked: tell}, nil)
 	filler.SetFinal(network.Chains[source].ID, network.Chains[source].Anchor, anchor)
-	d := New(Options{Replica: replica, Logs: verdict.Logs{Index: index, Filler: filler}, Chains: func() []Chain { return nil }}, http.NewServeMux())
+	d := New(Options{Replica: replica, Logs: match.Logs{Index: index, Filler: filler}, Chains: func() []Chain { return nil }}, http.NewServeMux())
 
 	consume := func(chain int, first, last uint64) {
 		logs, header := new(ethrpc.Logs), ethrpc.Header{Number: anchor + 1, Hash: common.Hash{2}, Parent: common.Hash{1}, Time: anchor + 1}

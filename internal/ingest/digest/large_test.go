@@ -45,7 +45,7 @@ func TestNoChainWaitsForTheBacklogOfOthers(t *testing.T) {
 	w.each(w.digest)
 	w.pass(time.Millisecond)
 	started := false
-	if w.each(func(_ *queue, t *task) bool { started = started || t.chain == 2; return false }); !started {
+	if w.each(func(_ *worklist, t *task) bool { started = started || t.chain == 2; return false }); !started {
 		t.Error("the newest block waits for older ones of other chains")
 	}
 }
@@ -61,9 +61,34 @@ func TestALargeBlockThatIsRolledBackInTheQueueIsStillRead(t *testing.T) {
 	w.each(w.digest)
 	w.pass(time.Millisecond)
 	w.wantRunning(1, "once there is room")
-	w.each(func(q *queue, t *task) bool { q.noteEnd(t, ethrpc.ErrNotFound, w.now); return true })
+	w.each(func(q *worklist, t *task) bool { q.noteEnd(t, ethrpc.ErrNotFound, w.now); return true })
 	w.pass(time.Second)
 	if w.wantRunning(0, "after its nodes have dropped it"); w.now.Before(w.validators[0].queues[chains-1].unreadableUntil) {
 		t.Error("the chain counts as unreadable")
+	}
+}
+
+func TestOnlyTheBacklogOfManyChainsHoldsBackOtherWork(t *testing.T) {
+	w := heavyWorld(t, 12)
+	v := w.validators[0]
+	w.publish(0, 40)
+	if w.pass(farBehind); v.crowded || newMember(v.said).backlogged || v.isFarBehind() {
+		t.Error("one chain's backlog holds back second hashings")
+	}
+	for chain := 1; chain < 12; chain++ {
+		w.publish(chain, 5)
+	}
+	if w.pass(farBehind / 2); !v.crowded || !newMember(v.said).backlogged || v.isFarBehind() {
+		t.Error("as a burst begins, not just the second hashings are held back")
+	}
+	if w.pass(farBehind); !v.isFarBehind() {
+		t.Error("blocks are still hashed ahead")
+	}
+	for len(v.running) > 0 {
+		w.each(w.digest)
+		w.pass(time.Millisecond)
+	}
+	if v.crowded || v.isFarBehind() {
+		t.Error("the burst has outlasted its blocks")
 	}
 }

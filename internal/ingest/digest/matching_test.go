@@ -53,11 +53,7 @@ func TestABlockFallsWithOneSourceThoughAnotherWasFinalizedMeanwhile(t *testing.T
 	apply(&safety.Settlement{Blocks: []safety.SettlementBlock{{Hash: s1.Hash, Batches: []safety.Batch{batch}}}, Finalized: s1})
 	apply(&safety.Rewind{Chain: fallen, First: block(fallen, 1), Last: block(fallen, 1)})
 
-	m.agentSpoke = make(chan struct{})
 	record, _ := m.advance(state)
-	if m.agentSpoke != nil {
-		t.Error("the signal of an earlier look is kept, and once closed it would wake the task without end")
-	}
 	if apply(record); state.Chain(consumer).IsLive(block(consumer, 1)) {
 		t.Error("the consumer stands")
 	}

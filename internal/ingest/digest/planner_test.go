@@ -36,6 +36,8 @@ type validator struct {
 	resting bool
 	// lagBeats is how far behind the log it is.
 	lagBeats int
+	// hashedBytes and capacity are as in a view.
+	hashedBytes, capacity uint64
 	// running has the tasks that it has started, until a test ends them.
 	running []*task
 }
@@ -98,7 +100,7 @@ func (w *world) pass(d time.Duration) {
 		for i, v := range w.validators {
 			seen := w.past[max(0, len(w.past)-1-v.lagBeats)]
 			seen.team, seen.now, seen.indexed = teams[i], w.now, func(safety.Chain, api.Block) bool { return false }
-			seen.resting = resting[i]
+			seen.resting, seen.hashedBytes, seen.capacity = resting[i], v.hashedBytes, v.capacity
 			start, work := v.plan(seen)
 			v.running, v.said = append(v.running, start...), work.encode()
 		}
@@ -106,13 +108,13 @@ func (w *world) pass(d time.Duration) {
 }
 
 // each calls do for every running task, which it ends by returning true.
-func (w *world) each(do func(*queue, *task) (ended bool)) {
+func (w *world) each(do func(*worklist, *task) (ended bool)) {
 	for _, v := range w.validators {
 		v.running = slices.DeleteFunc(v.running, func(t *task) bool { return do(v.queues[t.chain], t) })
 	}
 }
 
-func (w *world) digest(q *queue, t *task) bool {
+func (w *world) digest(q *worklist, t *task) bool {
 	w.apply(&safety.Digest{Chain: uint32(t.chain), Block: t.block, Parent: blockOf(t.chain, t.block.Number-1).Hash, Time: t.time, Logs: w.blockLogs})
 	q.noteFetched(t)
 	q.noteEnd(t, nil, w.now)
@@ -122,7 +124,7 @@ func (w *world) digest(q *queue, t *task) bool {
 func (w *world) wantRunning(want int, when string) {
 	w.t.Helper()
 	got := 0
-	if w.each(func(*queue, *task) bool { got++; return false }); got != want {
+	if w.each(func(*worklist, *task) bool { got++; return false }); got != want {
 		w.t.Fatalf("%s, %d tasks are running, and not %d", when, got, want)
 	}
 }
@@ -139,7 +141,7 @@ func TestHoweverSlowTheWorkEachBlockIsDoneOnce(t *testing.T) {
 			t.Errorf("validator %d has %d of the 72 blocks", i, len(v.running))
 		}
 	}
-	w.each(func(q *queue, t *task) bool { q.noteFetched(t); return false })
+	w.each(func(q *worklist, t *task) bool { q.noteFetched(t); return false })
 	w.pass(15 * time.Second)
 	w.wantRunning(72, "after a long time of waiting for the log")
 
@@ -162,7 +164,7 @@ func TestNeitherLagNorABacklogMakesMoreWork(t *testing.T) {
 		if w.now.Sub(began) > time.Minute {
 			t.Fatalf("only %d blocks are done", done)
 		}
-		w.each(func(q *queue, task *task) bool {
+		w.each(func(q *worklist, task *task) bool {
 			// As in a validator, a task ends once its own replica has its record. All wait for 20 s first.
 			if !started[task] {
 				started[task] = true
@@ -184,17 +186,17 @@ func TestNeitherLagNorABacklogMakesMoreWork(t *testing.T) {
 }
 
 func TestABlockGoesToEveryValidatorInTurnUntilOneCanDecideIt(t *testing.T) {
-	for name, fail := range map[string]func(*world, *queue, *task){
-		"stuck":    func(_ *world, q *queue, t *task) { q.enter(t, stuck, 1) },
-		"stalled":  func(w *world, q *queue, t *task) { q.noteProgress(t, true, w.now) },
-		"oversize": func(w *world, q *queue, t *task) { q.noteEnd(t, ethrpc.ErrOversize, w.now) },
+	for name, fail := range map[string]func(*world, *worklist, *task){
+		"stuck":    func(_ *world, q *worklist, t *task) { q.enter(t, stuck, 1) },
+		"stalled":  func(w *world, q *worklist, t *task) { q.noteProgress(t, true, w.now) },
+		"oversize": func(w *world, q *worklist, t *task) { q.noteEnd(t, ethrpc.ErrOversize, w.now) },
 	} {
 		w := newWorld(t, 12, 1)
 		w.publish(0, 1)
 		for tried := 1; tried <= 12; tried++ {
 			w.pass(100 * time.Millisecond)
 			w.wantRunning(tried, name+" on all before")
-			w.each(func(q *queue, t *task) bool { fail(w, q, t); return false })
+			w.each(func(q *worklist, t *task) bool { fail(w, q, t); return false })
 		}
 		w.pass(15 * time.Second)
 		w.wantRunning(12, name+" on all")
@@ -204,7 +206,7 @@ func TestABlockGoesToEveryValidatorInTurnUntilOneCanDecideIt(t *testing.T) {
 func TestTheShareOfAValidatorThatRestsOrCannotReadAChainGoesToOthersAtOnce(t *testing.T) {
 	for name, disable := range map[string]func(*world, *validator){
 		"it rests": func(w *world, v *validator) {
-			w.each(func(q *queue, t *task) bool { return q == v.queues[0] && w.digest(q, t) })
+			w.each(func(q *worklist, t *task) bool { return q == v.queues[0] && w.digest(q, t) })
 			v.resting = true
 		},
 		"it is dead": func(w *world, _ *validator) { w.validators = w.validators[1:] },
@@ -223,7 +225,7 @@ func TestTheShareOfAValidatorThatRestsOrCannotReadAChainGoesToOthersAtOnce(t *te
 			if w.now.Sub(began) >= unclaimedPatience {
 				t.Fatalf("%s: only %d blocks are done", name, w.state.Chain(0).Matched())
 			}
-			w.each(func(q *queue, t *task) bool { return q != first.queues[0] && w.digest(q, t) })
+			w.each(func(q *worklist, t *task) bool { return q != first.queues[0] && w.digest(q, t) })
 		}
 	}
 }
@@ -255,7 +257,7 @@ func TestBlocksThatCannotBeReadAreProblemsAndHoldUpNoOthers(t *testing.T) {
 	tries := map[uint64]int{}
 	for range 1200 { // a minute
 		w.pass(50 * time.Millisecond)
-		w.each(func(q *queue, t *task) bool {
+		w.each(func(q *worklist, t *task) bool {
 			if tries[t.block.Number]++; t.block.Number > 2 {
 				return w.digest(q, t)
 			}

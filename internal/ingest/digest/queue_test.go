@@ -18,9 +18,9 @@ func TestAFetchThatOnlyWaitedIsTriedAgainSoon(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	w.publish(0, 1)
 	w.pass(50 * time.Millisecond)
-	w.each(func(q *queue, task *task) bool { q.noteProgress(task, true, w.now); return false })
+	w.each(func(q *worklist, task *task) bool { q.noteProgress(task, true, w.now); return false })
 	w.pass(5 * time.Second)
-	w.each(func(q *queue, task *task) bool {
+	w.each(func(q *worklist, task *task) bool {
 		q.noteEnd(task, errors.New("the connection has stalled"), w.now)
 		return true
 	})
@@ -35,7 +35,7 @@ func TestASightingThatFailsIsFetchedAgainOnlyOnceItIsAgreed(t *testing.T) {
 	q.sight(w.state.Chain(0), shown, w.now)
 	w.pass(time.Millisecond)
 	w.wantRunning(1, "after the sighting")
-	w.each(func(q *queue, task *task) bool { q.noteEnd(task, ethrpc.ErrNotFound, w.now); return true })
+	w.each(func(q *worklist, task *task) bool { q.noteEnd(task, ethrpc.ErrNotFound, w.now); return true })
 	if w.now.Before(q.unreadableUntil) {
 		t.Error("the chain counts as unreadable")
 	}
@@ -87,7 +87,7 @@ func TestBlocksThatHaveNoDigestHoldFewMessages(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	w.publish(0, maxUndigested)
 	w.pass(time.Millisecond)
-	w.each(func(q *queue, task *task) bool {
+	w.each(func(q *worklist, task *task) bool {
 		if task.block.Number == 1 {
 			q.noteEnd(task, ethrpc.ErrNotFound, w.now)
 		} else {
@@ -157,7 +157,7 @@ func TestABlockThatHasLongLookedWrongIsPassedOn(t *testing.T) {
 	w := newWorld(t, 2, 1)
 	w.publish(0, 1)
 	w.pass(time.Second)
-	w.each(func(q *queue, task *task) bool { q.noteFetched(task); task.looksWrong = true; return false })
+	w.each(func(q *worklist, task *task) bool { q.noteFetched(task); task.looksWrong = true; return false })
 	w.pass(time.Second)
 	w.wantRunning(1, "while the proof may come")
 	w.pass(2 * time.Second)
@@ -166,9 +166,9 @@ func TestABlockThatHasLongLookedWrongIsPassedOn(t *testing.T) {
 
 // A message that waited may be forged, or its source may be rolled back.
 func TestABlockThatHasLetGoOfItsMessagesIsReadAgainAsItsSourceMoves(t *testing.T) {
-	for name, crowd := range map[string]func(*queue) (blocks uint64){
-		"too many blocks":   func(*queue) uint64 { return maxTasks + 1 },
-		"too many messages": func(q *queue) uint64 { q.heldClaims = maxHeldClaims; return 2 },
+	for name, crowd := range map[string]func(*worklist) (blocks uint64){
+		"too many blocks":   func(*worklist) uint64 { return maxTasks + 1 },
+		"too many messages": func(q *worklist) uint64 { q.heldClaims = maxHeldClaims; return 2 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 1, 3)
@@ -190,7 +190,7 @@ func TestABlockThatHasLetGoOfItsMessagesIsReadAgainAsItsSourceMoves(t *testing.T
 				got := 0
 				for range 20 {
 					w.pass(time.Millisecond)
-					w.each(func(q *queue, task *task) bool {
+					w.each(func(q *worklist, task *task) bool {
 						if task.chain == 0 {
 							got++
 							q.noteFetched(task)
@@ -236,7 +236,12 @@ func TestAThousandBlocksBeyondAFullQueueAreReadAgainInTime(t *testing.T) {
 	read := 0
 	for range 100 {
 		w.pass(100 * time.Millisecond)
-		w.each(func(q *queue, task *task) bool { read++; q.noteFetched(task); q.noteEnd(task, nil, w.now); return true })
+		w.each(func(q *worklist, task *task) bool {
+			read++
+			q.noteFetched(task)
+			q.noteEnd(task, nil, w.now)
+			return true
+		})
 	}
 	if read == 0 {
 		t.Error("none is read again")

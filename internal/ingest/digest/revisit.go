@@ -70,7 +70,7 @@ func (r *revisits) owed(b safety.Block) bool {
 }
 
 // findRevisits goes on with the search, or begins another, if some blocks may have let go of their messages.
-func (q *queue) findRevisits(v view) {
+func (q *worklist) findRevisits(v view) {
 	c, r := v.state.Chain(q.chain), &q.revisits
 	if r.next == 0 {
 		if crowded := len(q.tasks) >= maxTasks || q.heldClaims >= maxHeldClaims; !crowded || slices.Equal(r.after, v.sources) {
@@ -105,7 +105,7 @@ func (q *queue) findRevisits(v view) {
 }
 
 // hasMemoryToRevisit lets one block at a time be read again while too many messages are held. The lowest does not count, as it never lets go.
-func (q *queue) hasMemoryToRevisit(state *safety.State) bool {
+func (q *worklist) hasMemoryToRevisit(state *safety.State) bool {
 	return q.heldClaims < maxHeldClaims || !slices.ContainsFunc(q.tasks, func(t *task) bool {
 		return (t.revisiting || t.revisit && (t.phase == fetching || t.phase == stalled)) && q.crowds(t, state)
 	})

@@ -54,7 +54,7 @@ func (s *sourceReadings) lacking(q question, claim message.Claim) []reading {
 }
 
 // allow reserves nothing ahead. A block that is dropped while it waits must leave no debt to the next.
-func (s *sourceReadings) allow(l lane) bool {
+func (s *sourceReadings) allow(l turnKey) bool {
 	ration, _ := s.rations.LoadOrStore(l, rate.NewLimiter(readingsPerSecond, nearBlocks))
 	return ration.(*rate.Limiter).Allow()
 }
@@ -67,7 +67,7 @@ func (m *matching) rereadSource(ctx context.Context, q question, claim message.C
 		}
 		// The chain's next block has a ration of its own, as all the others fall with it.
 		next := m.header.Number <= m.Replica.Load().Chain(m.chain).Matched()+1
-		if m.sourceReadings.allow(lane{m.chain, next, int(q.Chain)}) {
+		if m.sourceReadings.allow(turnKey{m.chain, next, int(q.Chain)}) {
 			break
 		}
 		if !sleep.For(ctx, pace) {

@@ -3,6 +3,7 @@ package digest
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
@@ -31,7 +32,7 @@ func (d *Digester) addHeader(ctx context.Context, digest *safety.Digest) (err er
 }
 
 // confirmOldest asks the nodes for the timestamp of the oldest block in the log index, if that alone rules a message out.
-// Unlike an agreed timestamp, no other validator checks it.
+// Unlike an agreed timestamp, the core does not check it, so another validator reads it too.
 func (m *matching) confirmOldest(ctx context.Context, g grounds) error {
 	if !g.byOldest {
 		return nil
@@ -44,11 +45,17 @@ func (m *matching) confirmOldest(ctx context.Context, g grounds) error {
 	if err == nil {
 		header.Time, err = m.provenTime(ctx, g.source, header.Block())
 	}
+	q, times := blockQuestion(g.source, header.Block()), []uint64{header.Time}
+	if err == nil && !m.onlyVoter() {
+		var theirs reading
+		theirs, err = m.peerReading(ctx, request{question: q, onlyTime: true}, m.Health.Peers())
+		times = append(times, theirs.Time)
+	}
 	if err != nil {
 		return fmt.Errorf("%w of the header of block %d of chain %v: %w", errNoSecondReading, oldest, c.ID(), err)
 	}
-	if fits(claim, header.Number, header.Time) {
-		m.alarm(question{Chain: uint32(g.source), Block: header.Block()}, "the log index has another timestamp for it")
+	if slices.ContainsFunc(times, func(time uint64) bool { return fits(claim, header.Number, time) }) {
+		m.alarm(q, "the log index has another timestamp for it")
 		return errMisread
 	}
 	return nil

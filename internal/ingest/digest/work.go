@@ -36,6 +36,10 @@ type work struct {
 	Busy, Unreadable []uint32
 	// Returning has the abandoned chains whose nodes show it a new block.
 	Returning []newHead `rlp:"optional"`
+	// Pace is how many bytes of published blocks it has lately hashed in a second.
+	Pace uint64 `rlp:"optional"`
+	// Backlogged is set while published blocks or second hashings wait there for their turn.
+	Backlogged bool `rlp:"optional"`
 }
 
 // newHead is the height of such a block. It takes at most 13 bytes.
@@ -73,14 +77,19 @@ type member struct {
 	claimed, passed  map[blockID]bool
 	busy, unreadable map[uint32]bool
 	returning        []newHead
-	index            uint64
+	backlogged       bool
+	index, pace      uint64
 }
 
 // newMember reads what a peer has said. What cannot be read says nothing.
 func newMember(encoded []byte) member {
 	var w work
 	_ = format.DecodeMessage(encoded, &w)
-	return member{said: encoded, claimed: setOf(w.Claimed), passed: setOf(w.Passed), busy: setOf(w.Busy), unreadable: setOf(w.Unreadable), returning: w.Returning, index: w.Index}
+	return member{
+		said: encoded, claimed: setOf(w.Claimed), passed: setOf(w.Passed), busy: setOf(w.Busy),
+		unreadable: setOf(w.Unreadable), returning: w.Returning, index: w.Index, pace: w.Pace,
+		backlogged: w.Backlogged,
+	}
 }
 
 func setOf[T comparable](list []T) map[T]bool {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
@@ -57,22 +58,23 @@ func (p *poller) usualWait() time.Duration {
 	return spareTrips*time.Duration(p.roundTrip.Load()) + p.interval() + spareSlack
 }
 
-// AwaitEnough is [Watcher.Await] after [Watcher.PollEnough]. It asks the spare nodes once the first are late.
-func (w *Watcher) AwaitEnough(ctx context.Context, since, late time.Time) {
-	timer := time.NewTimer(time.Until(late))
-	defer timer.Stop()
-	for ctx.Err() == nil {
+// AwaitFirst follows [Watcher.PollEnough]. It reports whether the nodes that were asked concur before they are late.
+func (w *Watcher) AwaitFirst(ctx context.Context, since, late time.Time) bool {
+	for {
 		now, replaced := w.watched.Watch()
 		if now.concurSince(since) {
-			return
-		} else if !time.Now().Before(late) {
-			break
+			return true
 		}
-		select {
-		case <-replaced:
-		case <-timer.C:
-		case <-ctx.Done():
+		if left := time.Until(late); left <= 0 || !sleep.Unless(ctx, left, replaced) {
+			return false
 		}
+	}
+}
+
+// AwaitEnough is [Watcher.Await] after [Watcher.PollEnough]. It asks the spare nodes once the first are late.
+func (w *Watcher) AwaitEnough(ctx context.Context, since, late time.Time) {
+	if w.AwaitFirst(ctx, since, late) {
+		return
 	}
 	for _, p := range w.watched.Load().pollers {
 		p.prompt.since(since)

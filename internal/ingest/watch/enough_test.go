@@ -17,7 +17,7 @@ func TestASpareNodeIsAskedOnlyWhenAnotherIsLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shared := agreedOn(t)
 		shared.PollsPerSecond = 500
-		w := Settlement(shared, source, quiet)
+		w := NewSettlement(shared, source, quiet)
 		pollers, done := w.watched.Load().pollers, make(chan struct{}, 2)
 		answer := func(nodes ...int) {
 			for _, k := range nodes {

@@ -28,7 +28,7 @@ func haveRead(source *ethrpc.Chain, number uint64, extraBytes int) common.Hash {
 // reportAll proposes what is left of a branch until all is agreed, and returns the length of each record.
 func reportAll(t *testing.T, source *ethrpc.Chain, branch []safety.Header) (lengths []int) {
 	shared := agreedOn(t)
-	w, state := Chain(0, source, Settlement(shared, source, quiet), quiet), shared.Replica.Load().State
+	w, state := NewChain(0, source, NewSettlement(shared, source, quiet), quiet), shared.Replica.Load().State
 	for top := uint64(0); top < uint64(len(branch)); top = state.Chain(0).Top() {
 		record, err := w.withHeaders(t.Context(), state, &safety.Head{Base: state.Chain(0).At(top).Block, Headers: branch[top:]})
 		if err == nil {
@@ -71,9 +71,9 @@ func TestRelayedHeadersAreReportedThoughNoNodeIsHeard(t *testing.T) {
 	hash := haveRead(heard, 1, 0)
 	shared.AskRelay = func(context.Context, string, int, bool) (verdict.Relayed, error) {
 		replies := verdict.Relayed{Agree: 1, Replies: []verdict.RelayedReply{{Headers: []ethrpc.Header{{Number: 1, Hash: hash}}}}}
-		return Chain(0, heard, Settlement(shared, heard, quiet), quiet).withRawHeaders(replies), nil
+		return NewChain(0, heard, NewSettlement(shared, heard, quiet), quiet).withRawHeaders(replies), nil
 	}
-	Chain(0, unheard, Settlement(shared, unheard, quiet), quiet).askRelay(t.Context(), relay{}, time.Now())
+	NewChain(0, unheard, NewSettlement(shared, unheard, quiet), quiet).askRelay(t.Context(), relay{}, time.Now())
 	if records := len(reportAll(t, unheard, []safety.Header{{Hash: hash}})); records != 1 {
 		t.Errorf("it took %d records", records)
 	}

@@ -16,7 +16,7 @@ import (
 
 const movesPace = 500 * time.Millisecond
 
-// movesNote has each [Memory] by the place in [Sources.Watchers]. Its times are given as if the machine had booted at [bootTime].
+// movesNote has each [Memory] by the place in [ExchangeOptions.Watchers]. Its times are given as if the machine had booted at [bootTime].
 type movesNote struct {
 	Cluster, Boot string
 	Sources       map[int]Memory
@@ -24,16 +24,16 @@ type movesNote struct {
 
 var bootTime = time.Unix(0, 0).UTC()
 
-// KeepNotingMoves rewrites the note until ctx ends.
-func (e *Exchange) KeepNotingMoves(ctx context.Context) {
+// keepNotingMoves rewrites the note until ctx ends.
+func (e *Exchange) keepNotingMoves(ctx context.Context) {
 	for sleep.For(ctx, sleep.Aligned(movesPace)) {
 		var all []Memory
 		for _, w := range e.watchers() {
 			all = append(all, w.Memory())
 		}
-		boot, before := bootClock()
+		boot, before := e.Machine.BootClock()
 		now, note := time.Now(), movesNote{e.config.Cluster, boot, map[int]Memory{}}
-		_, after := bootClock()
+		_, after := e.Machine.BootClock()
 		if boot == "" {
 			return
 		}
@@ -50,7 +50,7 @@ func (e *Exchange) KeepNotingMoves(ctx context.Context) {
 func (e *Exchange) ReadMoves() map[int]Memory {
 	var note movesNote
 	before := time.Now()
-	boot, uptime := bootClock()
+	boot, uptime := e.Machine.BootClock()
 	after := time.Now()
 	if notes.Of(e.config).Moves().Read(&note) != nil || boot == "" || note.Boot != boot || note.Cluster != e.config.Cluster {
 		return nil

@@ -14,7 +14,7 @@ func TestFindingOnePostedHeaderDoesNotLoseAnother(t *testing.T) {
 	posted := []*chaintest.Block{chain.Add(), chain.Add(), chain.Add()}
 	source := ethrpc.New(config.Chain{ID: chain.ID, Nodes: []string{chain.Serve(t).URL}}, quiet)
 	t.Cleanup(source.Close)
-	w := Chain(0, source, Settlement(agreedOn(t), uselessNodes(t), quiet), quiet)
+	w := NewChain(0, source, NewSettlement(agreedOn(t), uselessNodes(t), quiet), quiet)
 	s := w.subject.(*chainSubject)
 	placed := func(b *chaintest.Block) bool { return s.forGate.placed(b.Block, b.Parent.Block) }
 	for _, b := range posted {

@@ -26,7 +26,7 @@ func TestABlockOfAnOlderBranchIsNoReplacement(t *testing.T) {
 		t.Fatal(err)
 	}
 	source := uselessNodes(t)
-	w := Chain(0, source, Settlement(shared, source, quiet), quiet)
+	w := NewChain(0, source, NewSettlement(shared, source, quiet), quiet)
 	for k, hashes := range [][2]common.Hash{{{7}, {8}}, {sound, replacement.Hash}} {
 		headers := []ethrpc.Header{{Number: 2, Hash: hashes[1], Parent: hashes[0]}, {Number: 1, Hash: hashes[0], Parent: genesis.Hash}}
 		branch, ok := verdict.Branch{}.Graft(headers, 0, w.agreed(state))

@@ -14,7 +14,7 @@ func (s *story) restart() {
 	if err != nil {
 		s.Fatal(err)
 	}
-	s.state, s.Tripwire = state, New(s.limits)
+	s.state, s.Tripwire = state, New(s.file)
 	s.Restore(state)
 }
 

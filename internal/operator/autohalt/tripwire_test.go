@@ -16,6 +16,7 @@ import (
 type story struct {
 	*testing.T
 	*Tripwire
+	file   config.AutoHalt
 	state  *safety.State
 	hashes uint64
 	// wall dates the notices, unless it is zero.
@@ -25,7 +26,7 @@ type story struct {
 func begin(t *testing.T, limits config.AutoHalt) *story { return beginWith(t, 3, limits) }
 
 func beginWith(t *testing.T, chains uint64, limits config.AutoHalt) *story {
-	s := &story{T: t, Tripwire: New(limits), state: new(safety.State)}
+	s := &story{T: t, Tripwire: New(limits), file: limits, state: new(safety.State)}
 	network := &safety.Network{Settlement: safety.ChainSpec{ID: message.ChainIDFromUint64(9)}}
 	for id := range chains {
 		network.Chains = append(network.Chains, safety.ChainSpec{ID: message.ChainIDFromUint64(id + 1), AnchorTime: 1})
@@ -121,9 +122,45 @@ func TestAFurtherNoticeOfARollbackIsNotAnother(t *testing.T) {
 	notices, _ := s.state.Notices(0)
 	further := notices[0]
 	further.Number, further.Chains = 2, nil
-	if !beginsRollback(s.state, notices[0]) || beginsRollback(s.state, further) {
+	all := cascades{map[origin]*cascade{}, map[message.ChainID]lastFall{}}
+	if !all.add(notices[0]).first || all.add(further).first {
 		t.Error("only the first notice of a rollback must count")
 	}
+}
+
+// drop rolls back a chain's last blocks, and builds none.
+func (s *story) drop(chain int, blocks uint64) {
+	c := s.state.Chain(chain)
+	s.apply(&safety.Fall{
+		Chain: uint32(chain), Settlement: s.state.Basis(chain).Settlement, First: c.At(c.Top() + 1 - blocks).Block,
+		Newest: s.state.Newest(),
+	})
+}
+
+func TestARollbackThatIsProvenInStepsCountsOnce(t *testing.T) {
+	s := begin(t, config.AutoHalt{Rollbacks: 2, Within: time.Hour})
+	s.drop(0, 2)
+	s.restart()
+	s.build(0, 1, 1)
+	s.wantDue("")
+	s.build(0, 2, 1)
+	s.wantDue("notice 3 makes 2 rollbacks")
+}
+
+func TestACascadesNoticesAddUp(t *testing.T) {
+	s := begin(t, config.AutoHalt{CascadeBlocks: 3})
+	s.build(0, 2, 1)
+	s.drop(1, 2)
+	s.drop(0, 2)
+	s.wantDue("")
+	s.restart()
+	s.drop(0, 1)
+	s.wantDue("notice 4 brings a cascade to 3 blocks")
+
+	s.apply(&safety.Halt{Key: s.Due().Key})
+	s.apply(&safety.Resume{Halt: 1})
+	s.drop(0, 1)
+	s.wantDue("")
 }
 
 func TestAHaltIsLackedOnlyInTheStatesBetweenItAndItsNotice(t *testing.T) {
@@ -139,4 +176,15 @@ func TestAHaltIsLackedOnlyInTheStatesBetweenItAndItsNotice(t *testing.T) {
 			t.Errorf("at notice %d and halt %d, it is lacked: %v, for %v", state.LatestNotice(), len(state.Halts()), lacks, lackedFor)
 		}
 	}
+}
+
+func TestTheAgreedLimitsTakeThePlaceOfTheFiles(t *testing.T) {
+	s := begin(t, config.AutoHalt{CascadeBlocks: 2})
+	s.build(0, 1, 1)
+	s.apply(&safety.Configure{Settings: safety.Settings{AutoHalt: safety.AutoHalt{Rollbacks: 3, WithinMS: 60_000}}})
+	s.build(1, 2, 1)
+	s.wantDue("")
+	s.restart()
+	s.build(2, 1, 1)
+	s.wantDue("notice 3 makes 3 rollbacks within 1m")
 }

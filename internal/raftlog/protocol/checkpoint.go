@@ -52,7 +52,7 @@ type Fetch struct {
 func (e *Engine) fetchCheckpoint(leader string) {
 	if m := e.member; m.fetching == nil {
 		from := e.route(leader)
-		m.fetching = &Fetch{from, e.View().Addresses(e.cfg.Voters)[from], m.generation, m.term, m.applied.Index}
+		m.fetching = &Fetch{from, e.View().Addresses(e.listed)[from], m.generation, m.term, m.applied.Index}
 		e.out.Fetch = m.fetching
 	}
 }

@@ -101,6 +101,14 @@ func (m Membership) laterThan(other Membership) bool {
 	return m.History.Name == other.History.Name && m.Version > other.Version || m.History.Follows(other.History) && !other.History.Follows(m.History)
 }
 
+// IsNewsTo reports whether a membership is neither one that is known, nor an earlier one.
+func (m Membership) IsNewsTo(known Membership) bool {
+	if m.History.Name == known.History.Name {
+		return m.Version > known.Version
+	}
+	return !known.History.Follows(m.History)
+}
+
 // learn takes a membership that is known to be agreed, if it is the later.
 func (e *Engine) learn(m Membership) {
 	if m.laterThan(e.state.Membership) {
@@ -112,6 +120,7 @@ func (e *Engine) take(m Membership) {
 	e.state.Membership, e.disk.stateChanged, e.news = m, true, true
 	e.state.Memory = Merge(m.Memory(), e.state.Memory)
 	e.state.Memory.Revoked = slices.DeleteFunc(e.state.Memory.Revoked, m.HasVoter)
+	e.relist()
 }
 
 // learnFrom takes the membership of a voter's status, if it is the later.
@@ -125,6 +134,9 @@ func (e *Engine) learnFrom(s *Status) {
 			return // A cluster that serves is replaced by no disk.
 		}
 		e.stop("a voter knows of a later history")
+	}
+	if ours.Version == 0 && e.noted.Version == 0 { // With no disk to be old, it leaves that care to those who have one.
+		e.note(theirs)
 	}
 	e.take(theirs)
 }

@@ -8,7 +8,8 @@ import (
 
 // A bootstrap needs every voter's report, so that no process of the last generation still runs. But a voter that reports from
 // a new address may be a second process, while its first is only paused or cut off. A majority of those would wake, and
-// answer without all that was agreed since. So a bootstrap waits until too few of the former addresses can still have one.
+// answer without all that was agreed since. So may a majority that is made up with skipped voters. And one process that still
+// runs can vouch for the return of the others. So a bootstrap waits until none of those former addresses has one.
 
 // probeTimeouts is the pause between looks at a former address.
 const probeTimeouts = 10
@@ -20,7 +21,7 @@ func (e *Engine) Vacated(address string) {
 	}
 }
 
-// leftBehind returns the former addresses at which voters may still run, if those are a majority.
+// leftBehind returns the former addresses at which voters may still run, if most voters have left theirs or are skipped.
 func (e *Engine) leftBehind(reports map[string]*Report) []string {
 	if e.wait.log == nil {
 		return nil
@@ -33,12 +34,12 @@ func (e *Engine) leftBehind(reports map[string]*Report) []string {
 	for _, list := range []Membership{roster.Membership, e.state.Membership} {
 		var addresses []string
 		for _, v := range list.Voters {
-			if former := roster.Named(v.Name).Peer; former != "" && reports[v.Name] != nil && !slices.Contains(vacated, former) {
+			if former := roster.Named(v.Name).Peer; former != "" && reports[v.Name] != nil && reports[v.Name].Peer != former {
 				addresses = append(addresses, former)
 			}
 		}
 		if 2*len(addresses) > len(list.Voters) {
-			return addresses
+			return slices.DeleteFunc(addresses, func(former string) bool { return slices.Contains(vacated, former) })
 		}
 	}
 	return nil
@@ -53,7 +54,7 @@ func (e *Engine) awaitsVacancy(reports map[string]*Report) bool {
 	if w := e.wait; e.now.Sub(w.probedAt) >= probeTimeouts*e.cfg.Timeout {
 		w.probedAt, e.out.Probe = e.now, addresses
 	}
-	e.enter("most voters have new addresses, and their first processes may still run at " + strings.Join(addresses, " and ") +
+	e.enter("most voters have new addresses, or are skipped, and their first processes may still run at " + strings.Join(addresses, " and ") +
 		"; stop those, and any proxy that listens there for them, or, if you are sure that their machines are off, stop " + e.cfg.Name + " and run `belay recover` there")
 	return true
 }

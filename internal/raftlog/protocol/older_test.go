@@ -8,7 +8,6 @@ import (
 
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // These are stories of disks from before the voters changed, and of readers that know more than the voters' disks.
@@ -46,11 +45,54 @@ func grownFromOne(t *testing.T) (*world, []*validator) {
 func TestAVoterOnADiskFromWhenItWasAloneWaitsForThoseOfItsConfiguration(t *testing.T) {
 	t.Parallel()
 	w, v := grownFromOne(t)
+	v[0].noted = protocol.Membership{}
 	start(v[0])
 	w.wantNoAnswer(v[0])
 	v[0].awaitProblem("a report from r0, r1, listed under `voters`")
 	start(v[1:]...)
 	w.wantAll(v...)
+}
+
+func TestAVoterOnADiskFromWhenItWasAloneWaitsForThoseOfItsNoteThoughNoFileWasEdited(t *testing.T) {
+	t.Parallel()
+	w, v := grownFromOne(t)
+	v[0].file = nil
+	start(v[0])
+	w.wantNoAnswer(v[0])
+	v[0].awaitProblem("a report from r0, r1, listed under `voters` in the memory files")
+	start(v[1:]...)
+	w.wantAll(v...)
+}
+
+func TestAnEmptyDiskFindsTheClusterThoughEveryVoterOfItsFileHasGone(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 1, 3)
+	v[0].changeAll(protocol.AddVoter, v[1:]...)
+	v[1].changeAll(protocol.RemoveVoter, v[0])
+	kill(v[0], v[3])
+	w.run(2 * time.Minute) // until the others have stopped calling on a former voter
+	v[3].disk = disk{}
+	start(v[3])
+	w.wantAll(v[1:]...)
+	kill(v[1:]...)
+	v[3].disk, v[3].noted = disk{}, protocol.Membership{}
+	v[1].file, v[2].file, v[3].file = listOf(v[0], v[1]), listOf(v[0], v[2]), listOf(v[0], v[1], v[3]) // An invited voter lists itself.
+	start(v[1:]...)
+	w.wantAll(v[1:]...)
+}
+
+// The list may be stale, or a restore may have made its voters a cluster that needs none of these.
+func TestAListThatNamesNoPresentVoterIsWaitedForUntilItIsEdited(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 1, 1)
+	v[0].changeAll(protocol.AddVoter, v[1])
+	v[1].changeAll(protocol.RemoveVoter, v[0])
+	kill(v...)
+	start(v[1])
+	w.wantNoAnswer(v[1])
+	v[1].awaitProblem("take it out of that list")
+	v[1].step(func(time.Time) { v[1].engine.Configure(listOf(v[1])) })
+	w.wantAll(v[1])
 }
 
 func TestALogSaysWhoTheVotersAreIfTheStateBesideItIsLost(t *testing.T) {
@@ -82,18 +124,33 @@ func TestNoClaimIsGrantedBeforeTheVotersOfTheConfigurationHaveReported(t *testin
 }
 
 func TestAConfigurationThatStillListsADeadFormerVoterDelaysABootstrapButLittle(t *testing.T) {
-	if known.Bug(t, "A8-stale-list", `(?s)gave up waiting until a request is answered.*a report from v0, listed under`) {
-		return
-	}
+	t.Parallel()
+	w, v := serving(t, 3, 1)
+	kill(v[0])
+	v[1].changeAll(protocol.RemoveVoter, v[0])
+	v[1].changeAll(protocol.AddVoter, v[3])
+	kill(v[1:]...)
+	v[3].file = listOf(v[1:]...) // as an invited voter's is
+	start(v[1:]...)
+	w.wantAll(v[1:]...)
+}
+
+// Every file lists the first three voters. So it would if a restore had brought them back, and these were snapshots.
+func TestAReaderThatWasMadeAVoterWaitsForADeadFormerVoterUntilItsOwnListIsEdited(t *testing.T) {
+	t.Parallel()
 	w, v := serving(t, 3, 1)
 	kill(v[0])
 	v[1].changeAll(protocol.RemoveVoter, v[0])
 	v[1].changeAll(protocol.AddVoter, v[3])
 	kill(v[1:]...)
 	start(v[1:]...)
+	w.wantNoAnswer(v[1:]...)
+	v[3].awaitProblem("take it out of that list")
+	v[3].step(func(time.Time) { v[3].engine.Configure(listOf(v[1:]...)) })
 	w.wantAll(v[1:]...)
 }
 
+// The memory files are lost, and the disks alone excuse nobody.
 func TestABootstrapGoesOnOnceADeadFormerVoterIsTakenOutOfTheConfigurations(t *testing.T) {
 	t.Parallel()
 	w, v := serving(t, 3, 1)
@@ -101,6 +158,9 @@ func TestABootstrapGoesOnOnceADeadFormerVoterIsTakenOutOfTheConfigurations(t *te
 	v[1].changeAll(protocol.RemoveVoter, v[0])
 	v[1].changeAll(protocol.AddVoter, v[3])
 	kill(v[1:]...)
+	for _, one := range v[1:] {
+		one.noted = protocol.Membership{}
+	}
 	start(v[1:]...)
 	for _, one := range v[1:] {
 		one.awaitProblem("take it out of that list")

@@ -35,8 +35,12 @@ type Mark struct {
 type Review struct {
 	// Log is nil at a founding.
 	Log *Log
+	// IsReturn asks only whether a later history than the log's has begun. The other fields are then unset.
+	IsReturn bool
 	// Restored says that an operator has made the log, and no cluster has yet served from it.
 	Restored bool
+	// Skips says that a voter takes no part, on the operator's word.
+	Skips bool
 	// Others are the voters whose logs may be of another history. The bootstrap would erase those.
 	Others []config.Voter
 	// Counts and Marks are those of all the voters.
@@ -67,23 +71,36 @@ func (e *Engine) Marked(mark Mark) { e.mark, e.news = mark, e.news || e.wait != 
 
 // Reviewed takes the answer to a review.
 func (e *Engine) Reviewed(now time.Time, r *Review, verdict Verdict) {
-	e.setTime(now)
-	if w := e.wait; w != nil && w.review.asked == r {
-		w.review.verdict, w.review.endedAt, e.news = &verdict, now, true
+	if e.setTime(now); e.wait == nil {
+		return
+	}
+	for _, last := range []*review{&e.wait.review, &e.wait.lookAtArchive} {
+		if last.asked == r {
+			last.verdict, last.endedAt, e.news = &verdict, now, true
+		}
 	}
 }
 
 // passesReview reports whether this voter's log has passed, given some reports. It asks for a review if one is due.
 func (e *Engine) passesReview(reports map[string]*Report) bool {
-	last, waits := e.wait.review, map[string]uint64{}
+	last, waits := &e.wait.review, map[string]uint64{}
 	for name, r := range reports {
 		waits[name] = r.Wait
 	}
+	return e.passes(last, !maps.Equal(waits, last.waits), func() *Review {
+		last.waits = waits
+		return e.reviewOf(reports)
+	})
+}
+
+// passes reports whether a review has found no obstacle. It asks for the next if the last is stale or was unfinished.
+func (e *Engine) passes(last *review, isStale bool, next func() *Review) bool {
 	switch verdict := last.verdict; {
 	case last.asked != nil && verdict == nil:
-	case !maps.Equal(waits, last.waits), verdict.Unfinished && e.now.Sub(last.endedAt) >= reviewTimeouts*e.cfg.Timeout:
-		e.out.Review = e.reviewOf(reports)
-		e.wait.review = review{asked: e.out.Review, waits: waits}
+	case e.out.Review != nil: // One is asked for at a time.
+	case isStale, verdict.Unfinished && e.now.Sub(last.endedAt) >= reviewTimeouts*e.cfg.Timeout:
+		e.out.Review = next()
+		last.asked, last.verdict = e.out.Review, nil
 	case verdict.Obstacle != "":
 		e.enter(verdict.Obstacle)
 	default:
@@ -98,9 +115,10 @@ func (e *Engine) reviewOf(reports map[string]*Report) *Review {
 		r := reports[name]
 		review.Counts, review.Marks = MergeCounts(review.Counts, r.Counts), append(review.Marks, r.Mark)
 	}
-	addresses := View{Membership: e.state.Membership}.Addresses(e.cfg.Voters)
+	addresses := View{Membership: e.state.Membership}.Addresses(e.listed)
 	for _, name := range names(e.state.Membership.Voters) {
 		r := reports[name]
+		review.Skips = review.Skips || (r != nil && r.isOfSkipped())
 		isUnknown := r == nil && !e.isSkipped(name)
 		if isUnknown || (r != nil && r.Log.Index > 0 && r.History.Name != e.wait.history.Name) {
 			review.Others = append(review.Others, config.Voter{Name: name, Peer: addresses[name]})

@@ -49,6 +49,23 @@ func TestRollCallReplacesASilentLeaderInAFewRoundTrips(t *testing.T) {
 	}
 }
 
+// The election and the record take three and a half round trips. To ask for quick heartbeats would add two.
+func TestRollCallCostsADistantVoterNoRoundTrip(t *testing.T) {
+	t.Parallel()
+	const oneWay = 15 * ms
+	w, _ := serving(t, 3, 0)
+	for _, v := range w.validators {
+		v.linkDelay = oneWay
+	}
+	w.run(2 * time.Second)
+	leader, rest := w.leader()
+	leader.pause(time.Minute)
+	w.run(oneWay)
+	if took := w.result(rest[0].append("urgent")).took; took > 10*oneWay {
+		w.fail("an urgent record took %v", took)
+	}
+}
+
 func TestRollCallIsOnlyForAnUrgentRecord(t *testing.T) {
 	t.Parallel()
 	w, leader, rest := settled(t, 3, ms)

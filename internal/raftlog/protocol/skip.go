@@ -72,6 +72,15 @@ func skipsWitnesses(reports map[string]*Report) bool {
 	})
 }
 
+const skippedInARestore = "a restored cluster skips no voter; start each, or else take it out of `voters`, stop the restored voter, and run `belay recover` there"
+
+// skipsInARestore reports whether a voter would miss the start of a restored cluster. Its note may excuse the others,
+// and it would then go on without them when it came back. See listed.go.
+func skipsInARestore(reports map[string]*Report) bool {
+	all := slices.Collect(maps.Values(reports))
+	return slices.ContainsFunc(all, (*Report).isOfSkipped) && slices.ContainsFunc(all, func(r *Report) bool { return r.Restored })
+}
+
 func (r *Report) isOfSkipped() bool { return r.Wait == 0 }
 
 // A skipped voter may have begun a bootstrap of its own, and lead a cluster of one. The later claim must win.

@@ -328,3 +328,21 @@ func (s *storm) skipSilent(v *validator) {
 	}
 	s.note("%s is told to skip %v: %v", v.name, silent, v.skip(silent...))
 }
+
+// The first voter has removed the others, so it would serve alone whenever it was started.
+func TestARestoredClusterSkipsNoVoter(t *testing.T) {
+	t.Parallel()
+	w, v := serving(t, 3, 0)
+	backup := v[1].backUp()
+	v[0].changeAll(protocol.RemoveVoter, v[1:]...)
+	kill(v...)
+	v[1].restore(backup, 1<<50)
+	v[2].disk = disk{}
+	start(v[1:]...)
+	w.run(time.Second)
+	if err := v[1].skip(v[0].name); err != nil {
+		w.fail("%v", err)
+	}
+	v[1].awaitProblem("a restored cluster skips no voter")
+	w.wantNoAnswer(v[1:]...)
+}

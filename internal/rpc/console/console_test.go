@@ -90,6 +90,7 @@ func (s *script) Status() (api.Status, error) {
 	status := s.status
 	status.Chains = slices.Clone(status.Chains)
 	new(diagnosis.Timeline).Explain(time.Now(), &status)
+	status.Summary = diagnosis.Summarize(status)
 	return status, s.refusal
 }
 

@@ -59,11 +59,12 @@ func TestOperatorFollowsARealRollbackAndHalt(t *testing.T) {
 	}
 	p.until(`!all(".halted").length && /Resumed .* by grace/.test(text("#halts"))`)
 	p.until(`all("#timeline .valid")[0]?.getBBox().height > 0 && all("#timeline .notice").length && all("#timeline .halt").length === 1`)
-	route := api.RouteRequest{From: message.ChainIDFromUint64(904), MinLevel: api.CrossSafe}
+	route := api.RouteRequest{From: message.ChainIDFromUint64(904), MinLevel: api.CrossSafe, MinAge: new(hexutil.Uint64(12))}
 	_, err = admin.Halt(t.Context(), api.HaltRequest{Reason: "one way", From: route.From})
 	if err := errors.Join(err, admin.SetRoute(t.Context(), route)); err != nil {
 		t.Fatal(err)
 	}
 	p.until(`text(".halted").includes("No message from chain 904") && text("#routes b") === "cross-safe"`)
+	p.until(`all("#routes b")[1]?.textContent === "12 s"`)
 	p.until(`all("#members a").some(link => link.href === "` + network.Validators[1].RPC + `/")`)
 }

@@ -14,7 +14,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/check"
-	"github.com/meridian-network/belay/internal/rpc"
+	"github.com/meridian-network/belay/internal/query"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -216,8 +216,8 @@ func (b *Backend) Gate(_ context.Context, chain message.ChainID, sources ...mess
 }
 
 // Header implements [rpc.Backend].
-func (b *Backend) Header(_ context.Context, _ message.ChainID, block api.Block, _ bool) (rpc.Header, error) {
-	return rpc.Header{Parent: Block(block.Number - 1).Hash, Time: 2 * block.Number}, nil
+func (b *Backend) Header(_ context.Context, _ message.ChainID, block api.Block, _ bool) (query.Header, error) {
+	return query.Header{Parent: Block(block.Number - 1).Hash, Time: 2 * block.Number}, nil
 }
 
 // Block implements [rpc.Backend].

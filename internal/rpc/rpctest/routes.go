@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
 )
@@ -20,20 +22,37 @@ func (b *Backend) Routes(_ context.Context, only *api.Route) ([]api.RouteStatus,
 }
 
 // SetRoute implements [rpc.Backend].
-func (b *Backend) SetRoute(_ context.Context, request api.RouteRequest) error {
+func (b *Backend) SetRoute(ctx context.Context, request api.RouteRequest) error {
+	return b.SetOwnRoute(ctx, request, common.Hash{})
+}
+
+// SetOwnRoute implements [rpc.Backend].
+func (b *Backend) SetOwnRoute(_ context.Context, request api.RouteRequest, key common.Hash) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	act := api.Act{By: request.By, At: time.Unix(0, 0).UTC(), Reason: request.Reason}
-	b.routes = append(b.routes, api.RouteStatus{
-		Route: request.Route(), MinLevel: request.MinLevel, Exposed: 3, Changes: 1,
-		Setting: &api.RouteSetting{MinLevel: request.MinLevel, Act: act},
-	})
+	setting := &api.RouteSetting{MinLevel: max(request.MinLevel, api.LocalUnsafe), Act: act}
+	if request.MinAge != nil {
+		setting.MinAge = *request.MinAge
+	}
+	status := api.RouteStatus{Route: request.Route(), MinLevel: setting.MinLevel, MinAge: setting.MinAge, Exposed: 3}
+	if key == (common.Hash{}) {
+		status.Setting, status.Changes = setting, 1
+	} else {
+		status.OwnSetting, status.OwnChanges = setting, 1
+	}
+	b.routes = append(b.routes, status)
 	return nil
 }
 
 // Exposures implements [rpc.Backend].
 func (b *Backend) Exposures(context.Context) ([]api.ChainExposure, error) {
 	return []api.ChainExposure{{ChainID: Chain, Unposted: 20, Chains: 1, Blocks: 2, Messages: 3}}, nil
+}
+
+// Threats implements [rpc.Backend].
+func (b *Backend) Threats(context.Context, message.ChainID) ([]api.Threat, error) {
+	return []api.Threat{{ChainID: Chain, Depth: 2, Age: 2, Blocks: 4, Messages: 5}}, nil
 }
 
 // Head implements [rpc.Backend].

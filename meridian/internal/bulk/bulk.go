@@ -4,47 +4,74 @@ package bulk
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
-// slots has an element for each piece of work under way. Two cores in three may have one.
-var slots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*2/3))
+type dueKey struct{}
+
+// Due returns a context whose work goes ahead of any that is due later. Other work is due when it is asked for.
+func Due(ctx context.Context, due time.Time) context.Context {
+	return context.WithValue(ctx, dueKey{}, due)
+}
+
+type aheadKey struct{}
+
+// Ahead returns a context for work before the run, which may take more of the cores.
+func Ahead(ctx context.Context) context.Context { return context.WithValue(ctx, aheadKey{}, true) }
+
+func poolOf(ctx context.Context) *pool {
+	if ctx.Value(aheadKey{}) != nil {
+		return slotsAhead
+	}
+	return slots
+}
 
 // Each cuts the numbers from 0 up to count into pieces of some size, and calls work for each, side by side.
-// Callers take turns piece by piece, so a piece should take a few milliseconds. Each stops early if ctx ends.
+// Work that is due sooner gets its turn between pieces, so a piece should take a few milliseconds. Each stops early
+// if ctx ends.
 func Each(ctx context.Context, count, size int, work func(first, end int)) error {
+	return share(ctx, min(poolOf(ctx).size, (count+size-1)/size), count, size, work)
+}
+
+// InOrder is [Each] with one piece after another.
+func InOrder(ctx context.Context, count, size int, work func(first, end int)) error {
+	return share(ctx, 1, count, size, work)
+}
+
+func share(ctx context.Context, workers, count, size int, work func(first, end int)) error {
+	due, ok := ctx.Value(dueKey{}).(time.Time)
+	if !ok {
+		due = time.Now()
+	}
+	slots := poolOf(ctx)
 	var taken atomic.Int64
-	take := func() {
-		for ctx.Err() == nil {
+	// Once the last piece is taken, nobody waits for a slot any more.
+	wanted, allTaken := context.WithCancel(ctx)
+	defer allTaken()
+	worker := func() {
+		for held := slots.take(wanted, due); held; held = slots.yield(wanted, due) {
 			first := int(taken.Add(int64(size))) - size
-			if first >= count {
-				return
+			if first+size >= count {
+				allTaken()
 			}
-			slots <- struct{}{}
-			if ctx.Err() == nil {
+			if first < count && ctx.Err() == nil {
 				work(first, min(first+size, count))
 			}
-			<-slots
+			if wanted.Err() != nil {
+				slots.give()
+				return
+			}
 		}
 	}
 	var helpers sync.WaitGroup
-	for range min(cap(slots), (count+size-1)/size) - 1 {
-		helpers.Go(take)
+	for range workers - 1 {
+		helpers.Go(worker)
 	}
-	take()
+	if count > 0 {
+		worker()
+	}
 	helpers.Wait()
-	return ctx.Err()
-}
-
-// InOrder is [Each] with one piece after another. It keeps its slot between them, or each piece would wait for all
-// the pieces of every other caller.
-func InOrder(ctx context.Context, count, size int, work func(first, end int)) error {
-	slots <- struct{}{}
-	defer func() { <-slots }()
-	for first := 0; first < count && ctx.Err() == nil; first += size {
-		work(first, min(first+size, count))
-	}
 	return ctx.Err()
 }

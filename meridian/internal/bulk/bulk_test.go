@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestCallersShareTheSlotsAndMissNothing(t *testing.T) {
@@ -17,8 +19,8 @@ func TestCallersShareTheSlotsAndMissNothing(t *testing.T) {
 		callers.Go(func() {
 			visits := make([]int, count)
 			err := Each(t.Context(), count, 7, func(first, end int) {
-				if now := busy.Add(1); now > int64(cap(slots)) {
-					t.Errorf("%d pieces run in %d slots", now, cap(slots))
+				if now := busy.Add(1); now > int64(slots.size) {
+					t.Errorf("%d pieces run in %d slots", now, slots.size)
 				}
 				defer busy.Add(-1)
 				runtime.Gosched()
@@ -38,7 +40,36 @@ func TestEachEndsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var pieces atomic.Int64
 	err := Each(ctx, 1_000_000, 1, func(int, int) { pieces.Add(1); cancel() })
-	if !errors.Is(err, context.Canceled) || pieces.Load() > int64(cap(slots)) {
+	if !errors.Is(err, context.Canceled) || pieces.Load() > int64(slots.size) {
 		t.Errorf("it did %d pieces, and returned %v", pieces.Load(), err)
 	}
+}
+
+func TestASlotGoesToTheWorkThatIsDueFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, now := newPool(1), time.Now()
+		p.take(t.Context(), now)
+		givenUp, giveUp := context.WithCancel(t.Context())
+		var order []time.Duration
+		var waiters sync.WaitGroup
+		for _, due := range []time.Duration{4, 1, 2, 5} {
+			ctx := map[bool]context.Context{true: givenUp, false: t.Context()}[due == 1]
+			waiters.Go(func() {
+				if p.take(ctx, now.Add(due)) {
+					order = append(order, due)
+					p.give()
+				}
+			})
+		}
+		synctest.Wait()
+		giveUp()
+		synctest.Wait()
+		p.yield(t.Context(), now.Add(3))
+		order = append(order, 3)
+		p.give()
+		waiters.Wait()
+		if !slices.Equal(order, []time.Duration{2, 3, 4, 5}) || p.free != 1 {
+			t.Errorf("the slot went to %v, and %d are free", order, p.free)
+		}
+	})
 }

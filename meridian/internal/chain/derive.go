@@ -1,12 +1,14 @@
 package chain
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"sort"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/meridian/internal/feed"
 	"github.com/meridian-network/belay/meridian/internal/history"
@@ -41,7 +43,7 @@ func (n *Node) Derive(ctx context.Context, settlement func() *feed.Follower, lag
 			continue
 		}
 		lastHead, lastSettlement = head.Hash, branch.Head().Hash
-		d := derivation{at: time.Now(), settlement: *branch.Head(), safe: n.Settle(&checkpoint, branch, nil)}
+		d := derivation{at: time.Now(), settlement: *branch.Head(), safe: n.settle(&checkpoint, branch, nil, n.noteBatch)}
 		d.finalized = n.Fork(checkpoint.Block)
 		d.finalizedSettlement = *branch.Through(n.plan.SettlementFinalized(d.settlement.Number)).Head()
 		if err := n.derived(d); err != nil {
@@ -49,6 +51,18 @@ func (n *Node) Derive(ctx context.Context, settlement func() *feed.Follower, lag
 		}
 	}
 	return nil
+}
+
+// noteBatch keeps the block of settlement that some blocks are derived from.
+func (n *Node) noteBatch(blocks []common.Hash, in feed.Block) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.derivedFrom == nil {
+		n.derivedFrom = map[common.Hash]blockRef{}
+	}
+	for _, hash := range blocks {
+		n.derivedFrom[hash] = refOf(in)
+	}
 }
 
 func (n *Node) isDerived() bool {
@@ -101,18 +115,47 @@ func (n *Node) shownDerivation() (d derivation, head *Block) {
 	return n.view.derivation, n.view.head()
 }
 
+// blockRef is a block as op-node names it.
+type blockRef struct {
+	Hash      common.Hash `json:"hash"`
+	Number    uint64      `json:"number"`
+	Timestamp uint64      `json:"timestamp"`
+}
+
+func refOf(b feed.Block) blockRef { return blockRef{b.Hash, b.Number, b.Timestamp} }
+
 // syncStatus serves optimism_syncStatus. A block that the node does not know yet is all zeros, as in op-node.
 func (n *Node) syncStatus(context.Context, []json.RawMessage) (piece, error) {
-	type ref struct {
-		Hash      common.Hash `json:"hash"`
-		Number    uint64      `json:"number"`
-		Timestamp uint64      `json:"timestamp"`
-	}
-	of := func(b feed.Block) ref { return ref{b.Hash, b.Number, b.Timestamp} }
 	d, head := n.shownDerivation()
-	return asPiece(json.Marshal(map[string]ref{
-		"current_l1": of(d.settlement), "head_l1": of(d.settlement), "finalized_l1": of(d.finalizedSettlement),
-		"unsafe_l2": of(head.Block), "local_safe_l2": of(d.safe.Block), "safe_l2": of(d.safe.Block),
-		"finalized_l2": of(d.finalized.Block),
+	return asPiece(json.Marshal(map[string]blockRef{
+		"current_l1": refOf(d.settlement), "head_l1": refOf(d.settlement), "finalized_l1": refOf(d.finalizedSettlement),
+		"unsafe_l2": refOf(head.Block), "local_safe_l2": refOf(d.safe.Block), "safe_l2": refOf(d.safe.Block),
+		"finalized_l2": refOf(d.finalized.Block),
 	}))
+}
+
+// rollupConfig serves optimism_rollupConfig. Interop is active from the start.
+func (n *Node) rollupConfig(context.Context, []json.RawMessage) (piece, error) {
+	return asPiece(json.Marshal(map[string]any{
+		"l1_chain_id": common.Hash(n.plan.Settlement.ID).Big(), "l2_chain_id": common.Hash(n.pace.ID).Big(), "lagoon_time": 0,
+	}))
+}
+
+// superRoot serves superroot_atTimestamp, with the last safe block that is no later. It verifies nothing. Of a block
+// that it calls safe with no batch, a node says that it needs the last block of settlement that it has read.
+func (n *Node) superRoot(_ context.Context, timestamp hexutil.Uint64) (map[string]any, error) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	d, derived := n.view.derivation, map[string]any{}
+	later := sort.Search(int(d.safe.Number+1), func(number int) bool {
+		b := n.view.at(uint64(number))
+		return b != nil && b.Timestamp > uint64(timestamp)
+	})
+	if b := n.view.at(uint64(later) - 1); b != nil {
+		derived[n.pace.ID.String()] = map[string]any{
+			"output": map[string]any{"blockHash": b.Hash}, "output_root": b.Hash,
+			"required_l1": cmp.Or(n.derivedFrom[b.Hash], refOf(d.settlement)),
+		}
+	}
+	return map[string]any{"current_l1": refOf(d.settlement), "optimistic_at_timestamp": derived, "data": nil}, nil
 }

@@ -2,7 +2,6 @@ package chain
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"io"
 	"math/bits"
@@ -82,9 +81,8 @@ func (r *receipts) appendLogAt(out []byte, index int) []byte {
 	var payload traffic.Payload
 	switch kind, k := r.contents.logAt(index); kind {
 	case plainKind:
-		content := r.contents.Log(k).Content
-		payload.Set(content, r.plain[k].users)
-		return appendLog(out, &traffic.ContractOf(content).Address, traffic.Topics, payload[:])
+		origin := r.plan.Expand(r.contents.Log(k), &payload)
+		return appendLog(out, &origin, traffic.Topics, payload[:])
 	case consumingKind:
 		id := r.plan.Identifier(r.contents.Consumed[k])
 		word := func(i int) *common.Hash { return (*common.Hash)(payload[i*common.HashLength:]) }
@@ -154,25 +152,40 @@ func (r *receipts) appendReceipt(out []byte, l layout) []byte {
 	return out
 }
 
-func (r *receipts) trie(ctx context.Context, begun *trieHasher) (*trieHasher, error) {
+func (r *receipts) trieItems() trieItems {
 	count := r.contents.transactionCount()
 	perPiece := logsPerPiece * count / max(1, r.contents.logCount())
-	return hashTrie(ctx, begun, count, perPiece, func(i int, room func(int) []byte) {
+	items := trieItems{count: count, perPiece: perPiece, encode: func(i int, room func(int) []byte) {
 		l := r.layout(i)
 		r.appendReceipt(room(l.size()), l)
-	})
+	}}
+	if r.plainReceipts != nil {
+		items.quick = r.hashPlainLeaves
+	}
+	return items
 }
 
 // sendBuffers hold a *[]byte each.
 var sendBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// writeRawJSON writes the result of debug_getRawReceipts.
-func (r *receipts) writeRawJSON(w io.Writer) error {
+// jsonBytes is about the size of what writeJSON writes.
+func (r *receipts) jsonBytes() int { return r.contents.logCount() << 10 }
+
+// writeJSON writes the result of debug_getRawReceipts.
+func (r *receipts) writeJSON(w io.Writer) error {
+	var receipt []byte
+	return writeHexList(w, r.contents.transactionCount(), func(i int) []byte {
+		receipt = r.appendTransaction(receipt[:0], i)
+		return receipt
+	})
+}
+
+// writeHexList writes a list of byte strings in JSON.
+func writeHexList(w io.Writer, count int, item func(i int) []byte) error {
 	buffer := sendBuffers.Get().(*[]byte)
 	defer sendBuffers.Put(buffer)
-	var receipt []byte
 	out := append((*buffer)[:0], '[')
-	for i := range r.contents.transactionCount() {
+	for i := range count {
 		if len(out) >= sendBytes {
 			if _, err := w.Write(out); err != nil {
 				return err
@@ -182,8 +195,7 @@ func (r *receipts) writeRawJSON(w io.Writer) error {
 		if i > 0 {
 			out = append(out, ',')
 		}
-		receipt = r.appendReceipt(receipt[:0], r.layout(i))
-		out = append(appendHex(append(out, `"0x`...), receipt), '"')
+		out = append(appendHex(append(out, `"0x`...), item(i)), '"')
 	}
 	*buffer = append(out, ']')
 	_, err := w.Write(*buffer)

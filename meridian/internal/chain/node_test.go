@@ -130,8 +130,10 @@ func TestEthclientRecomputesHashesAndRoots(t *testing.T) {
 			case err != nil || log.Index != uint(i):
 				t.Fatalf("log %d has index %d: %v", i, log.Index, err)
 			case executing && m == testPlan.Message(c.Consumed[len(consumed)]):
-				consumed = append(consumed, history.Consumed{At: uint32(i), Message: history.MessageOf(1, m)})
-			case payload != testPlan.Message(c.Log(i)).PayloadHash || d.Record.Logs[i] != history.TagOf(log.Address, payload):
+				recorded := history.MessageOf(1, m)
+				recorded.Tag = c.Consumed[len(consumed)].Tag()
+				consumed = append(consumed, history.Consumed{At: uint32(i), Message: recorded})
+			case payload != testPlan.Message(c.Log(i)).PayloadHash || d.Record.Logs[i] != tagOf(log):
 				t.Fatalf("log %d is not the one described and recorded", i)
 			}
 		}

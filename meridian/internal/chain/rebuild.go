@@ -3,6 +3,7 @@ package chain
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/trie"
 
 	"github.com/meridian-network/belay/meridian/internal/history"
+	"github.com/meridian-network/belay/meridian/internal/sponge"
 	"github.com/meridian-network/belay/meridian/internal/traffic"
 	"github.com/meridian-network/belay/message"
 )
@@ -52,7 +54,9 @@ type rebuilding struct {
 	contents *Contents
 	receipts []*types.Receipt
 	record   history.Block
-	claims   []message.Claim
+	// named has each plain log and each consumed one, and claims what a check of it would send.
+	named  []traffic.Log
+	claims []message.Claim
 }
 
 func (r *rebuilding) addReceipt(transaction int) {
@@ -72,19 +76,37 @@ func (r *rebuilding) log(index int) (*types.Log, history.Tag) {
 	switch kind, k := r.contents.logAt(index); kind {
 	case plainKind:
 		var payload traffic.Payload
-		origin := r.plan.Expand(r.contents.Log(k).Content, &payload)
+		plain := r.contents.Log(k)
+		origin := r.plan.Expand(plain, &payload)
 		log := newLog(origin, traffic.Topics, payload[:])
-		return log, history.TagOf(origin, message.PayloadHash(log.Topics, log.Data))
+		r.named = append(r.named, plain)
+		r.claims = append(r.claims, r.claimOf(log, index))
+		return log, tagOf(log)
 	case consumingKind:
 		source := r.contents.Consumed[k]
 		m := r.plan.Message(source)
-		r.claims = append(r.claims, m.Claim())
-		r.record.Consumed = append(r.record.Consumed, history.Consumed{At: uint32(index), Message: history.MessageOf(source.Chain, m)})
+		r.named, r.claims = append(r.named, source), append(r.claims, m.Claim())
+		recorded := history.MessageOf(source.Chain, m)
+		recorded.Tag = source.Tag()
+		r.record.Consumed = append(r.record.Consumed, history.Consumed{At: uint32(index), Message: recorded})
 		topics, data := m.Event()
 		return &types.Log{Address: message.Inbox, Topics: topics, Data: data}, 0
 	default:
 		return newLog(traffic.BatchInbox, batchTopics, batchPayload(r.plan, r.contents.Batches[k])), 0
 	}
+}
+
+// claimOf returns the claim of one of the block's own logs.
+func (r *rebuilding) claimOf(log *types.Log, index int) message.Claim {
+	c := r.contents
+	at := message.Position{ChainID: r.plan.Chains[c.Chain].ID, BlockNumber: c.Number, Timestamp: c.Timestamp, LogIndex: uint32(index)}
+	id := message.Identifier{Origin: log.Address, Position: at}
+	return message.Message{Identifier: id, PayloadHash: message.PayloadHash(log.Topics, log.Data)}.Claim()
+}
+
+// tagOf reads a plain log's tag from its data.
+func tagOf(log *types.Log) history.Tag {
+	return history.Tag(binary.LittleEndian.Uint64(log.Data[len(log.Data)-sponge.TailBytes:]))
 }
 
 func newLog(origin common.Address, topics int, payload []byte) *types.Log {
@@ -98,7 +120,7 @@ func newLog(origin common.Address, topics int, payload []byte) *types.Log {
 func (r *rebuilding) compareReceipts(quick *receipts) error {
 	var text bytes.Buffer
 	var served []hexutil.Bytes
-	if err := errors.Join(quick.writeRawJSON(&text), json.Unmarshal(text.Bytes(), &served)); err != nil {
+	if err := errors.Join(quick.writeJSON(&text), json.Unmarshal(text.Bytes(), &served)); err != nil {
 		return err
 	}
 	same := slices.EqualFunc(served, r.receipts, func(raw hexutil.Bytes, receipt *types.Receipt) bool {
@@ -119,7 +141,7 @@ func (r *rebuilding) compareRecord(quick *history.Block) error {
 }
 
 func (r *rebuilding) compareClaims() error {
-	if !slices.Equal(traffic.AppendClaims(nil, r.plan.AppendMessages(nil, r.contents.Consumed)), r.claims) {
+	if !slices.Equal(traffic.AppendClaims(nil, r.plan.AppendMessages(nil, r.named)), r.claims) {
 		return errors.New("its messages were checked with the wrong checksums")
 	}
 	return nil

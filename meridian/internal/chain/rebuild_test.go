@@ -38,9 +38,9 @@ func TestABlockThatWasBegunAheadIsTheSame(t *testing.T) {
 	plan := planWith(func(w *workload.Workload) { w.Traffic.LogsPerTransaction = 1 })
 	n := open(t, t.TempDir(), plan)
 	rapid.Check(t, func(r *rapid.T) {
-		c := busy(plan, 2, 0, rapid.IntRange(0, 40).Draw(r, "consumed"))
-		c.Logs = rapid.IntRange(leastExtended, 2*leastExtended).Draw(r, "logs")
-		begun := must(n.Begin(t.Context(), c.Block))
+		c := busy(plan, 2, 0, rapid.IntRange(0, 2*groupItems).Draw(r, "consumed"))
+		c.Logs = rapid.OneOf(rapid.IntRange(groupItems, 4*groupItems), rapid.Just(3*groupItems)).Draw(r, "logs")
+		begun := must(n.Begin(t.Context(), c.Block, rapid.IntRange(0, 2*groupItems).Draw(r, "expected")))
 		c.Leads = len(c.Consumed) > 0 && rapid.Bool().Draw(r, "changed since")
 		want := must(n.Build(t.Context(), common.Hash{}, c))
 		c.Begun = begun
@@ -48,6 +48,23 @@ func TestABlockThatWasBegunAheadIsTheSame(t *testing.T) {
 			r.Fatalf("got block %s, want %s", got.Block.Hash, want.Block.Hash)
 		}
 	})
+}
+
+func TestABlockThatWasPreparedIsTheSame(t *testing.T) {
+	plan := planWith(func(w *workload.Workload) { w.Traffic.LogsPerTransaction = 1 })
+	n, unprepared := open(t, t.TempDir(), plan), open(t, t.TempDir(), plan)
+	whole := busy(plan, 2, 0, 700)
+	if err := n.Prepare(t.Context(), whole.Block, len(whole.Consumed)); err != nil || n.prepared(whole.Block) == nil {
+		t.Fatalf("nothing was prepared: %v", err)
+	}
+	bare, leading := Contents{Block: whole.Block}, whole
+	leading.Leads = true
+	for name, c := range map[string]Contents{"whole": whole, "bare": bare, "leading": leading, "larger": busy(plan, 2, 0, 900)} {
+		got, want := must(n.Build(t.Context(), common.Hash{}, c)), must(unprepared.Build(t.Context(), common.Hash{}, c))
+		if !reflect.DeepEqual(got.Record, want.Record) {
+			t.Errorf("%s: got block %s, want %s", name, got.Block.Hash, want.Block.Hash)
+		}
+	}
 }
 
 func TestRebuildFindsABlockThatIsNotWhatItsHeaderSays(t *testing.T) {
@@ -75,7 +92,7 @@ func TestAppendHexIsTheStandardLibrarys(t *testing.T) {
 func TestReceiptsThatAreNoLongerReadyAreTheSame(t *testing.T) {
 	n := open(t, t.TempDir(), testPlan)
 	hash := publish(t, n, grow(t, n, 1).Hash, busy(testPlan, 2, 0, 301)).Block.Hash
-	ready.Delete(hash)
+	readyReceipts.kept.Delete(hash)
 	verify(t, dial(t, n, "ws"), hash)
 }
 
@@ -103,7 +120,12 @@ func BenchmarkHottestBlock(b *testing.B) {
 		do   func() error
 	}{
 		{"build", func() error { _, err := n.Build(b.Context(), common.Hash{}, c); return err }},
-		{"JSON", func() error { return d.receipts.writeRawJSON(io.Discard) }},
+		{"prepared", func() error {
+			must(0, n.Prepare(b.Context(), c.Block, len(c.Consumed)))
+			_, err := n.Build(b.Context(), common.Hash{}, c)
+			return err
+		}},
+		{"JSON", func() error { return d.receipts.writeJSON(io.Discard) }},
 		{"rebuild", func() error { return n.Rebuild(b.Context(), d.Block.Hash) }},
 	} {
 		b.Run(step.name, func(b *testing.B) {

@@ -19,6 +19,13 @@ type Checkpoint struct {
 // extends what is settled so far, and up to its first invalid block. A posted block leaves the branch only by being
 // invalid, so that is how a node knows. The blocks in others count as if they were on the branch.
 func (n *Node) Settle(from *Checkpoint, settlement *feed.Branch, others []common.Hash) *Block {
+	return n.settle(from, settlement, others, func([]common.Hash, feed.Block) {})
+}
+
+// settle tells took of the blocks that each batch settles, and of the block that has the batch.
+func (n *Node) settle(
+	from *Checkpoint, settlement *feed.Branch, others []common.Hash, took func([]common.Hash, feed.Block),
+) *Block {
 	settled, after := n.Fork(from.Block), from.AsOf
 	finalized := n.plan.SettlementFinalized(settlement.Head().Number)
 	for _, block := range settlement.Blocks {
@@ -26,8 +33,9 @@ func (n *Node) Settle(from *Checkpoint, settlement *feed.Branch, others []common
 			if block.Number <= after || batch.Chain != n.pace.Index || batch.ParentHash != settled.Hash {
 				continue
 			}
-			var whole bool
-			settled, whole = n.take(settled, batch, others)
+			last, whole := n.take(settled, batch, others)
+			took(batch.BlockHashes[:last.Number-settled.Number], block)
+			settled = last
 			if block.Number <= finalized && whole && n.Holds(settled.Ref()) {
 				*from = Checkpoint{settled.Hash, block.Number}
 			}

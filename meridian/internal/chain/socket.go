@@ -100,7 +100,8 @@ func (s *socket) read(ctx context.Context, methods router) {
 // slow reports whether a request may take long. The others are answered by the goroutine
 // that reads them, which saves a poll two hand-overs.
 func slow(text []byte) bool {
-	return bytes.Contains(text, []byte(`Receipt`)) || bytes.Contains(text, []byte(`"meridian_`))
+	return bytes.Contains(text, []byte(`Receipt`)) || bytes.Contains(text, []byte(`"meridian_`)) ||
+		bytes.Contains(text, []byte(`eth_getBlockByHash`))
 }
 
 func (s *socket) send(r reply) {

@@ -23,19 +23,19 @@ func planWith(change func(*workload.Workload)) *traffic.Plan {
 	return traffic.NewPlan(w, testPlan.Start)
 }
 
-// hashList is a list whose items are the hashes of their indexes.
-type hashList int
+// indexHashes is a list whose items are the hashes of their indexes.
+type indexHashes int
 
-func (l hashList) Len() int                           { return int(l) }
-func (l hashList) EncodeIndex(i int, w *bytes.Buffer) { w.Write(l.item(i, nil)) }
-func (hashList) item(i int, _ []byte) []byte {
+func (l indexHashes) Len() int                           { return int(l) }
+func (l indexHashes) EncodeIndex(i int, w *bytes.Buffer) { w.Write(l.item(i, nil)) }
+func (indexHashes) item(i int, _ []byte) []byte {
 	return crypto.Keccak256(rlp.AppendUint64(nil, uint64(i)))
 }
 
 func TestTrieRootIsGoEthereums(t *testing.T) {
-	for _, list := range []hashList{0, 1, 2, 3, 16, 17, 18, 32, 33, 127, 128, 129, 130, 143, 144, 145, 256, 257, 258, 272, 4097, 9000, 65537, 66000} {
+	for _, list := range []indexHashes{0, 1, 2, 3, 16, 17, 18, 32, 33, 127, 128, 129, 130, 143, 144, 145, 255, 256, 257, 258, 272, 511, 512, 513, 528, 768, 4096, 4097, 9000, 65536, 65537, 65792, 66000} {
 		item := func(i int, room func(int) []byte) { _ = append(room(common.HashLength), list.item(i, nil)...) }
-		if got, want := must(hashTrie(t.Context(), nil, list.Len(), 1000, item)).root(), types.DeriveSha(list, trie.NewStackTrie(nil)); got != want {
+		if got, want := must(hashTrie(t.Context(), nil, trieItems{count: list.Len(), perPiece: 1000, encode: item})), types.DeriveSha(list, trie.NewStackTrie(nil)); got != want {
 			t.Errorf("%d items have the root %s, want %s", list, got, want)
 		}
 	}
@@ -68,6 +68,27 @@ func TestATransactionForEachLog(t *testing.T) {
 	}
 	if _, err := client.TransactionReceipt(t.Context(), block.Transactions[0]); !errors.Is(err, ethereum.NotFound) {
 		t.Errorf("a transaction that was rolled back gave %v", err)
+	}
+}
+
+func TestEveryTransactionIsListedByAHashOfItsOwn(t *testing.T) {
+	plan := planWith(func(w *workload.Workload) { w.Traffic.LogsPerTransaction = 1 })
+	n := open(t, t.TempDir(), plan)
+	parent, seen := grow(t, n, 1).Hash, map[common.Hash]bool{}
+	client := dial(t, n, "ws")
+	for attempt, messages := range []int{5, 3000, 3000} {
+		hash := publish(t, n, parent, busy(plan, 2, attempt, messages)).Block.Hash
+		var listed struct{ Transactions []common.Hash }
+		must(0, client.Client().Call(&listed, "eth_getBlockByHash", hash, false))
+		for i, got := range listed.Transactions {
+			if want := must(n.transactions.decoded(n.Find(hash), i)).Hash(); got != want || seen[got] {
+				t.Fatalf("transaction %d of attempt %d is listed as %s, want %s, and never before", i, attempt, got, want)
+			}
+			seen[got] = true
+		}
+	}
+	if want := 3 * (5 + 3000 + 3000); len(seen) != want {
+		t.Errorf("%d transactions were listed, want %d", len(seen), want)
 	}
 }
 

@@ -16,87 +16,131 @@ import (
 const (
 	// radix is how many children a branch may have.
 	radix = 16
-	// leavesPerLot gives eight branches to hash together.
-	leavesPerLot = 8 * radix
-	// Once a trie has leastExtended items, more change no leaf but its last.
-	leastExtended = 256
+	// A group is so many indexes, from a multiple of that. Each whole group but the first is under a branch of its
+	// own, whose hash does not depend on how many items the trie has.
+	groupItems = radix * radix
 )
 
 // trieItem appends item i to the empty slice that it gets by calling room with the item's size.
 // Every item must be 32 bytes or longer, so that no node of the trie is embedded in its parent.
 type trieItem func(i int, room func(size int) []byte)
 
-// hashTrie hashes the leaves and the lowest branches of a block's transactions or receipts, which are nearly all of
-// the trie. It hashes several at a time, in pieces of about perPiece items. begun, unless it is nil, is the trie of the
-// first leastExtended items or more.
-func hashTrie(ctx context.Context, begun *trieHasher, count, perPiece int, item trieItem) (*trieHasher, error) {
-	t, done := &trieHasher{count: count, lowest: make([]common.Hash, count/radix)}, 0
-	if begun != nil {
-		t.firstLeaves, done = begun.firstLeaves, radix*copy(t.lowest, begun.lowest[:(begun.count-1)/radix])
+// quickLeaves hashes the first few of some leaves, which begin at an index, and returns how many. It is never given the
+// trie's first leaf or its last.
+type quickLeaves func(first int, leaves []common.Hash) (hashed int)
+
+// trieItems are a block's transactions or receipts. quick may be nil.
+type trieItems struct {
+	count, perPiece int
+	encode          trieItem
+	quick           quickLeaves
+}
+
+// hashGroups returns the branch over each whole group of the items, with a zero for the first. Those are nearly all of
+// the trie. It takes the first few from known, and hashes the rest side by side.
+func hashGroups(ctx context.Context, known []common.Hash, items trieItems) ([]common.Hash, error) {
+	groups := make([]common.Hash, items.count/groupItems)
+	done := max(1, copy(groups, known))
+	if done >= len(groups) {
+		return groups, ctx.Err()
 	}
-	return t, bulk.Each(ctx, count-done, max(1, perPiece/radix)*radix, func(first, end int) {
-		first, end = done+first, done+end
+	return groups, bulk.Each(ctx, len(groups)-done, max(1, items.perPiece/groupItems), func(first, end int) {
 		batch := hashing.NewBatch()
 		defer batch.Release()
-		leaves := make([]common.Hash, leavesPerLot)
-		for ; first < end; first += leavesPerLot {
-			lot := leaves[:min(leavesPerLot, end-first)]
-			t.hashLeaves(batch, first, lot, item)
-			t.hashLowest(batch, first, lot)
+		leaves, lowest := make([]common.Hash, groupItems), make([]common.Hash, (end-first)*radix)
+		for i := range end - first {
+			items.hashLeaves(batch, (done+first+i)*groupItems, leaves, func(int) []byte { return innerLeafPath })
+			hashBranches(batch, leaves, lowest[i*radix:])
 		}
+		hashBranches(batch, lowest, groups[done+first:])
 	})
 }
 
-// root returns what [types.DeriveSha] would.
-func (t *trieHasher) root() common.Hash {
-	if t.count == 0 {
-		return types.EmptyRootHash
+// hashBranches hashes a full branch over each sixteen of the children.
+func hashBranches(batch *hashing.Batch, children, branches []common.Hash) {
+	for ; len(children) >= radix; children = children[radix:] {
+		appendBranch(batch.Reserve(headed(branchFieldBytes(radix)))[:0], (*[radix]common.Hash)(children), radix)
 	}
-	return t.hash(0, t.count, 0)
+	batch.Sum(branches)
+}
+
+// hashTrie returns what [types.DeriveSha] would. known is as for [hashGroups].
+func hashTrie(ctx context.Context, known []common.Hash, items trieItems) (common.Hash, error) {
+	if items.count == 0 {
+		return types.EmptyRootHash, nil
+	}
+	groups, err := hashGroups(ctx, known, items)
+	if err != nil {
+		return common.Hash{}, err
+	}
+	t := &trieHasher{count: items.count, groups: groups}
+	var root common.Hash
+	err = bulk.Each(ctx, 1, 1, func(_, _ int) {
+		t.first = t.hashEdge(items, 0)
+		t.last = t.hashEdge(items, max(1, len(groups))*groupItems)
+		root = t.hash(0, t.count, 0)
+	})
+	return root, err
 }
 
 // trieHasher hashes one trie. Its methods name an item by its place in the order of the keys, unless they say index.
 type trieHasher struct {
-	count int
-	// lowest has the branch over each sixteen indexes, but its first is of no use: see zeroAt.
-	lowest []common.Hash
-	// These are the leaves under no such branch: those of the first sixteen indexes, and those left over at the end.
-	firstLeaves, lastLeaves [radix]common.Hash
+	count  int
+	groups []common.Hash
+	// These are under none of the groups: the first group's items, whose order is odd (see zeroAt), and those left over.
+	first, last edge
 }
 
-// hashLowest takes in the leaves from an index on, which is a multiple of sixteen.
-func (t *trieHasher) hashLowest(batch *hashing.Batch, first int, leaves []common.Hash) {
-	if first == 0 {
-		copy(t.firstLeaves[:], leaves)
-	}
-	for ; len(leaves) >= radix; leaves = leaves[radix:] {
-		appendBranch(batch.Reserve(headed(branchFieldBytes(radix)))[:0], (*[radix]common.Hash)(leaves), radix)
-	}
-	batch.Sum(t.lowest[first/radix:])
-	copy(t.lastLeaves[:], leaves)
+// edge has the leaves of at most a group, and the branch over each sixteen.
+type edge struct{ leaves, lowest []common.Hash }
+
+// hashEdge hashes the items from an index on, up to the end of its group.
+func (t *trieHasher) hashEdge(items trieItems, first int) edge {
+	count := max(0, min(groupItems, t.count-first))
+	e, batch := edge{make([]common.Hash, count), make([]common.Hash, count/radix)}, hashing.NewBatch()
+	defer batch.Release()
+	items.hashLeaves(batch, first, e.leaves, t.leafPath)
+	hashBranches(batch, e.leaves, e.lowest)
+	return e
 }
 
-func (t *trieHasher) leaf(index int) common.Hash {
-	if index < radix {
-		return t.firstLeaves[index]
+func (t *trieHasher) edgeOf(index int) *edge {
+	if index < groupItems {
+		return &t.first
 	}
-	return t.lastLeaves[index%radix]
+	return &t.last
 }
 
 // hashLeaves hashes the leaves from an index on.
-func (t *trieHasher) hashLeaves(batch *hashing.Batch, first int, leaves []common.Hash, item trieItem) {
+func (items trieItems) hashLeaves(batch *hashing.Batch, first int, leaves []common.Hash, path func(index int) []byte) {
+	if first == 0 {
+		items.encodeLeaves(batch, 0, leaves[:1], path)
+		first, leaves = 1, leaves[1:]
+	}
+	if inner := min(len(leaves), items.count-1-first); items.quick != nil && inner > 0 {
+		hashed := items.quick(first, leaves[:inner])
+		first, leaves = first+hashed, leaves[hashed:]
+	}
+	items.encodeLeaves(batch, first, leaves, path)
+}
+
+func (items trieItems) encodeLeaves(batch *hashing.Batch, first int, leaves []common.Hash, pathOf func(int) []byte) {
 	var path []byte
 	room := func(size int) []byte {
-		fieldBytes := len(path) + headed(size)
-		leaf := appendHeader(batch.Reserve(headed(fieldBytes))[:0], rlpList, fieldBytes)
-		leaf = appendHeader(append(leaf, path...), rlpString, size)
+		leaf := appendLeafHeaders(batch.Reserve(headed(len(path) + headed(size)))[:0], path, size)
 		return leaf[len(leaf):]
 	}
 	for i := range leaves {
-		path = t.appendLeafPath(path[:0], first+i)
-		item(first+i, room)
+		path = pathOf(first + i)
+		items.encode(first+i, room)
 	}
 	batch.Sum(leaves)
+}
+
+// appendLeafHeaders appends all of a leaf that comes before its item, which has some size.
+func appendLeafHeaders(out, path []byte, size int) []byte {
+	out = appendHeader(out, rlpList, len(path)+headed(size))
+	return appendHeader(append(out, path...), rlpString, size)
 }
 
 // zeroAt is the place of index 0. A key is the RLP of an index, which puts 0 after 127.
@@ -142,11 +186,13 @@ func (t *trieHasher) shared(a, b int) (nibbles int) {
 	return nibbles
 }
 
-// appendLeafPath appends what is left of an index's key below its branch. Only the first and the last can have any
+var innerLeafPath = appendPath(nil, nil, true)
+
+// leafPath returns what is left of an index's key below its branch. Only the first and the last can have any
 // left: every other key differs from a neighbour's in its last nibble alone.
-func (t *trieHasher) appendLeafPath(out []byte, index int) []byte {
+func (t *trieHasher) leafPath(index int) []byte {
 	if index > 0 && index < t.count-1 {
-		return appendPath(out, nil, true)
+		return innerLeafPath
 	}
 	place, depth := t.place(index), 0
 	for _, neighbour := range []int{place - 1, place + 1} {
@@ -155,7 +201,7 @@ func (t *trieHasher) appendLeafPath(out []byte, index int) []byte {
 		}
 	}
 	key, length := t.key(place)
-	return appendPath(out, key[depth:length], true)
+	return appendPath(nil, key[depth:length], true)
 }
 
 // appendPath encodes the path of a leaf or of an extension.
@@ -180,7 +226,8 @@ func appendPath(out, nibbles []byte, leaf bool) []byte {
 // hash returns the hash of the node above the places from first up to end, whose keys share depth nibbles.
 func (t *trieHasher) hash(first, end, depth int) common.Hash {
 	if end-first == 1 {
-		return t.leaf(t.index(first))
+		index := t.index(first)
+		return t.edgeOf(index).leaves[index%groupItems]
 	}
 	shared := t.shared(first, end-1)
 	branch := t.branch(first, end, shared)
@@ -193,8 +240,11 @@ func (t *trieHasher) hash(first, end, depth int) common.Hash {
 }
 
 func (t *trieHasher) branch(first, end, depth int) common.Hash {
-	if index := t.index(first); end-first == radix && index > 0 && index%radix == 0 {
-		return t.lowest[index/radix]
+	switch index := t.index(first); {
+	case end-first == groupItems && index > 0 && index%groupItems == 0:
+		return t.groups[index/groupItems]
+	case end-first == radix && index > 0 && index%radix == 0:
+		return t.edgeOf(index).lowest[index%groupItems/radix]
 	}
 	var children [radix]common.Hash
 	count := 0

@@ -21,6 +21,7 @@ type agedBlocks struct {
 type rankedBlock struct {
 	traffic.Block
 	ranks traffic.Zipf
+	hot   *hotMessages
 	// only is room for the layers of most blocks.
 	only [1]traffic.Layer
 }
@@ -36,12 +37,12 @@ func (d *drawer) agedOf(chain int, age feed.Age, from pool) *agedBlocks {
 	}
 	if a.branch != branch || a.through != through || a.now != from.now {
 		a.branch, a.through, a.now = branch, through, from.now
-		a.find(age, d.plan.Workload.Checks.KeySkew)
+		a.find(age, d.plan.Workload.Checks.KeySkew, d.hot)
 	}
 	return a
 }
 
-func (a *agedBlocks) find(age feed.Age, skew float64) {
+func (a *agedBlocks) find(age feed.Age, skew float64, hot *hotBlocks) {
 	branch := a.branch.Through(a.through)
 	if a.blocks = branch.Aged(age, a.now, timeoutSeconds); len(a.blocks) == 0 {
 		a.blocks = branch.Blocks[len(branch.Blocks)-1:]
@@ -51,7 +52,7 @@ func (a *agedBlocks) find(age feed.Age, skew float64) {
 	}
 	for i := range a.blocks {
 		to, from := &a.few[i], &a.blocks[i].Block
-		to.Block, to.ranks = *from, traffic.NewZipf(from.Messages, skew)
+		to.Block, to.ranks, to.hot = *from, traffic.NewZipf(from.Messages, skew), hot.of(&a.blocks[i])
 		to.Layers = append(to.only[:0], from.Layers...)
 	}
 }

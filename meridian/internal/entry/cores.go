@@ -11,6 +11,9 @@ const (
 	// A lane that is fallenBehind gets all the cores, until it has been on time for liftedFor.
 	fallenBehind = 20 * time.Millisecond
 	liftedFor    = 2 * time.Second
+	// liftedThreads for each checksPerCore may be more than the cores. Go would have a lane wait its turn behind all
+	// who read answers, and the kernel does not.
+	liftedThreads = 6
 	// manyOpen seconds' worth of checks are open only in a fault. Go's collector then takes a core of its own.
 	manyOpen = 1.5
 )
@@ -24,8 +27,8 @@ type coreLimit struct {
 }
 
 func newCoreLimit(checksPerSecond float64) *coreLimit {
-	all := runtime.GOMAXPROCS(0)
-	c := &coreLimit{few: min(all, 1+int(checksPerSecond/checksPerCore)), all: all}
+	cores, busy := runtime.GOMAXPROCS(0), int(checksPerSecond/checksPerCore)
+	c := &coreLimit{few: min(cores, 1+busy), all: max(cores, liftedThreads*busy)}
 	c.restore = time.AfterFunc(0, func() { runtime.GOMAXPROCS(c.few) })
 	return c
 }

@@ -1,9 +1,14 @@
 package entry
 
 import (
+	"cmp"
 	"math"
+	"math/big"
 	"math/rand/v2"
+	"reflect"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -19,6 +24,7 @@ import (
 
 // world is chains that stand still, with every message that they hold.
 type world struct {
+	hot          *hotBlocks
 	plan         *traffic.Plan
 	branches     []*feed.Branch
 	status       *api.Status
@@ -47,7 +53,8 @@ func newWorld(t *testing.T, w *workload.Workload) *world {
 
 func (w *world) drawer() *drawer {
 	branch := func(chain int) *feed.Branch { return w.branches[chain] }
-	return newDrawer(w.plan, branch, func() *api.Status { return w.status }, new(forks), rand.New(rand.NewPCG(1, 2)))
+	w.hot = cmp.Or(w.hot, newHotBlocks(w.plan))
+	return newDrawer(w.hot, branch, func() *api.Status { return w.status }, new(forks), rand.New(rand.NewPCG(1, 2)))
 }
 
 func claimsOf(check api.Check) ([]message.Claim, error) {
@@ -136,7 +143,19 @@ func (w *world) requireFaithful(t *testing.T, q *question.Question, claims []mes
 			m.Number != claim.BlockNumber || m.Timestamp != claim.Timestamp || m.LogIndex != claim.LogIndex {
 			t.Fatalf("asked %+v, recorded %+v", claim, m)
 		}
+		if w.isRecordedAsLive(m) != w.live[claim] {
+			t.Fatalf("asked %+v, for which live is %v, but the judge would find otherwise of %+v", claim, w.live[claim], m)
+		}
 	}
+}
+
+// isRecordedAsLive compares a message with its block, as the judge does.
+func (w *world) isRecordedAsLive(m history.Message) bool {
+	if m.Chain == history.NoChain {
+		return false
+	}
+	b := w.branches[m.Chain].At(m.Number)
+	return b != nil && b.Timestamp == m.Timestamp && int(m.LogIndex) < b.Logs && b.Log(int(m.LogIndex)).Tag() == m.Tag
 }
 
 func TestKeySkewMakesHotMessages(t *testing.T) {
@@ -171,5 +190,72 @@ func TestMostChecksForASettledLevelAskWhatHasReachedIt(t *testing.T) {
 	}
 	if tooEarly < 70 || tooEarly > 130 {
 		t.Errorf("%d of 1,000 checks were too early, want about 100", tooEarly)
+	}
+}
+
+func TestHashingHotMessagesOnceChangesNoQuestion(t *testing.T) {
+	w := workload.Default()
+	w.Traffic.MessagesPerSecond, w.Checks.MessagesPerCheck = 1000, map[int]float64{1: 0.5, 4: 0.5}
+	w.Checks.Mix = workload.Mix{Real: 0.5, Forged: 0.3, Expired: 0.1, Malformed: 0.1}
+	hot, cold := newWorld(t, w), newWorld(t, w)
+	hot.grow()
+	cold.grow()
+	for _, branch := range cold.branches {
+		branch.Head().Hash = common.Hash{}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		now, withHot, without := hot.plan.Start.Add(w.Network.BlockTime), hot.drawer(), cold.drawer()
+		for range 1000 {
+			got, want := withHot.draw(now), without.draw(now)
+			if !reflect.DeepEqual(got.Check, want.Check) || !reflect.DeepEqual(&got.Record, &want.Record) {
+				t.Fatalf("got %+v, want %+v", got.Check, want.Check)
+			}
+			synctest.Wait()
+		}
+		if hot.hot.of(hot.branches[0].Head()).at(0) == nil || cold.hot.byHash.Len() > 0 {
+			t.Error("the two drawers did not differ in what they knew")
+		}
+	})
+}
+
+// BenchmarkDrawAtTheTarget has the twelve entry points of target.yaml draw a tick's checks in turn.
+func BenchmarkDrawAtTheTarget(b *testing.B) {
+	const perTick = 67
+	w, err := workload.Load("../../../workloads/target.yaml")
+	if err != nil {
+		b.Fatal(err)
+	}
+	world := &world{plan: traffic.NewPlan(w, time.Unix(1_800_000_000, 0))}
+	world.plan.Prepare()
+	for chain := range world.plan.Chains {
+		world.branches = append(world.branches, feed.FollowChain(b.Context(), world.plan, chain, "").Branch())
+	}
+	drawers := make([]*drawer, w.Cluster.EntryPoints)
+	for i := range drawers {
+		drawers[i] = world.drawer()
+		drawers[i].random = rand.New(rand.NewPCG(1, uint64(i)))
+	}
+	now := world.plan.Start
+	for tick := 0; b.Loop(); tick++ {
+		if now = now.Add(Tick(w)); tick%int(w.Network.BlockTime/Tick(w)) == 0 {
+			world.grow()
+		}
+		for _, d := range drawers {
+			d.drawMany(perTick, now.Add(w.Network.BlockTime))
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(drawers)*perTick), "ns/check")
+}
+
+// grow gives each chain its next block.
+func (w *world) grow() {
+	for chain, old := range w.branches {
+		next := *old
+		next.Highest = old.Head().Number + 1
+		messages := w.plan.Quota(chain, next.Highest, w.plan.Workload.Traffic.MessagesPerSecond)
+		block := feed.Block{Block: w.plan.Describe(chain, next.Highest, 0, messages)}
+		block.Hash = common.BigToHash(new(big.Int).SetUint64(block.Layers[0].Seed))
+		next.Blocks = append(slices.Clip(next.Blocks), block)
+		w.branches[chain] = &next
 	}
 }

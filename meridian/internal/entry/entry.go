@@ -121,5 +121,5 @@ func (p *point) random() *rand.Rand {
 }
 
 func (p *point) drawer() *drawer {
-	return newDrawer(p.plan, p.branch, p.status.Load, &p.forks, p.random())
+	return newDrawer(p.hot, p.branch, p.status.Load, &p.forks, p.random())
 }

@@ -110,7 +110,9 @@ func onePoint(perSecond float64, validators ...string) *point {
 	w := workload.Default()
 	w.Network.Chains, w.Duration, w.Checks.PerSecond = 1, time.Second, perSecond
 	now := time.Now()
-	return &point{Options: Options{Workload: w, Start: now, Validators: validators}, process: &process{plan: traffic.NewPlan(w, now)}}
+	plan := traffic.NewPlan(w, now)
+	shared := &process{plan: plan, hot: newHotBlocks(plan)}
+	return &point{Options: Options{Workload: w, Start: now, Validators: validators}, process: shared}
 }
 
 func TestEveryCheckAndEveryAttemptIsRecorded(t *testing.T) {

@@ -26,10 +26,12 @@ type outline struct {
 type phrasing struct {
 	outlines []outline
 	// logs has those of all the outlines, end to end.
-	logs []traffic.Log
-	// The rest is scratch space. Of the messages, those that go in access lists are also in listed.
-	messages, listed []message.Message
-	claims           []message.Claim
+	logs []drawn
+	// The rest is scratch space. listed has the places of the messages that go in access lists.
+	messages, coldMessages []message.Message
+	claims, coldClaims     []message.Claim
+	coldLogs               []traffic.Log
+	listed                 []int
 }
 
 // Most checks have one message. Such a question is allocated together with its message, or its access list.
@@ -59,14 +61,17 @@ func newQuestion(byAccessList bool) *question.Question {
 // phraseAll turns the outlines into questions, and forgets them. Half are asked by access list.
 func (d *drawer) phraseAll() []*question.Question {
 	questions := make([]*question.Question, len(d.outlines))
-	d.messages, d.listed = d.plan.AppendMessages(d.messages[:0], d.logs), d.listed[:0]
+	d.hashMessages()
+	d.listed = d.listed[:0]
 	first := 0
 	for i, o := range d.outlines {
 		messages, byAccessList := d.messages[first:][:o.size], o.kind == malformed || d.random.IntN(2) == 0
 		q := newQuestion(byAccessList)
 		d.phrase(q, o, d.logs[first:], messages)
 		if byAccessList {
-			d.listed = append(d.listed, messages...)
+			for k := range messages {
+				d.listed = append(d.listed, first+k)
+			}
 		} else {
 			q.Check.Messages = append(q.Check.Messages, messages...)
 		}
@@ -79,7 +84,7 @@ func (d *drawer) phraseAll() []*question.Question {
 
 // addAccessLists completes the questions that were given no messages.
 func (d *drawer) addAccessLists(questions []*question.Question) {
-	d.claims = traffic.AppendClaims(d.claims[:0], d.listed)
+	d.hashClaims()
 	claims := d.claims
 	for i, o := range d.outlines {
 		if q := questions[i]; q.Check.Messages == nil {
@@ -92,7 +97,7 @@ func (d *drawer) addAccessLists(questions []*question.Question) {
 }
 
 // phrase fills in all of a question but the check's messages. If one of those is to be forged, it changes it.
-func (d *drawer) phrase(q *question.Question, o outline, logs []traffic.Log, messages []message.Message) {
+func (d *drawer) phrase(q *question.Question, o outline, logs []drawn, messages []message.Message) {
 	check, record := &q.Check, &q.Record
 	check.MinLevel, check.Executing.Timestamp, check.Executing.Timeout = o.level, hexutil.Uint64(o.timestamp), timeoutSeconds
 	record.MinLevel, record.Chain, record.Timestamp, record.Timeout = o.level, history.NoChain, o.timestamp, timeoutSeconds
@@ -102,12 +107,22 @@ func (d *drawer) phrase(q *question.Question, o outline, logs []traffic.Log, mes
 	}
 	q.MakeRoom(o.size)
 	for i := range messages {
-		chain := logs[i].Chain
-		if o.kind == forged && i == o.oddAt {
-			chain = d.forge(&messages[i], chain)
-		}
-		record.Messages[i] = history.MessageOf(chain, messages[i])
+		record.Messages[i] = d.plan.Recorded(logs[i].Log)
 	}
+	if o.kind == forged {
+		record.Messages[o.oddAt] = d.forgeRecorded(&messages[o.oddAt], logs[o.oddAt].Log)
+		logs[o.oddAt].known = nil
+	}
+}
+
+// forgeRecorded forges a log's message, and returns it as the judge sees it. The tag is the log's, unless the bytes of
+// the origin or the payload hash have changed.
+func (d *drawer) forgeRecorded(m *message.Message, log traffic.Log) history.Message {
+	genuine := history.TagOf(m.Identifier.Origin, m.PayloadHash)
+	chain := d.forge(m, log.Chain)
+	recorded := history.MessageOf(chain, *m)
+	recorded.Tag ^= genuine ^ log.Tag()
+	return recorded
 }
 
 // forge makes one part of a chain's message wrong, and returns the chain that it then names.

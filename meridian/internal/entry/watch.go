@@ -47,6 +47,8 @@ type watcher struct {
 	drawer *drawer // for sample alone
 	// named queues the blocks that notices name, to be asked about.
 	named chan api.ChainBlock
+	// streamDrawer is nil unless the workload has followers.
+	streamDrawer *drawer
 }
 
 func newWatch(p *point) (*watch, error) {
@@ -60,7 +62,10 @@ func newWatch(p *point) (*watch, error) {
 			w.close()
 			return nil, err
 		}
-		w.watchers = append(w.watchers, &watcher{w, index, c, p.drawer(), make(chan api.ChainBlock, 16*probedFalls)})
+		w.watchers = append(w.watchers, &watcher{w, index, c, p.drawer(), make(chan api.ChainBlock, 16*probedFalls), nil})
+		if p.Workload.Cluster.Followers {
+			w.watchers[index].streamDrawer = p.drawer()
+		}
 	}
 	return w, nil
 }
@@ -71,6 +76,9 @@ func (w *watch) run(ctx context.Context) {
 		group.Go(func() { v.poll(ctx) })
 		group.Go(func() { v.follow(ctx) })
 		group.Go(func() { v.sample(ctx) })
+	}
+	if w.Workload.Cluster.Followers {
+		w.followStreams(ctx)
 	}
 	group.Wait()
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -88,11 +89,36 @@ func (g Program) placeThread() error {
 	if g.CPUs == nil {
 		return nil
 	}
-	var set unix.CPUSet
-	for _, cpu := range g.CPUs {
+	return unix.SchedSetaffinity(0, setOf(g.CPUs))
+}
+
+func setOf(cpus []int) *unix.CPUSet {
+	set := new(unix.CPUSet)
+	for _, cpu := range cpus {
 		set.Set(cpu)
 	}
-	return unix.SchedSetaffinity(0, &set)
+	return set
+}
+
+// Confine holds all the process's threads to some CPUs. It goes on until it finds no new thread, since one that
+// starts meanwhile may have inherited the old CPUs.
+func (p *Process) Confine(cpus []int) error {
+	confined := map[int]bool{}
+	for before := -1; len(confined) > before; {
+		before = len(confined)
+		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", p.cmd.Process.Pid))
+		if err != nil {
+			return err
+		}
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name()) // Each is a number.
+			if err := unix.SchedSetaffinity(id, setOf(cpus)); err != nil && !errors.Is(err, unix.ESRCH) {
+				return err
+			}
+			confined[id] = true
+		}
+	}
+	return nil
 }
 
 // CPUs returns those that the caller may run on.

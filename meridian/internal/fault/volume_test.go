@@ -1,7 +1,7 @@
 //go:build disks
 
 // The tag "disks" here shows that Meridian's volumes lose what was not synced, and can be full. It is off by default,
-// as it needs root. Turn it on after a change to volume.go. See journal/switches.md and docs/testing.md.
+// as it needs root. Turn it on after a change to volume.go. See journal/switches.md and docs/internals/testing.md.
 
 // This needs root, and a loop device: go test -tags disks ./meridian/internal/fault
 

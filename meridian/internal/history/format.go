@@ -14,7 +14,7 @@ var (
 		"", api.ReasonMalformed, api.ReasonUnknownChain, api.ReasonExpired, api.ReasonBeforeSource,
 		api.ReasonNoSuchLog, api.ReasonRolledBack, api.ReasonInvalidBlock, api.ReasonNotSeen,
 		api.ReasonBelowLevel, api.ReasonHalted, api.ReasonNoQuorum, api.ReasonUnconfirmed,
-		api.ReasonNotIndexed, api.ReasonOverloaded, api.ReasonFetching,
+		api.ReasonNotIndexed, api.ReasonOverloaded, api.ReasonFetching, api.ReasonTooYoung,
 	}
 )
 

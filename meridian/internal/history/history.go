@@ -51,7 +51,7 @@ const UnknownChain = -2
 // collisions, and an eighth the size of a hash.
 type Tag uint32
 
-// TagOf returns the tag of a log.
+// TagOf returns a tag for any log. Those of Meridian's own chains have cheaper ones: see traffic.Log.Tag.
 func TagOf(origin common.Address, payloadHash common.Hash) Tag {
 	tag := binary.BigEndian.Uint32(payloadHash[:])
 	for i := 4; i < len(payloadHash); i += 4 {
@@ -111,6 +111,7 @@ const (
 	kindDeclare
 	kindSafe
 	kindSetRoute
+	kindBlockEvents
 )
 
 // These are of the simulator's own conduct.
@@ -182,6 +183,8 @@ func (k kind) blank() Record {
 		return new(Status)
 	case kindBlockReport:
 		return new(BlockReport)
+	case kindBlockEvents:
+		return new(BlockEvents)
 	case kindCheck:
 		return new(Check)
 	case kindFloor:
@@ -219,7 +222,7 @@ type Stream string
 // The streams.
 const (
 	Facts  Stream = ".facts"  // all that is in neither of the others
-	Polls  Stream = ".polls"  // Status and BlockReport
+	Polls  Stream = ".polls"  // Status, BlockReport and BlockEvents
 	Checks Stream = ".checks" // Check
 )
 
@@ -227,7 +230,7 @@ func (k kind) stream() Stream {
 	switch k {
 	case kindCheck:
 		return Checks
-	case kindStatus, kindBlockReport:
+	case kindStatus, kindBlockReport, kindBlockEvents:
 		return Polls
 	}
 	return Facts

@@ -20,11 +20,11 @@ func samples() []Record {
 	odd := Message{NoChain, math.MaxUint64, math.MaxUint64, math.MaxUint32, math.MaxUint32}
 	return []Record{
 		&Run{Name: "run", Start: 1, Chains: []Chain{{id, Second, Nodes{[]string{"a", "b"}, "a", 2}, true, block}}, Validators: []Validator{{"reader-0", false}}},
-		&End{2}, &Event{Do: "kill", Sides: [][]string{{"a"}, {"b"}}}, &Halt{1, 2, 3, NoChain, &Route{1, NoChain}}, &SetRoute{1, 2, Route{0, 3}, api.CrossSafe}, &Resume{1, 2, 3},
+		&End{2}, &Event{Do: "kill", Sides: [][]string{{"a"}, {"b"}}}, &Halt{1, 2, 3, NoChain, &Route{1, NoChain}}, &SetRoute{1, 2, Route{0, 3}, api.CrossSafe, new(uint64(12))}, &Resume{1, 2, 3},
 		&Usage{1, "node", 1.5, 2}, &Offered{1, 2, 3}, &Head{1, 2, block, Obey}, &Told{1, 2, 3}, &Seal{1, 2, block.Hash, 3},
 		&View{1, "chain-1-replica-0", block}, &MadeUp{Chain: 1, Logs: []Tag{5}},
 		&Announce{1, 2, 3, block, block, true, api.AnnounceReply{Outcome: api.OutcomePosted}},
-		&Pushing{1, 2, "chain-1", 0.5}, &Safe{1, "chain-1", block}, &Declare{1, 2, Link{3, block.Hash}, 4, []Link{{5, block.Hash}}},
+		&Pushing{1, 2, "chain-1", 0.5, map[Time]float64{7: 0.25}}, &Safe{1, "chain-1", block}, &Declare{1, 2, Link{3, block.Hash}, 4, []Link{{5, block.Hash}}},
 		&Abandon{1, 2, 3, 4, true, 5, 6}, &Void{1, 2, 3, block, 4},
 		&Floor{At: 7, Took: 900},
 		&Return{Node: "validator-1", Disk: "empty", Started: 7, Answered: 9},
@@ -37,6 +37,7 @@ func samples() []Record {
 			Chains:     []api.ChainStatus{{ChainID: id, Heads: api.Heads{CrossSafe: &block}, Rebuild: &api.Rebuild{RebuildOn: block}, Source: api.Source{Silent: true}}},
 		}},
 		&BlockReport{1, 2, 3, api.BlockReport{Block: block, Standing: api.Live, Level: api.Finalized}},
+		&BlockEvents{-1, 2, 3, api.BlocksRequest{MinLevel: api.CrossSafe, After: block}, []api.BlockEvent{{Type: api.Undo, To: block, Notice: 4}}, "no"},
 		&Check{Malformed: true, Chain: UnknownChain},
 		&Check{Now(), Now(), []Message{odd, {}}, api.CrossSafe, 3, 4, 5, false, true, []Attempt{
 			{1, 2, 3, api.Answer{}},
@@ -109,6 +110,32 @@ func TestTornTailIsDroppedButDamageIsAnError(t *testing.T) {
 	_ = os.WriteFile(files[0].Path, whole, 0o644)
 	if _, err := read(dir, Facts); err == nil {
 		t.Error("damage went unnoticed")
+	}
+}
+
+func TestTheSharesOfAFileHaveEachRecordOnce(t *testing.T) {
+	dir, want := t.TempDir(), make([]int, 100)
+	write(t, dir, func(w *Writer) {
+		for k := range want {
+			w.Write(&Offered{Checks: k}) // Each fact is a chunk.
+			want[k] = 1
+		}
+	})
+	files, err := Find(Facts, dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	shares, got := files[0].Split(500), make([]int, len(want))
+	for _, share := range shares {
+		for r, err := range share.Records() {
+			if err != nil {
+				t.Fatal(err)
+			}
+			got[r.(*Offered).Checks]++
+		}
+	}
+	if len(shares) < 3 || !reflect.DeepEqual(got, want) {
+		t.Errorf("%d shares had each record so many times: %v", len(shares), got)
 	}
 }
 

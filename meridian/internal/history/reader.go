@@ -23,17 +23,26 @@ import (
 type File struct {
 	Path string
 	Node string
+	// If shares is above 1, the file stands for only one chunk in so many, from number share on.
+	share, shares int
+	bytes         int64
+}
+
+// Split returns files that have each of this one's chunks once between them, and about so many bytes each, or fewer.
+func (f File) Split(bytes int64) []File {
+	all := make([]File, 1+f.bytes/bytes)
+	for k := range all {
+		all[k] = f
+		all[k].share, all[k].shares = k, len(all)
+	}
+	return all
 }
 
 // Find lists the files of a stream in and below dirs. Of files with the same
 // name, as when one was copied between machines, it keeps the longest.
 func Find(stream Stream, dirs ...string) ([]File, error) {
 	var files []File
-	type found struct {
-		index int
-		size  int64
-	}
-	seen := map[string]found{}
+	seen := map[string]int{}
 	visit := func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || filepath.Ext(path) != string(stream) {
 			return err
@@ -43,12 +52,12 @@ func Find(stream Stream, dirs ...string) ([]File, error) {
 			return err
 		}
 		node, _, _ := strings.Cut(entry.Name(), ".")
+		file := File{Path: path, Node: node, bytes: info.Size()}
 		if old, ok := seen[entry.Name()]; !ok {
-			seen[entry.Name()] = found{len(files), info.Size()}
-			files = append(files, File{path, node})
-		} else if info.Size() > old.size {
-			seen[entry.Name()] = found{old.index, info.Size()}
-			files[old.index].Path = path
+			seen[entry.Name()] = len(files)
+			files = append(files, file)
+		} else if file.bytes > files[old].bytes {
+			files[old] = file
 		}
 		return nil
 	}
@@ -74,14 +83,14 @@ func (f File) Chunks() iter.Seq2[Chunk, error] {
 		}
 		defer in.Close()
 		buffered := bufio.NewReader(in)
-		for {
+		for number := 0; ; number++ {
 			chunk, err := readChunk(buffered)
 			if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 				return
 			} else if err != nil {
 				yield(nil, fmt.Errorf("%s: %w", f.Path, err))
 				return
-			} else if !yield(chunk, nil) {
+			} else if number%max(1, f.shares) == f.share && !yield(chunk, nil) {
 				return
 			}
 		}

@@ -9,7 +9,9 @@ type Route struct{ From, To int }
 type SetRoute struct {
 	Sent, Acked Time
 	Route       Route
-	MinLevel    api.Level
+	// MinLevel is zero, or MinAge nil, if the call keeps that as it was. MinAge is in seconds.
+	MinLevel api.Level `json:",omitzero"`
+	MinAge   *uint64   `json:",omitempty"`
 }
 
 // Routes returns the routes that a halt covers.

@@ -37,6 +37,8 @@ type Pushing struct {
 	From, To   Time
 	Node       string
 	CPUSeconds float64
+	// Began has the part of that which went on the pushes that began then, by when each did, to a tenth of a second.
+	Began map[Time]float64 `json:",omitempty"`
 }
 
 // Rebuilt says that go-ethereum made a block again after the run.

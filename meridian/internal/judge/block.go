@@ -60,6 +60,8 @@ type block struct {
 	// and reach is the highest block number that it then depends on, for each chain.
 	supported moment
 	reach     []uint64
+	// depends is worked out only for a run with ages.
+	depends
 	// trunk is set if it is canonical when the history ends.
 	trunk bool
 
@@ -113,6 +115,18 @@ func (b *block) fallBy(at moment) *fall {
 	for i := len(b.falls) - 1; i >= 0; i-- {
 		if b.falls[i].at <= at {
 			return b.falls[i]
+		}
+	}
+	return nil
+}
+
+// fallKnownTo is [block.fallBy] for the notice with some number. An abandon's falls are dated a second before anyone saw
+// its notice, which may be before they saw an earlier one. But that earlier notice cannot rest on them.
+func (b *block) fallKnownTo(number uint64, at moment) *fall {
+	for _, f := range slices.Backward(b.falls) {
+		abandonedLater := f.cascade.cause == api.CauseAbandoned && f.chosenBy != nil && uint64(f.chosenBy.Number) > number
+		if f.at <= at && !abandonedLater {
+			return f
 		}
 	}
 	return nil

@@ -8,7 +8,7 @@ import (
 	"github.com/meridian-network/belay/meridian/internal/history"
 )
 
-// This file knows the open bugs that a run can meet, by their names in docs/known-issues.md. A violation is put down
+// This file knows the open bugs that a run can meet, by their names in docs/guarantees/known-issues.md. A violation is put down
 // to one only if the history shows its very cause, and no more lateness than that explains. It is a violation all the same.
 const bugSlowSettlement = "C-slow-settlement"
 

@@ -48,7 +48,9 @@ func (t *trial) seemsBack(b *block, n *notice, by moment) bool {
 	if f := b.fallBy(by); n.rolledBack(b) && b.batched <= by && f != nil && f.invalid {
 		return true
 	}
-	if !n.rolledBack(b) || b.chain.abandon != nil && by < b.chain.abandon.silentUntil {
+	abandon := b.chain.abandon
+	keptOut := abandon != nil && (n.abandons || abandon.declared <= by) && by < abandon.silentUntil
+	if !n.rolledBack(b) || keptOut {
 		return false
 	}
 	from := n.issued

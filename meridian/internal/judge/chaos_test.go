@@ -106,6 +106,46 @@ var chaosPairs = []pair{
 			s.conflict(a, a, rival)
 		}
 	}},
+	{"an abandon says nothing of a notice just before it", []rule{ruleAbandonedRebuild}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		s.at(3).rollBack(a)
+		if !bad {
+			s.cascade(api.CauseRollback, a)
+		}
+		s.move(a, history.Flap)
+		lost := replacing(a)
+		lost.LastReplaced, lost.RebuildOn = s.grow(chainA).ref(), nil
+		s.out.Write(&history.Abandon{Sent: s.at(3.4).tick(), Force: true})
+		s.notice(api.CauseAbandoned, lost)
+		if bad {
+			s.cascade(api.CauseRollback, a)
+		}
+	}},
+	{"nor does it excuse a false one", []rule{ruleOnlyFallen}, func(s *story, bad bool) {
+		a := s.grow(chainA)
+		if s.at(3); bad {
+			s.cascade(api.CauseRollback, a)
+		}
+		s.out.Write(&history.Abandon{Sent: s.at(3.4).tick(), Force: true})
+		s.abandonNotice(a)
+	}},
+	{"nor does it keep a block from coming back long before", []rule{ruleFallShown}, func(s *story, bad bool) {
+		s.threeNodes(2)
+		source := s.grow(chainB)
+		a := s.grow(chainA, source.log(0))
+		s.rollBack(source)
+		s.grow(chainB)
+		s.rollBack(a)
+		s.cascade(api.CauseRollback, a)
+		if s.move(a, history.Flap); !bad {
+			s.grow(chainA)
+		}
+		s.at(1).report(api.Live, a)
+		s.cascade(api.CauseRollback, source, a)
+		s.out.Write(&history.Abandon{Sent: s.at(4).tick(), Force: true})
+		abandoned := api.ChainBlock{ChainID: idOf(chainA), Block: *a.parent.ref()}
+		s.push(api.Notice{Number: s.latest() + 1, Time: storyTime, Cause: api.CauseAbandoned, Fault: abandoned})
+	}},
 	{"an abandon takes a block whose batch settlement had dropped", []rule{ruleOnlyFallen}, func(s *story, bad bool) {
 		a := s.grow(chainA)
 		s.post(a)

@@ -17,6 +17,7 @@ func (t *trial) judgeCheck(found *findings, asker string, q *history.Check) {
 		w := t.window(a.Sent, a.Received)
 		t.judgeHaltedCheck(found, q, a, w)
 		t.judgeRoutedCheck(found, q, a, w)
+		t.judgeAgedCheck(found, q, a, w)
 		if t.knows(a.Validator) {
 			t.judgeCutOff(found, q, a, w)
 			t.judgeEvidence(found, q, a, w)

@@ -6,15 +6,16 @@ import (
 	"github.com/meridian-network/belay/meridian/internal/history"
 )
 
-// consumedShare returns the share of the stated messages that blocks consumed, over the calm seconds of the workload.
-func (t *trial) consumedShare() float64 {
+// reportConsumed gives the share of the stated messages that blocks consumed, over the calm seconds of the workload.
+func (t *trial) reportConsumed(r *Report) {
 	var consumed, stated float64
 	for from := t.run.Start; from+history.Second <= t.run.Stop; from += history.Second {
 		if messages, calm := t.consumedDuring(window{from, from + history.Second}); calm {
 			consumed, stated = consumed+messages, stated+t.run.MessagesPerSecond
+			r.Timeline.Checks[t.secondOf(from)].ConsumedShare = new(messages / max(t.run.MessagesPerSecond, 1))
 		}
 	}
-	return consumed / max(stated, 1)
+	r.ConsumedShare = consumed / max(stated, 1)
 }
 
 // consumedDuring spreads each block's messages over the block time before it was due. A stretch is calm if it has no

@@ -57,7 +57,7 @@ func (t *trial) owesRebuildOn(b *block, at moment) bool {
 }
 
 // lateConsumerWaits returns until when a fall's clock waits: "A consumer that is published after the notice is retry
-// until its source builds a new block or is abandoned", unless its declaration fells it. It is zero for any other fall.
+// until its source builds a new block or is abandoned", unless its declaration invalidates it. It is zero for any other fall.
 func (t *trial) lateConsumerWaits(f *fall) moment {
 	if f.because == nil || f.inherited() {
 		return 0
@@ -113,7 +113,7 @@ func (t *trial) mayBeUnvouched(validator int, q *history.Check, w window) bool {
 	})
 }
 
-// judgeProof holds that a notice fells no block which was only in doubt, though the notice be true.
+// judgeProof holds that a notice invalidates no block which was only in doubt, though the notice be true.
 func (t *trial) judgeProof(found *findings, n *notice, answer string) {
 	for _, b := range n.replaced {
 		f := b.fallBy(n.issued)

@@ -178,6 +178,16 @@ var doubtPairs = []pair{
 		s.at(3).grow(chainA)
 		s.at(either(bad, 10.9, 11.1)).answer(retry, a.log(0))
 	}},
+	{"a rival's logs may be retry until it has had a child for 2 s", []rule{ruleNoRetry}, func(s *story, bad bool) {
+		s.threeNodes(10)
+		a := s.grow(chainA)
+		s.kill(replica0, 20)
+		s.at(1).rollBack(a)
+		rival := s.grow(chainA)
+		s.at(4).grow(chainA)
+		s.at(4.1).cascade(api.CauseRollback, a)
+		s.at(either(bad, 6.2, 5.9)).answer(retry, rival.log(0))
+	}},
 	{"a check that is held for a spare node counts as a retry", []rule{ruleNoRetry}, func(s *story, bad bool) {
 		s.threeNodes(10)
 		a := s.grow(chainA)

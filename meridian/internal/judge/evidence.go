@@ -117,14 +117,26 @@ func (t *trial) settledQuestion(q *history.Check, w window) bool {
 	}
 	for _, m := range q.Messages {
 		c := t.chains[m.Chain]
-		if t.unsteady[c.index].overlap(w) {
+		if t.unsteady[c.index].overlap(w) || c.wasChildlessRival(m.Number, w) {
 			return false
 		}
-		if _, holders := c.holders(m); c.truth(m, max(t.mayNeed(q, m, w), api.CrossUnsafe), w) != api.Valid && (holders != 0 || !t.plainlyAbsent(c, m, w)) {
+		if _, holders := c.holders(m); t.routedTruth(q, m, api.CrossUnsafe, w) != api.Valid && (holders != 0 || !t.plainlyAbsent(c, m, w)) {
 			return false
 		}
 	}
 	return true
+}
+
+// wasChildlessRival reports whether, during w, the chain's head had that height, and had taken a block's place with no
+// notice or announcement. Such a rival is only a doubt until it has a child, whatever its nodes do.
+func (c *chain) wasChildlessRival(number uint64, w window) bool {
+	return !c.moves.always(w, func(head *block) bool {
+		return head.number != number || !slices.ContainsFunc(c.rivals(number), func(old *block) bool {
+			untold := len(old.named) > 0 && old.named[0].received > head.published
+			announced := slices.ContainsFunc(c.announced, func(a *announcement) bool { return a.names(old) })
+			return old.published < head.published && untold && !announced
+		})
+	})
 }
 
 // plainlyAbsent reports whether a block stood at m's place all through w, and Belay had no sign of life to wait for.

@@ -38,6 +38,7 @@ type facts struct {
 	voids    []*history.Void
 	halts    []halt
 	routes   []routeLevel
+	ages     []routeAge
 	usage    []*history.Usage
 	lateness []*history.Lateness
 	pushing  []*history.Pushing
@@ -82,6 +83,7 @@ func loadFacts(dirs []string) (*facts, error) {
 		rebuilt:    only[*history.Rebuilt](all),
 		floors:     only[*history.Floor](all),
 		returns:    only[*history.Return](all),
+		ages:       routeAges(only[*history.SetRoute](all)),
 		routes:     routeLevels(only[*history.SetRoute](all)),
 		halts:      pairHalts(only[*history.Halt](all), only[*history.Resume](all)),
 		offered:    map[string]history.Offered{},

@@ -13,7 +13,7 @@ func (t *trial) report(found *findings) *Report {
 	r := &Report{
 		Name: t.run.Name, Seed: t.run.Seed, Start: time.UnixMicro(int64(t.run.Start)).UTC(),
 		DurationS: seconds(t.run.Stop - t.run.Start), EndS: seconds(t.lastMoment() - t.run.Start),
-		ClockErrorMs: milliseconds(t.run.ClockError), Answers: found.answers, FreshnessMs: t.freshness(found),
+		ClockErrorMs: milliseconds(t.run.ClockError), Answers: found.answers, AgeWaitMs: t.ageWaits(found),
 		OpenBugs: found.bugs, Floods: found.floods, OutsidePromises: t.outsidePromises(),
 	}
 	r.Promises, r.Violations = found.tallies()
@@ -22,6 +22,7 @@ func (t *trial) report(found *findings) *Report {
 	t.reportCascades(r, found)
 	t.reportTiming(r, found.timing)
 	t.reportWaits(r, found.timing)
+	t.reportFreshness(r, found)
 	t.reportAbandons(r, found)
 	t.reportFloor(r)
 	t.reportReturns(r, found.timing)
@@ -30,7 +31,7 @@ func (t *trial) report(found *findings) *Report {
 	t.reportSimulator(r)
 	t.countBlocks(r)
 	t.countMessages(r)
-	r.ConsumedShare = t.consumedShare()
+	t.reportConsumed(r)
 	r.Events = []EventReport{}
 	for _, e := range t.events {
 		r.Events = append(r.Events, EventReport{
@@ -66,6 +67,9 @@ func (t *trial) reportUsage(r *Report) {
 		if before := last[u.Node]; before != nil && before.At >= t.run.Start && u.At <= t.run.Stop && u.CPUSeconds >= before.CPUSeconds {
 			cpu[u.Node] += u.CPUSeconds - before.CPUSeconds
 			running[u.Node] += seconds(u.At - before.At)
+			if t.isValidator(u.Node) {
+				r.ValidatorCoresEach2s = t.addCPU(r.ValidatorCoresEach2s, window{before.At, u.At}, u.CPUSeconds-before.CPUSeconds)
+			}
 		}
 		last[u.Node] = u
 	}

@@ -165,3 +165,17 @@ func TestTooManyLiarsAreNoted(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestChecksOfABlockThatFallsAreNotAmongTheUntouched(t *testing.T) {
+	s := newStory(t)
+	a, b := s.grow(chainA), s.grow(chainB)
+	s.wait(2, 2.5, unsafe, a.log(0))
+	s.wait(3, 3.01, unsafe, b.log(0))
+	s.at(4).rollBack(a)
+	s.cascade(api.CauseRollback, a)
+	report := s.judge()
+	if report.CheckMs.Count != 2 || report.UntouchedCheckMs.Count != 1 {
+		t.Errorf("%d in check_ms, %d in untouched_check_ms", report.CheckMs.Count, report.UntouchedCheckMs.Count)
+	}
+	near(t, "the slowest", report.UntouchedCheckMs.Max, 10)
+}

@@ -19,6 +19,10 @@ const (
 	ruleNoticesAgree
 	ruleNoticesServed
 	ruleNoticeTime
+	ruleStreamBranch
+	ruleStreamWhole
+	ruleCursorKept
+	ruleUndoNotice
 	ruleChainTold
 	ruleFallShown
 	ruleNoLateValid
@@ -40,6 +44,7 @@ const (
 	ruleHaltShown
 	ruleHaltScope
 	ruleRouteLevel
+	ruleRouteAge
 	ruleSurvives
 	ruleAgrees
 	ruleKeepsUp
@@ -74,6 +79,10 @@ var rules = [ruleCount]struct {
 	ruleNoticesAgree:     {Order, "notices-same-and-gapless"},
 	ruleNoticesServed:    {Order, "notices-served"},
 	ruleNoticeTime:       {Order, "notice-has-a-time"},
+	ruleStreamBranch:     {Order, "stream-follows-parents"},
+	ruleStreamWhole:      {Order, "stream-leaves-nothing-out"},
+	ruleCursorKept:       {Order, "cursor-keeps-its-place"},
+	ruleUndoNotice:       {Containment, "undo-has-its-notice"},
 	ruleChainTold:        {Cascade, "chain-told"},
 	ruleFallShown:        {Cascade, "fall-reported"},
 	ruleNoLateValid:      {Cascade, "no-late-valid"},
@@ -95,6 +104,7 @@ var rules = [ruleCount]struct {
 	ruleHaltShown:        {Halt, "halt-reported"},
 	ruleHaltScope:        {Halt, "only-that-is-halted"},
 	ruleRouteLevel:       {Verdict, "route-level"},
+	ruleRouteAge:         {Verdict, "route-age"},
 	ruleSurvives:         {Durability, "survives-restart"},
 	ruleAgrees:           {Recovery, "agrees-with-truth"},
 	ruleKeepsUp:          {Recovery, "keeps-up"},
@@ -130,6 +140,8 @@ type findings struct {
 	// checkable has when each block was first answered valid at cross-unsafe or
 	// above, and stale when it was last answered valid on a check sent after its fall.
 	checkable, stale map[common.Hash]moment
+	// oldEnough has when each block was first answered valid on a route with an age.
+	oldEnough map[*block]moment
 	// agreed has when each validator first agreed with the truth, after each of [trial.calms].
 	agreed map[agreement]moment
 	timing timing
@@ -141,6 +153,7 @@ type findings struct {
 func (t *trial) newFindings() *findings {
 	return &findings{
 		start: t.run.Start, answers: map[string]int64{}, bugs: map[string]int64{}, setAside: map[aside]int64{}, agreed: map[agreement]moment{},
+		oldEnough: map[*block]moment{},
 		checkable: map[common.Hash]moment{}, stale: map[common.Hash]moment{}, timing: newTiming(),
 	}
 }
@@ -191,6 +204,9 @@ func (f *findings) add(other *findings) {
 	addCounts(f.setAside, other.setAside)
 	for hash, at := range other.checkable {
 		keepEarliest(f.checkable, hash, at)
+	}
+	for b, at := range other.oldEnough {
+		keepEarliest(f.oldEnough, b, at)
 	}
 	for hash, at := range other.stale {
 		f.stale[hash] = max(f.stale[hash], at)

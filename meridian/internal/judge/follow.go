@@ -55,7 +55,7 @@ func (r *replay) followFault(n *notice, c *chain) {
 		case abandoned && r.mayBeUnposted(b, r.now):
 		case r.fellLately(b, n):
 			declared.takenBack = declared.takenBack || !b.fallen
-		case n.Cause == api.CauseRollback && (r.stayedBelow(b, r.now) || r.leftUnposted(b)), r.fellsByWord(n, b),
+		case n.Cause == api.CauseRollback && (r.stayedBelow(b, r.now) || r.leftUnposted(b)), r.invalidatesByWord(n, b),
 			n.Cause == api.CauseSettlementConflict && r.skippedRival(n, b):
 			declared.presumed = true
 		default:
@@ -83,7 +83,7 @@ func (r *replay) followFault(n *notice, c *chain) {
 
 // fellLately reports whether a notice may still tell of b's last fall. One that is over is told of at most once.
 func (t *trial) fellLately(b *block, n *notice) bool {
-	f := b.fallBy(n.issued)
+	f := b.fallKnownTo(uint64(n.Number), n.issued)
 	if f == nil || f.over >= n.issued {
 		return f != nil
 	}

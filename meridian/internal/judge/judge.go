@@ -43,6 +43,10 @@ const (
 // longestCheck is how long an entry point may hold a check before it records it.
 const longestCheck = 15 * history.Second
 
+// shareBytes of a file are two million checks, and several seconds of work. The busiest entry point's file can be a
+// fifth of all, and would keep one core busy long after the others.
+const shareBytes = 64 << 20
+
 // A trial is all that is known of a run before its answers are judged. It does
 // not change afterwards, so files can be judged in parallel.
 type trial struct {
@@ -52,6 +56,8 @@ type trial struct {
 	// longDisplaced has the falls by a conflict that were over, but only after more than 10 s.
 	longDisplaced []*fall
 	shown         *shown
+	// headChanges has each moment at which a true head or a settled one moved, in a run with ages.
+	headChanges steps[moment]
 	// A promise is broken only if a fault surely held, and is excused if one maybe did.
 	surely, maybe steps[*epoch]
 	// disturbed has when something other than a chain's node, a flood or a flap may have slowed a validator.
@@ -77,7 +83,11 @@ func Judge(dirs ...string) (*Report, error) {
 		if err != nil {
 			return nil, err
 		}
-		parts, err := inParallel(files, t.judgeFile)
+		var shares []history.File
+		for _, file := range files {
+			shares = append(shares, file.Split(shareBytes)...)
+		}
+		parts, err := inParallel(shares, t.judgeFile)
 		if err != nil {
 			return nil, err
 		}
@@ -128,6 +138,10 @@ func (t *trial) judgeFile(file history.File) (*findings, error) {
 		case *history.BlockReport:
 			if r.Received <= t.horizon {
 				t.judgeBlockReport(found, r)
+			}
+		case *history.BlockEvents:
+			if r.Received <= t.horizon {
+				t.judgeBlockEvents(found, r)
 			}
 		case *history.Check:
 			t.judgeCheck(found, file.Node, r)

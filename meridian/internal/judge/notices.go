@@ -208,7 +208,9 @@ func (t *trial) judgeReplacement(found *findings, n *notice, part api.Fall) {
 		return
 	}
 	for _, b := range blocks {
-		if !found.holds(ruleOnlyFallen, t.fellLately(b, n) || b.fallBy(n.received+t.run.ClockError) != b.fallBy(n.issued)) {
+		number := uint64(n.Number)
+		fellMeanwhile := b.fallKnownTo(number, n.received+t.run.ClockError) != b.fallKnownTo(number, n.issued)
+		if !found.holds(ruleOnlyFallen, t.fellLately(b, n) || fellMeanwhile) {
 			found.explain(ruleOnlyFallen, n.received, answer, "%v was canonical and sound", b)
 		}
 	}
@@ -236,7 +238,8 @@ func (t *trial) judgeRebuildPoint(found *findings, first *block, named *api.Bloc
 	if !first.fits(first.chain.settledHeads.before(at + t.run.ClockError).value) {
 		return // A rival is settled, which is reason enough.
 	}
-	if f := first.fallBy(at); f != nil && f.cascade.cause == api.CauseAbandoned && !f.invalid && !found.holds(ruleAbandonedRebuild, first.lostSupport(at)) {
+	f := first.fallKnownTo(number, at)
+	if f != nil && f.cascade.cause == api.CauseAbandoned && !f.invalid && !found.holds(ruleAbandonedRebuild, first.lostSupport(at)) {
 		found.explain(ruleAbandonedRebuild, at, answer, "%v was only abandoned, and had consumed nothing that fell", first)
 	}
 }

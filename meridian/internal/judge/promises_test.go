@@ -22,7 +22,7 @@ type pair struct {
 var allPairs = slices.Concat(
 	supportPairs, orderPairs, cascadePairs, containmentPairs, verdictPairs, haltPairs, recoveryPairs,
 	evidencePairs, behindPairs, clockPairs, returnPairs, conflictPairs, abandonPairs, sharedTimestampPairs, isolationPairs, doubtPairs,
-	chaosPairs, momentPairs, waitPairs, decreePairs, wordPairs, derivedPairs, routePairs,
+	chaosPairs, momentPairs, waitPairs, decreePairs, wordPairs, derivedPairs, routePairs, agePairs, streamPairs,
 )
 
 func TestPromises(t *testing.T) {
@@ -368,7 +368,7 @@ var containmentPairs = []pair{
 		s.at(1).rollBack(b)
 		s.cascade(api.CauseRollback, a, b)
 	}},
-	{"a consumer of a twin is posted in a final block before the notice that fells it", []rule{ruleSupported}, func(s *story, bad bool) {
+	{"a consumer of a twin is posted in a final block before the notice that invalidates it", []rule{ruleSupported}, func(s *story, bad bool) {
 		a := s.grow(chainA)
 		b := s.grow(chainB, a.log(0))
 		later := s.grow(chainB)

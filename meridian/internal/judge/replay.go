@@ -11,7 +11,7 @@ import (
 )
 
 // A replay works out the truth. It takes the chains' and settlement's records in
-// order of time, and after each one applies the rules of docs/promises.md until nothing moves.
+// order of time, and after each one applies the rules of docs/guarantees/promises.md until nothing moves.
 type replay struct {
 	*trial
 	// script has what is yet to happen, in order.
@@ -55,6 +55,9 @@ func (t *trial) replayTruth() {
 		}
 	}
 	t.traceSupport()
+	if len(t.ages) > 0 {
+		t.noteHeadChanges()
+	}
 	t.dateFinality()
 }
 

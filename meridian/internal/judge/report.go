@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/meridian/internal/history"
 )
 
 // Promise names one of Belay's promises.
@@ -26,7 +27,7 @@ const (
 	Isolation   Promise = "isolation"
 )
 
-// Promises lists the promises in the order of docs/promises.md.
+// Promises lists the promises in the order of docs/guarantees/promises.md.
 var Promises = [...]Promise{Support, Order, Cascade, Containment, Verdict, Halt, Durability, Recovery, Nodes, Isolation}
 
 // Report is report.json. Fields that end in S are seconds from the run's start.
@@ -48,7 +49,7 @@ type Report struct {
 	Promises map[Promise]Tally `json:"promises"`
 	// Violations has the earliest few of each rule. Promises counts them all.
 	Violations []Violation `json:"violations"`
-	// OpenBugs counts the violations that are put down to each bug of docs/known-issues.md. The run fails all the same.
+	// OpenBugs counts the violations that are put down to each bug of docs/guarantees/known-issues.md. The run fails all the same.
 	OpenBugs map[string]int64 `json:"open_bugs"`
 	// NotExamined has the rules that nothing put to the test, and SetAside the cases that a rule left unjudged.
 	NotExamined []string   `json:"not_examined"`
@@ -95,14 +96,18 @@ type Report struct {
 	// OldCheckMs has those of CheckMs that name a block from over an hour before the start, and RecentCheckMs the others.
 	OldCheckMs    Latency `json:"old_check_ms"`
 	RecentCheckMs Latency `json:"recent_check_ms"`
+	// UntouchedCheckMs has the checks that can have waited for no notice, even beside a slow link.
+	UntouchedCheckMs Latency `json:"untouched_check_ms"`
 	// CheckMsApart has the checks that were due in a "halt", a "flood", a "flap", a "burst" or a "slow_link".
 	CheckMsApart       map[string]Latency `json:"check_ms_apart"`
 	ChecksLeftOut      map[string]int64   `json:"checks_left_out"`
 	ChecksLeftOutShare float64            `json:"checks_left_out_share"`
 	LongestGapMs       float64            `json:"longest_gap_ms"`
 	FreshnessMs        Latency            `json:"freshness_ms"`
-	ChecksPerSecond    float64            `json:"checks_per_second"`
-	MessagesPerSecond  float64            `json:"messages_per_second"`
+	// AgeWaitMs is from a block's publication until a check of it was first valid on a route with an age.
+	AgeWaitMs         Latency `json:"age_wait_ms,omitzero"`
+	ChecksPerSecond   float64 `json:"checks_per_second"`
+	MessagesPerSecond float64 `json:"messages_per_second"`
 	// MessagesKeptPerSecond leaves out the blocks that were later undone.
 	MessagesKeptPerSecond float64 `json:"messages_kept_per_second"`
 	// ConsumedShare is the share of the stated messages that blocks consumed, away from rollbacks, halts and bursts.
@@ -116,6 +121,8 @@ type Report struct {
 
 	ValidatorCores    float64 `json:"validator_cores"`
 	ValidatorMemoryMB float64 `json:"validator_memory_mb"`
+	// ValidatorCoresEach2s is the CPU of the voters and the readers together, for every two seconds of the workload.
+	ValidatorCoresEach2s []float64 `json:"validator_cores_each_2s"`
 	// AllValidatorCores sums the mean CPU of the voters, the readers, the agents, and the sequencers' pushing of
 	// receipts to those. AgentCores and PushCores are the last two.
 	AllValidatorCores float64 `json:"all_validator_cores"`
@@ -268,6 +275,11 @@ type CheckPoint struct {
 	WaitP99 float64 `json:"wait_p99"`
 	// AnsweredShareSoFar is answered_share from the run's start to this second's end.
 	AnsweredShareSoFar float64 `json:"answered_share_so_far"`
+	// FreshnessP99 is of the blocks that appeared in this second. ConsumedShare is left out unless the second was calm.
+	FreshnessP99  float64  `json:"freshness_p99"`
+	ConsumedShare *float64 `json:"consumed_share,omitempty"`
+	// LateP99 is how late the simulator was at each duty that it had.
+	LateP99 map[history.Duty]float64 `json:"late_p99"`
 }
 
 // Passed reports whether the run was valid and broke no promise.

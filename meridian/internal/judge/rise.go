@@ -64,7 +64,7 @@ func (r *replay) willFall(b *block) bool {
 		case n.issued < r.now:
 			return false
 		case n.rolledBack(b):
-			return !n.followed && (r.mayBeUnposted(b, n.issued) || r.fellsByWord(n, b))
+			return !n.followed && (r.mayBeUnposted(b, n.issued) || r.invalidatesByWord(n, b))
 		}
 		return len(b.excuses) > 0 || r.voided(n) == b
 	})

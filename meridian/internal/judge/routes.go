@@ -2,6 +2,7 @@ package judge
 
 import (
 	"fmt"
+	"iter"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/meridian/internal/history"
@@ -15,25 +16,39 @@ type routeLevel struct {
 }
 
 func routeLevels(requests []*history.SetRoute) (levels []routeLevel) {
-	for _, r := range requests {
-		s := spanFrom(r.Sent, r.Acked)
-		for _, other := range requests {
-			if other == r || other.Route != r.Route {
-				continue
-			}
-			acked := spanFrom(other.Sent, other.Acked).sure.from
-			if mayBeLater := acked >= r.Sent; mayBeLater {
-				s.sure.to = min(s.sure.to, other.Sent)
-			}
-			if surelyLater := other.Sent > s.sure.from; surelyLater {
-				s.possible.to = min(s.possible.to, acked)
-			}
-		}
+	for r, s := range spansOf(requests, func(r *history.SetRoute) bool { return r.MinLevel != 0 }) {
 		if r.MinLevel > api.LocalUnsafe {
 			levels = append(levels, routeLevel{r.Route, r.MinLevel, s})
 		}
 	}
+	for _, r := range routeAges(requests) { // "An age implies at least cross-unsafe."
+		levels = append(levels, routeLevel{r.route, api.CrossUnsafe, r.span})
+	}
 	return levels
+}
+
+// spansOf yields each request that gives one field, with how long it lasts: until the next of those for the same route.
+func spansOf(requests []*history.SetRoute, gives func(*history.SetRoute) bool) iter.Seq2[*history.SetRoute, span] {
+	return func(yield func(*history.SetRoute, span) bool) {
+		for _, r := range requests {
+			s := spanFrom(r.Sent, r.Acked)
+			for _, other := range requests {
+				if other == r || other.Route != r.Route || !gives(other) {
+					continue
+				}
+				acked := spanFrom(other.Sent, other.Acked).sure.from
+				if mayBeLater := acked >= r.Sent; mayBeLater {
+					s.sure.to = min(s.sure.to, other.Sent)
+				}
+				if surelyLater := other.Sent > s.sure.from; surelyLater {
+					s.possible.to = min(s.possible.to, acked)
+				}
+			}
+			if gives(r) && !yield(r, s) {
+				return
+			}
+		}
+	}
 }
 
 // onRoute reports whether a message from one chain to another is on a route. A check may name no destination.

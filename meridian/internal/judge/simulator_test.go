@@ -64,6 +64,39 @@ func TestTheSimulatorsCoresAreGivenByRole(t *testing.T) {
 	near(t, "all", report.SimulatorCores, 5)
 }
 
+func TestTheSimulatorsBurstsAndItsWorkBeforeTheStartAreGiven(t *testing.T) {
+	s := newStory(t)
+	for second, cpu := range []float64{30, 31, 32, 39, 42, 43} {
+		for _, node := range []string{history.SharedProcess, "entry-0", "validator-0", "agent-0"} {
+			s.out.Write(&history.Usage{At: s.at(float64(second - 1)).now, Node: node, CPUSeconds: cpu, MemoryBytes: 1 << 20})
+		}
+	}
+	s.out.Write(&history.Pushing{
+		From: storyStart, To: storyStart + 4*history.Second, Node: "chain-1", CPUSeconds: 4,
+		Began: map[history.Time]float64{storyStart: 1.5, storyStart + 3*history.Second: 0.5},
+	})
+	report := s.judge().Simulator
+	near(t, "the chains' first 2 s", report.CoresEach2s["chains"][0], 2.5)
+	near(t, "the chains' next 2 s", report.CoresEach2s["chains"][1], 1.5)
+	near(t, "pushing", report.CoresEach2s["pushing"][1], 0.5)
+	near(t, "the busiest", report.BusiestCores, 6.5)
+	near(t, "before the start", report.CoreSecondsBefore, 62)
+	near(t, "memory", report.MemoryMB, 2)
+}
+
+func TestValidatorsCoresAreGivenOverTime(t *testing.T) {
+	s := newStory(t)
+	for _, node := range []string{"validator-0", "validator-1", "agent-0"} {
+		for k, cpu := range []float64{5, 7, 13} {
+			s.out.Write(&history.Usage{At: storyStart + history.Time(k)*usageSpan, Node: node, CPUSeconds: cpu})
+		}
+	}
+	s.at(4)
+	cores := s.judge().ValidatorCoresEach2s
+	near(t, "the first 2 s", cores[0], 2)
+	near(t, "the next 2 s", cores[1], 6)
+}
+
 func TestAgentsAndThePushingToThemAreBelaysCost(t *testing.T) {
 	s := newStory(t)
 	for node, cpu := range map[string]float64{"validator-0": 1, "agent-1": 2, history.SharedProcess: 12} {

@@ -36,6 +36,9 @@ func (r *Report) Summary(w io.Writer) {
 	line("checks", "%.0f/s: p50 %.2f ms, p99 %.2f ms, p99.9 %.1f ms, max %.1f ms; longest gap %.0f ms",
 		r.ChecksPerSecond, r.CheckMs.P50, r.CheckMs.P99, r.CheckMs.P999, r.CheckMs.Max, r.LongestGapMs)
 	line("", "%.1f%% left out; p99 in the worst 10 s %.2f ms", 100*r.ChecksLeftOutShare, r.CheckP99Worst10sMs)
+	if r.BlocksUndone > 0 {
+		line("", "where no block fell: p50 %.2f ms, p99 %.2f ms", r.UntouchedCheckMs.P50, r.UntouchedCheckMs.P99)
+	}
 	if old, recent := r.OldCheckMs, r.RecentCheckMs; old.Count > 0 {
 		line("", "of old messages: p50 %.2f ms, p99 %.2f ms; of the others: p50 %.2f ms, p99 %.2f ms", old.P50, old.P99, recent.P50, recent.P99)
 	}

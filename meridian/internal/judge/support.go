@@ -26,6 +26,9 @@ func (f *facts) traceSupport() {
 				moved = b.inherit(links[i]) || moved
 			}
 		}
+		if len(f.ages) > 0 {
+			f.traceDependence(rest[:n])
+		}
 		rest = rest[n:]
 	}
 }

@@ -53,7 +53,7 @@ func (t *trial) definiteAt(q *history.Check, w window) (valid, invalid moment) {
 		rose, safe := never, false
 		for b := range p.blocks(holders) {
 			needed := b.validFrom(t.mayNeed(q, m, window{w.from, w.from}), w.from)
-			rose = min(rose, b.roseAt(needed, w))
+			rose = min(rose, t.oldEnoughAt(b, q, m, window{b.roseAt(needed, w), w.to}))
 			safe = safe || len(b.falls) == 0 && b.appeared <= w.from
 		}
 		if valid = max(valid, rose); !safe {

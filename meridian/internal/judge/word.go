@@ -69,9 +69,9 @@ func (f *facts) gatherDeclarations(records []*history.Declare) {
 	}
 }
 
-// fellsByWord reports whether a notice may roll b back for an announcement: "The call rolls back those blocks that are
+// invalidatesByWord reports whether a notice may roll b back for an announcement: "The call rolls back those blocks that are
 // unposted, even if it is taken back, unless a sound child of last was reported before the notice."
-func (t *trial) fellsByWord(n *notice, b *block) bool {
+func (t *trial) invalidatesByWord(n *notice, b *block) bool {
 	return n.Cause == api.CauseRollback && slices.ContainsFunc(b.chain.announced, func(a *announcement) bool {
 		if !a.first.under(b) || !t.mayHaveCaused(a, n) || t.wasBuiltUpon(a, n) {
 			return false
@@ -189,7 +189,7 @@ func (t *trial) whyNotReply(a *announcement) string {
 // judgeUnsent holds that the notice of unsent blocks "comes within 300 ms from a healthy, near quorum".
 func (t *trial) judgeUnsent(found *findings, a *announcement) {
 	w := window{a.Sent, a.Sent + unsentBound + t.run.ClockError}
-	if t.run.LinkDelay > nearDelay || w.to > t.lastMoment() || !t.mustFell(a, w) {
+	if t.run.LinkDelay > nearDelay || w.to > t.lastMoment() || !t.mustInvalidate(a, w) {
 		return
 	}
 	issued := never
@@ -209,9 +209,9 @@ func (t *trial) judgeUnsent(found *findings, a *announcement) {
 	}
 }
 
-// mustFell reports whether an announcement surely needed a notice all through w: Belay had shown its first block, no
+// mustInvalidate reports whether an announcement surely needed a notice all through w: Belay had shown its first block, no
 // notice had replaced that, no batch named it, and nothing was built on its last.
-func (t *trial) mustFell(a *announcement, w window) bool {
+func (t *trial) mustInvalidate(a *announcement, w window) bool {
 	replaced := len(a.first.named) > 0 && a.first.named[0].issued < w.from
 	builtUpon := slices.ContainsFunc(a.last.chain.rivals(a.last.number+1), func(b *block) bool {
 		return b.parent == a.last && b.published <= w.to

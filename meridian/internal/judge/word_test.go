@@ -61,7 +61,7 @@ var wordPairs = []pair{
 		s.out.Write(&history.Floor{At: s.at(1.2).now, Took: either(bad, stall-1, stall)})
 		s.at(2).cascade(api.CauseRollback, a)
 	}},
-	{"a false word fells posted blocks", []rule{ruleOnlyFallen}, func(s *story, bad bool) {
+	{"a false word invalidates posted blocks", []rule{ruleOnlyFallen}, func(s *story, bad bool) {
 		a, b, c := threeHops(s)
 		s.post(a)
 		s.at(3).rollBack(a)

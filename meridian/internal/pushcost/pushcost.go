@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"runtime/pprof"
+	"strconv"
 	"sync"
 	"time"
 
@@ -23,8 +24,10 @@ const (
 )
 
 // Count calls push. Its CPU counts, and so does that of every goroutine which it starts, for as long as that lives.
+// The label says when it began.
 func Count(ctx context.Context, push func()) {
-	pprof.Do(ctx, pprof.Labels(label, "true"), func(context.Context) { push() })
+	began := history.At(time.Now().Truncate(100 * time.Millisecond))
+	pprof.Do(ctx, pprof.Labels(label, strconv.FormatInt(int64(began), 10)), func(context.Context) { push() })
 }
 
 // recording is held by the one node that records for its whole process.
@@ -37,8 +40,8 @@ func Record(ctx context.Context, w *history.Writer, node workload.Node, from, un
 	}
 	defer recording.Unlock()
 	for sleep.Until(ctx, from) && ctx.Err() == nil && time.Now().Before(until) {
-		record := &history.Pushing{Node: string(node)}
-		cpu, err := measure(func() {
+		record := &history.Pushing{Node: string(node), Began: map[history.Time]float64{}}
+		byLabel, err := measure(func() {
 			record.From = history.Now()
 			sleep.For(ctx, min(span, time.Until(until)))
 			record.To = history.Now()
@@ -46,27 +49,33 @@ func Record(ctx context.Context, w *history.Writer, node workload.Node, from, un
 		if err != nil {
 			return err
 		}
-		record.CPUSeconds = cpu.Seconds()
+		for began, cpu := range byLabel {
+			if record.CPUSeconds += cpu.Seconds(); began >= record.From {
+				record.Began[began] = cpu.Seconds()
+			}
+		}
 		w.Write(record)
 	}
 	return nil
 }
 
-// measure returns the CPU that is counted while a function runs.
-func measure(during func()) (cpu time.Duration, _ error) {
+// measure returns the CPU that is counted while a function runs, by when each push began.
+func measure(during func()) (map[history.Time]time.Duration, error) {
 	var packed bytes.Buffer
 	if err := pprof.StartCPUProfile(&packed); err != nil {
-		return 0, err
+		return nil, err
 	}
 	during()
 	pprof.StopCPUProfile()
 	p, err := profile.Parse(&packed)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
+	cpu := map[history.Time]time.Duration{}
 	for _, sample := range p.Sample {
-		if len(sample.Label[label]) > 0 {
-			cpu += time.Duration(sample.Value[0] * p.Period)
+		if values := sample.Label[label]; len(values) > 0 {
+			began, _ := strconv.ParseInt(values[0], 10, 64) // Count wrote it.
+			cpu[history.Time(began)] += time.Duration(sample.Value[0] * p.Period)
 		}
 	}
 	return cpu, nil

@@ -25,12 +25,16 @@ func burn(cpu time.Duration) {
 
 func TestOnlyAPushAndItsGoroutinesAreCounted(t *testing.T) {
 	const pushing, other = 300 * time.Millisecond, 900 * time.Millisecond
-	got, err := measure(func() {
+	byStart, err := measure(func() {
 		var sending sync.WaitGroup
 		Count(t.Context(), func() { sending.Go(func() { burn(pushing) }) })
 		burn(other)
 		sending.Wait()
 	})
+	var got time.Duration
+	for _, cpu := range byStart {
+		got += cpu
+	}
 	if err != nil || got == 0 || got >= other {
 		t.Errorf("counted %v (%v), where the push took %v, and other work %v", got, err, pushing, other)
 	}

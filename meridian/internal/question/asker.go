@@ -15,13 +15,15 @@ import (
 // backlogPause is how long an asker waits before it tries a client's full queue again.
 const backlogPause = 10 * time.Millisecond
 
-// Asker puts questions to a client whose [client.Options.Observe] is [Observer].
+// Asker puts questions to a client whose [client.Options.Observe] is [Observer], or its Recorder's.
 //
 // A client that has too many checks refuses more at once, as in a long outage. Those questions queue here for as long
 // as their wait. There may be millions, so only the first in the queue tries again, and the next if that gets in.
 type Asker struct {
 	Client  *client.Client
 	History *history.Writer
+	// Recorder, unless nil, writes the questions a little later, in the place of History.
+	Recorder *Recorder
 
 	mu sync.Mutex
 	// refused is the queue, and refusedAgain has those that have left it once. They go first.
@@ -32,16 +34,15 @@ type Asker struct {
 
 // asking is what an [Asker] keeps with a question that is on its way.
 type asking struct {
-	asker    *Asker
 	deadline time.Time
 	done     func(api.Answer)
 	retried  bool
 }
 
-// Submit asks a question, once. It writes the question, with all its attempts so far, before it calls done.
+// Submit asks a question, once. With no Recorder, it writes the question, with all its attempts so far, before it calls done.
 func (a *Asker) Submit(q *Question, done func(api.Answer)) {
 	a.begin(q, time.Now(), done)
-	a.Client.Submit(q.Check, q, q.answered)
+	a.Client.Submit(q.Check, q, a.callback(q))
 }
 
 var submissions = sync.Pool{New: func() any { return new([]client.Submission) }}
@@ -51,7 +52,7 @@ func (a *Asker) SubmitAll(questions []*Question, done func(api.Answer)) {
 	now, all := time.Now(), submissions.Get().(*[]client.Submission)
 	for _, q := range questions {
 		a.begin(q, now, done)
-		*all = append(*all, client.Submission{Check: q.Check, Tag: q, Done: q.answered})
+		*all = append(*all, client.Submission{Check: q.Check, Tag: q, Done: a.callback(q)})
 	}
 	a.Client.SubmitAll(*all)
 	*all = (*all)[:0]
@@ -59,16 +60,25 @@ func (a *Asker) SubmitAll(questions []*Question, done func(api.Answer)) {
 }
 
 func (a *Asker) begin(q *Question, now time.Time, done func(api.Answer)) {
-	q.asking = asking{asker: a, deadline: now.Add(time.Duration(q.Check.WaitMS) * time.Millisecond), done: done}
+	q.asking = asking{deadline: now.Add(time.Duration(q.Check.WaitMS) * time.Millisecond), done: done}
 }
 
-func (q *Question) answered(answer api.Answer, err error) {
-	if errors.Is(err, client.ErrBacklog) && time.Now().Before(q.deadline) {
-		q.asker.enqueue(q)
-		return
+// callback returns what the client is to call with a question's outcome. With a Recorder, that seldom reads the
+// question, which has left the processor's cache by then.
+func (a *Asker) callback(q *Question) func(api.Answer, error) {
+	done := q.done
+	return func(answer api.Answer, err error) {
+		switch {
+		case errors.Is(err, client.ErrBacklog) && time.Now().Before(q.deadline):
+			a.enqueue(q)
+			return
+		case a.Recorder != nil:
+			a.Recorder.Finish(q)
+		default:
+			q.Finish(a.History)
+		}
+		done(recorded(answer, err))
 	}
-	q.Finish(q.asker.History)
-	q.done(recorded(answer, err))
 }
 
 func (a *Asker) enqueue(q *Question) {
@@ -93,7 +103,7 @@ func (a *Asker) retry() {
 		rest, before := q.Check, len(a.refusedAgain)
 		rest.WaitMS, q.retried = hexutil.Uint64(max(0, time.Until(q.deadline).Milliseconds())), true
 		a.mu.Unlock()
-		a.Client.Submit(rest, q, q.answered)
+		a.Client.Submit(rest, q, a.callback(q))
 		a.mu.Lock()
 		if len(a.refusedAgain) > before {
 			time.AfterFunc(backlogPause, a.retry)

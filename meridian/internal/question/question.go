@@ -36,35 +36,42 @@ func (q *Question) MakeRoom(messages int) {
 }
 
 // Finish writes the question, which has had its last answer or has been given up.
-func (q *Question) Finish(w *history.Writer) {
+func (q *Question) Finish(w *history.Writer) { q.finishAt(w, history.Now()) }
+
+func (q *Question) finishAt(w *history.Writer, done history.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.Record.Done = history.Now()
+	q.Record.Done = done
 	w.Write(&q.Record)
 }
 
 // Observer keeps each attempt with its question. One that loses a race may come after the
 // question is written, and could still break a promise, so it is written apart.
 func Observer(w *history.Writer) func(client.Attempt) {
-	return func(a client.Attempt) {
-		q := a.Tag.(*Question)
-		q.mu.Lock()
-		defer q.mu.Unlock()
-		if q.Record.Done != 0 {
-			w.Write(q.Untimed(a.Validator, a))
-			return
-		}
-		if q.Record.Attempts == nil {
-			q.Record.Attempts = q.onlyAttempt[:0]
-		}
-		q.Record.Attempts = append(q.Record.Attempts, attempt(a.Validator, a))
+	return func(a client.Attempt) { a.Tag.(*Question).note(w, attempt(a.Validator, a)) }
+}
+
+func (q *Question) note(w *history.Writer, a history.Attempt) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.Record.Done != 0 {
+		w.Write(q.alone(a))
+		return
 	}
+	if q.Record.Attempts == nil {
+		q.Record.Attempts = q.onlyAttempt[:0]
+	}
+	q.Record.Attempts = append(q.Record.Attempts, a)
 }
 
 // Untimed returns a record of one attempt alone.
 func (q *Question) Untimed(validator int, a client.Attempt) *history.Check {
+	return q.alone(attempt(validator, a))
+}
+
+func (q *Question) alone(a history.Attempt) *history.Check {
 	record := q.Record
-	record.Due, record.Done, record.Attempts = 0, 0, []history.Attempt{attempt(validator, a)}
+	record.Due, record.Done, record.Attempts = 0, 0, []history.Attempt{a}
 	return &record
 }
 

@@ -9,6 +9,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/meridian-network/belay/internal/config"
@@ -16,11 +18,21 @@ import (
 	"github.com/meridian-network/belay/meridian/internal/workload"
 )
 
-// launchAgents configures and starts this machine's agents, and returns once they listen.
+// launchAgents configures and starts this machine's agents, and returns once they listen. It passes over those that
+// run, and those that still lack their chain's key.
 func (r *run) launchAgents(ctx context.Context) error {
-	agents := r.local(r.Workload.Agents())
-	for _, n := range agents {
+	var agents []*node
+	for _, n := range r.local(r.Workload.Agents()) {
+		issued, errNoKey := os.ReadFile(filepath.Join(n.dir, KeyFile))
+		seals := r.Workload.SealsThroughAgent(n.name.Index())
+		if n.current() != nil || (seals && errNoKey != nil) {
+			continue
+		}
+		agents = append(agents, n)
 		file, c, key := filepath.Join(n.dir, "agent.yaml"), r.configureAgent(n), r.agentKey(n)
+		if seals {
+			r.addEngine(c, n, string(issued))
+		}
 		n.program.Path, n.program.Args = r.Belay, []string{"agent", "--config", file}
 		text, err := c.Marshal()
 		err = errors.Join(err, os.WriteFile(file, text, 0o644),
@@ -60,16 +72,32 @@ func (r *run) configureAgent(n *node) *config.Agent {
 		Validators: &config.AgentValidators{Listen: n.addrs[validatorsService]}, Receipts: true,
 		Sequencer: &config.AgentSequencer{Listen: n.addrs[sequencerService]},
 		// The agent holds nothing back, so that a workload has the same batches with agents as without.
-		Batcher: &config.AgentBatcher{Listen: n.addrs[batcherService], Hold: time.Millisecond, SoleSource: true},
+		Batcher: &config.AgentBatcher{Listen: n.addrs[batcherService], Hold: time.Millisecond},
 	}
 }
 
-// pushURLs lists where each chain's agent takes its sequencer's receipts.
-func (r *run) pushURLs() (urls []string) {
-	for _, name := range r.Workload.Agents() {
-		urls = append(urls, r.nodes[name].url(sequencerService))
+// addEngine puts an agent on its chain's Engine API. The simulated node asks for no token, so any secret will do.
+func (r *run) addEngine(c *config.Agent, n *node, key string) {
+	chain := n.name.Index()
+	c.BlockTime, c.Belay = r.plan.Chains[chain].BlockTime, &config.AgentBelay{URLs: r.urls(r.Workload.Validators()), Key: key}
+	c.Engine = &config.AgentEngine{
+		URL: r.nodes[workload.RoleChain.Node(chain)].url(rpcService), JWTSecretFile: c.KeyFile,
+		Listen: n.addrs[engineService], MinLevel: r.Workload.AcceptAt(chain),
 	}
-	return urls
+}
+
+// sealingAgents lists the agents through which their chains seal.
+func (r *run) sealingAgents() []workload.Node {
+	return slices.DeleteFunc(r.Workload.Agents(), func(n workload.Node) bool { return !r.Workload.SealsThroughAgent(n.Index()) })
+}
+
+// agentURLs lists where each chain's agent has one of its listeners.
+func (r *run) agentURLs(s service) string {
+	var urls []string
+	for _, name := range r.Workload.Agents() {
+		urls = append(urls, r.nodes[name].url(s))
+	}
+	return strings.Join(urls, ",")
 }
 
 // agentKey follows from the run's secret, which every machine has.

@@ -28,7 +28,7 @@ var direct = &http.Client{Transport: &http.Transport{IdleConnTimeout: 10 * time.
 func (r *run) call(ctx context.Context, n *node, s service, result any, method string, params ...any) error {
 	timeout := callTimeout + 8*r.Workload.Network.LongestDelay()
 	if method == "admin_abandonChain" {
-		timeout += time.Second // Belay asks settlement a second later, in case the chain has just posted.
+		timeout += 3 * time.Second // Belay waits 2 s for settlement, whose nodes may trail, in case the chain has just posted.
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,17 +18,17 @@ import (
 )
 
 const (
-	// KeyFile, in a sequencer's or an entry point's folder, holds its key.
+	// KeyFile, in the folder of a sequencer, an entry point or an agent, holds its key.
 	KeyFile = "key"
 	// keysAtOnce bounds the keys that one machine has asked for and not yet got.
 	keysAtOnce = 8
 )
 
-// issueKeys gives this machine's sequencers and entry points their keys, for which they are waiting.
+// issueKeys gives this machine's sequencers, entry points and sealing agents their keys, for which they are waiting.
 func (r *run) issueKeys(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(keysAtOnce)
-	for _, n := range r.local(append(r.Workload.ChainNodes(), r.Workload.EntryNodes()...)) {
+	for _, n := range r.local(slices.Concat(r.Workload.ChainNodes(), r.Workload.EntryNodes(), r.sealingAgents())) {
 		group.Go(func() error {
 			key, err := r.issueKey(ctx, n.name)
 			if err != nil {
@@ -42,7 +43,7 @@ func (r *run) issueKeys(ctx context.Context) error {
 // issueKey returns a new key, or none if the validators are too old to know of keys.
 func (r *run) issueKey(ctx context.Context, name workload.Node) (string, error) {
 	request := api.KeyRequest{Name: string(name), By: operator}
-	if name.Role() == workload.RoleChain {
+	if name.Role() == workload.RoleChain || name.IsAgent() {
 		request.ChainID = r.plan.Chains[name.Index()].ID
 	}
 	for voters, attempt := r.voters(), 0; !r.oldBelay; attempt++ {

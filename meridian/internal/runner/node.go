@@ -26,6 +26,8 @@ type node struct {
 	addrs   []string
 	dir     string
 	program fault.Program
+	// cpusInRun, unless nil, become the program's CPUs as the run starts.
+	cpusInRun []int
 	// runsIn is set if the node has no process of its own. Of its program, only Host is then used.
 	runsIn *node
 	// onCrash is told of an end that no fault asked for, once the node runs again.

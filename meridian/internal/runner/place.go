@@ -3,11 +3,8 @@ package runner
 import (
 	"fmt"
 	"net"
-	"slices"
 	"strconv"
 
-	"github.com/meridian-network/belay/meridian/internal/fault"
-	"github.com/meridian-network/belay/meridian/internal/history"
 	"github.com/meridian-network/belay/meridian/internal/workload"
 )
 
@@ -28,6 +25,7 @@ const (
 	batcherService service = iota
 	validatorsService
 	sequencerService
+	engineService
 	agentServices
 )
 
@@ -121,53 +119,6 @@ func (r *run) ports() ([]int, error) {
 		r.cleanups = append(r.cleanups, release)
 	}
 	return ports, err
-}
-
-// shareCores holds each validator to its cores. Where the machine has enough, they are its own,
-// and the simulator and the agents keep off them.
-func (r *run) shareCores() error {
-	if r.ValidatorCores == 0 {
-		return nil
-	}
-	cpus, err := fault.CPUs()
-	if err != nil {
-		return err
-	}
-	validators := r.local(r.Workload.Validators())
-	for _, n := range validators {
-		n.program.Env = append(n.program.Env, fmt.Sprint("GOMAXPROCS=", r.ValidatorCores))
-	}
-	simulated := slices.DeleteFunc(r.processes(r.Workload.Nodes()), func(n *node) bool { return n.name.IsValidator() })
-	spare := len(cpus) - len(validators)*r.ValidatorCores
-	if spare < min(len(simulated), r.ValidatorCores) {
-		r.say("too few cores to give each validator its own: holding them by GOMAXPROCS alone")
-		return nil
-	}
-	for i, n := range validators {
-		n.program.CPUs = cpus[spare+i*r.ValidatorCores:][:r.ValidatorCores]
-	}
-	if r.store != nil {
-		simulated = append(simulated, r.store)
-	}
-	for _, n := range simulated {
-		n.program.CPUs = r.coresOf(n, cpus[:spare])
-	}
-	return nil
-}
-
-// coresOf returns a process's part of the cores that the validators have left. Under a load that fills those, the entry
-// points get a third to themselves. Otherwise, once they fall behind, their many threads starve the chains.
-// See journal/quick-simulator.md.
-func (r *run) coresOf(n *node, spare []int) []int {
-	const heavyLoad = 200_000 // messages a second
-	if r.Workload.Traffic.MessagesPerSecond < heavyLoad || r.Hosts != nil || len(spare) < 3 {
-		return spare
-	}
-	third := (len(spare) + 2) / 3
-	if n.name.Role() == workload.RoleEntry || n.name == history.SharedEntries {
-		return spare[:third]
-	}
-	return spare[third:]
 }
 
 // local returns those of the named nodes that this machine runs.

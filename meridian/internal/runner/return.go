@@ -24,7 +24,7 @@ const (
 
 // timeReturn records how long a validator that was started just now takes to say valid,
 // at cross-unsafe, for the newest block of every chain at once. Any other fault in force
-// counts against it.
+// counts against it. On a route with an age, it is enough that it has found them too young.
 func (r *run) timeReturn(n *node, disk workload.Disk) {
 	record := &history.Return{Node: string(n.name), Disk: string(disk), Started: history.Now()}
 	process := n.current()
@@ -38,7 +38,9 @@ func (r *run) timeReturn(n *node, disk workload.Disk) {
 		firstValid := func(what string, ask func() (api.Check, bool)) history.Time {
 			for sleep.For(ctx, returnPoll) && n.current() == process {
 				var answer api.Answer
-				if check, ok := ask(); ok && r.call(ctx, n, rpcService, &answer, "belay_check", check) == nil && answer.Verdict == api.Valid {
+				check, ok := ask()
+				answered := ok && r.call(ctx, n, rpcService, &answer, "belay_check", check) == nil
+				if answered && (answer.Verdict == api.Valid || answer.Reason == api.ReasonTooYoung) {
 					r.say("%s answers for %s, %d ms after its start", n.name, what, (history.Now()-record.Started)/history.Millisecond)
 					return history.Now()
 				}

@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/meridian/internal/history"
@@ -28,7 +31,12 @@ func (r *run) routeOf(e workload.Event) (recorded history.Route, route api.Route
 func (r *run) setRoute(ctx context.Context, f *firing) (func() error, error) {
 	recorded, route := r.routeOf(f.Event)
 	set := history.SetRoute{Sent: history.Now(), Route: recorded, MinLevel: f.MinLevel}
-	request := api.RouteRequest{From: route.From, To: route.To, MinLevel: f.MinLevel, By: operator}
+	if f.MinAge != nil {
+		set.MinAge = new(uint64(*f.MinAge / time.Second))
+	}
+	request := api.RouteRequest{
+		From: route.From, To: route.To, MinLevel: f.MinLevel, MinAge: (*hexutil.Uint64)(set.MinAge), By: operator,
+	}
 	err := r.inTurn(ctx, f.cast.of(f.Via), func(n *node) error {
 		var now []api.RouteStatus
 		if err := r.call(ctx, n, adminService, &now, "belay_routes", route); err != nil || len(now) != 1 {

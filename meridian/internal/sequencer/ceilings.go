@@ -62,11 +62,11 @@ func (r *round) underCeiling(source int, branch *feed.Branch) *feed.Branch {
 	return branch
 }
 
-// takes reports whether an answer lets a bundle in. One with the block's own timestamp bypasses its route's level, so
-// it is enough that the block which was checked for it is cross-unsafe.
+// takes reports whether an answer lets a bundle in. One with the block's own timestamp bypasses its route's level
+// and age, so it is enough that the block which was checked for it is cross-unsafe.
 func (r *round) takes(b bundle, answer api.Answer) bool {
-	bypasses := b.kind == sameTimestamp && r.routeLevel(b.source) >= api.CrossSafe
-	if bypasses && answer.Reason == api.ReasonBelowLevel {
+	belowRoute := answer.Reason == api.ReasonBelowLevel && r.routeLevel(b.source) >= api.CrossSafe
+	if b.kind == sameTimestamp && (belowRoute || answer.Reason == api.ReasonTooYoung) {
 		return b.checked[0].Number <= r.headOf(b.source, api.CrossUnsafe)
 	}
 	return answer.Verdict == api.Valid

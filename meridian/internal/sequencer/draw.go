@@ -30,9 +30,14 @@ type bundle struct {
 	logs   []traffic.Log
 	// payloadHashes are those of logs, once an ordinary bundle has been checked.
 	payloadHashes []common.Hash
+	// accessList is that of its last check, and relay a transaction with it. Only a chain with an [engine] has them.
+	accessList []common.Hash
+	relay      []byte
 	// checked must be valid at level for the bundle to be taken.
 	checked []traffic.Log
 	level   api.Level
+	// pooled is set once it has been too young, and has waited for a later block.
+	pooled bool
 }
 
 type kind int
@@ -65,7 +70,7 @@ func (r *round) draw(ctx context.Context, quota int) (bundles []bundle) {
 			break
 		}
 		b, ok := bundle{}, false
-		if r.random.Float64() < t.SameTimestampShare {
+		if r.random.Float64() < t.SameTimestampShare && r.engine == nil { // A stock pool admits only what exists.
 			b, ok = r.drawSameTimestamp(source, branches[source], min(size, quota))
 		}
 		if !ok {

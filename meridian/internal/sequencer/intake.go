@@ -57,7 +57,7 @@ func (s *sequencer) submitAhead(ctx context.Context, number uint64, first bool) 
 	s.waiting[number] = next
 	s.submitting.Go(func() {
 		defer close(next.checked)
-		r.submit(ctx, quota, first)
+		r.submit(ctx, quota, first, 0)
 	})
 }
 
@@ -81,7 +81,7 @@ func (r *round) gather(ctx context.Context, quota int) {
 		r.submitAhead(context.WithoutCancel(ctx), number, false)
 	}
 	if waiting == nil {
-		r.submit(ctx, quota, r.claim(r.block.Number))
+		r.submit(ctx, quota, r.claim(r.block.Number), pooledQuotas*quota)
 		return
 	}
 	select {
@@ -101,24 +101,23 @@ func (s *sequencer) claim(number uint64) bool {
 }
 
 // submit draws bundles and has them checked. A number counts as offered once, however often it is rebuilt.
-func (r *round) submit(ctx context.Context, quota int, first bool) {
-	r.bundles = r.draw(ctx, quota)
+// It adds up to so many messages from the pool.
+func (r *round) submit(ctx context.Context, quota int, first bool, pooled int) {
+	r.bundles, r.repeats = r.draw(ctx, quota), !first
 	if first {
 		r.recordOffered()
 	}
+	r.bundles = append(r.bundles, r.pool.take(pooled, r.isOldEnough)...)
 	r.check(ctx)
 }
 
 func (r *round) recordOffered() {
 	r.mu.Lock()
-	mayBeBehind := max(maxCatchUp, r.plan.Workload.Network.Unposted/backlogSpeed) + r.pace.BlockTime
+	mayBeBehind := max(maxCatchUp, r.plan.Workload.Network.Unposted/backlogSpeed) + r.pace.BlockTime + r.rebuildTakes
 	timely := time.Since(r.pace.Due(r.block.Number)) <= maxLag && time.Since(r.punctualAt) < mayBeBehind
 	r.mu.Unlock()
-	messages := 0
-	for _, b := range r.bundles {
-		messages += len(b.logs)
-	}
-	if messages = int(float64(messages) * r.overlap(r.block.Number, r.plan.Start, r.stop())); timely && messages > 0 {
+	messages := int(float64(r.consumedCount()) * r.overlap(r.block.Number, r.plan.Start, r.stop()))
+	if timely && messages > 0 {
 		r.history.Write(&history.Offered{At: history.Now(), Messages: messages})
 	}
 }

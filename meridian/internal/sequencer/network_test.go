@@ -42,6 +42,8 @@ type scriptedBelay struct {
 	notices []api.Notice
 	gate    api.Gate
 	cutOff  bool
+	// young makes every message too young.
+	young bool
 	// owed has the rebuild that each chain was last told of.
 	owed [2]*api.Rebuild
 	// askedAt has the latest notice that each chain has seen at the gate.
@@ -78,6 +80,9 @@ func (b *scriptedBelay) Check(_ context.Context, batch *check.Batch) {
 	defer b.mu.Unlock()
 	for i := range batch.Answers {
 		batch.Answers[i] = api.Answer{Verdict: api.Valid, Level: api.CrossUnsafe, Notice: b.gate.Notice}
+		if b.young {
+			batch.Answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonTooYoung}
+		}
 	}
 }
 
@@ -113,6 +118,8 @@ func (b *scriptedBelay) AwaitNotices(ctx context.Context, after uint64) ([]api.N
 	}
 	return nil, ctx.Err()
 }
+
+func (b *scriptedBelay) Key([]byte) (api.Key, bool) { return api.Key{}, false }
 
 func (b *scriptedBelay) Node() api.Node { return api.Node{Ready: true} }
 

@@ -42,6 +42,22 @@ func TestRollbackReachesItsDepthAndReemits(t *testing.T) {
 	n.await("the new branch settled", func(f *facts) bool { return f.settled(0) >= 6 })
 }
 
+func TestARewoundChainOutrunsRealTimeByAtMostItsRebuildSpeed(t *testing.T) {
+	n := startNetwork(t, "{at: 5s, do: rollback, chain: 0, depth: 4}", func(w *workload.Workload) { w.Network.RebuildSpeed = 2 })
+	n.awaitBlock(6)
+	n.inject("{do: rollback, chain: 0, depth: 4}")
+	var rebuilt []*history.Head
+	n.await("the chain back on schedule", func(f *facts) bool {
+		rebuilt = f.moves[0][slices.Index(f.moves[0], f.move(0, history.Rollback))+1:]
+		return len(rebuilt) > 4 && f.head(0).Number >= n.Plan.Chains[0].NumberAt(time.Now())
+	})
+	for i := 1; i <= 4; i++ {
+		if gap := rebuilt[i].At - rebuilt[i-1].At; gap < history.Second/2 {
+			t.Errorf("block %d came %d µs after its parent", rebuilt[i].Block.Number, gap)
+		}
+	}
+}
+
 func TestRollbackSparesPostedBlocks(t *testing.T) {
 	n := startNetwork(t, "")
 	settled := n.await("a batch", func(f *facts) bool { return f.settled(0) > 1 }).settled(0)
@@ -267,4 +283,19 @@ func TestAWarningHoldsAChainsBlocksAndKeepsOthersFromConsumingThem(t *testing.T)
 	if n.read().move(0, history.Obey) != nil {
 		t.Error("the chain rewound for a warning")
 	}
+}
+
+func TestAMessageThatIsTooYoungIsConsumedLater(t *testing.T) {
+	n := startNetwork(t, "", func(w *workload.Workload) { w.Traffic.SameTimestampShare = 0 })
+	n.belay.set(func() { n.belay.young = true })
+	first := n.awaitBlock(1).head(0).Number + 2
+	refused := n.awaitBlock(first + 6).head(0)
+	n.belay.set(func() { n.belay.young = false })
+	// A new message is from the source's last few blocks.
+	wasKept := func(m history.Consumed) bool { return m.Timestamp+6 <= refused.Timestamp }
+	n.await("a message that was refused", func(f *facts) bool {
+		return slices.ContainsFunc(f.branch[0][refused.Number+1:], func(b *history.Block) bool {
+			return slices.ContainsFunc(b.Consumed, wasKept)
+		})
+	})
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/meridian-network/belay/meridian/internal/workload"
 )
 
@@ -37,6 +39,30 @@ func TestReemittedLogsKeepTheirIndex(t *testing.T) {
 		if got := float64(same) / float64(old.Logs); math.Abs(got-share) > 0.1*share*(1-share) {
 			t.Errorf("%.3f of the logs came back, want %.1f", got, share)
 		}
+	}
+}
+
+func TestNoTwoLogsHaveTheSamePayload(t *testing.T) {
+	plan, seen := NewPlan(workload.Default(), time.Unix(1000, 0)), map[common.Hash]Log{}
+	for k := range 4 * 4 * 3 {
+		block := plan.Describe(k%4, uint64(k/4%4), k/16, 300)
+		logs := make([]Log, block.Logs)
+		for i := range logs {
+			logs[i] = block.Log(i)
+		}
+		for i, m := range plan.AppendMessages(nil, logs) {
+			if other, repeated := seen[m.PayloadHash]; repeated || m != plan.Message(logs[i]) {
+				t.Fatalf("%+v has the wrong message, or the payload of %+v", logs[i], other)
+			}
+			seen[m.PayloadHash] = logs[i]
+		}
+	}
+}
+
+func TestALogBeyondTheTablesHasItsMessageToo(t *testing.T) {
+	plan, log := NewPlan(workload.Default(), time.Unix(1000, 0)), Log{Number: 1, Index: maxTabled, Content: 7}
+	if got, want := plan.AppendMessages(nil, []Log{log})[0], plan.Message(log); got != want {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }
 

@@ -77,7 +77,7 @@ type Weighted struct {
 // NewWeighted takes at least one weight, not all zero. They need not add up to 1.
 func NewWeighted(weights ...float64) Weighted {
 	// With a power of two, no rounding moves a draw into another part.
-	w := Weighted{slices.Clone(weights), make([]uint32, 2<<bits.Len(uint(len(weights))))}
+	w := Weighted{slices.Clone(weights), make([]uint32, max(64, 8<<bits.Len(uint(len(weights)))))}
 	for i := 1; i < len(w.sums); i++ {
 		w.sums[i] += w.sums[i-1]
 	}

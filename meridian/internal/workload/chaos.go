@@ -24,10 +24,13 @@ var chaosActions = []Action{
 	SettleOtherBlocks, SettlementReorg, SlowLink, WithholdBatches,
 }
 
+// FirstStreamSeed is the first seed for which [Chaos] has the entry points follow streams of blocks.
+const FirstStreamSeed = 700_000
+
 // Chaos draws a light workload in which each of chaosActions happens at least rounds times, and many overlap.
 // It takes disks from only a minority of the voters, so every promise must hold.
 // Seeds from [FirstNodeFaultSeed] up also have replicas, and faults of nodes, and those from [FirstDecreeSeed] an operator's decrees.
-// Those from [FirstWordSeed] have more still.
+// Those from [FirstWordSeed] have more still, and those from [FirstAgeSeed] least ages.
 func Chaos(seed uint64, rounds int) *Workload {
 	d := &draw{Rand: rand.New(rand.NewPCG(seed, 0)), w: Default()}
 	w := d.w
@@ -56,6 +59,10 @@ func Chaos(seed uint64, rounds int) *Workload {
 		}
 		d.words(rounds)
 	}
+	if seed >= FirstAgeSeed {
+		d.ages(rounds)
+	}
+	w.Cluster.Followers = seed >= FirstStreamSeed
 	for i, e := range w.Events {
 		if w.abandonsDerived(e) { // Its operator must void instead.
 			w.Events[i] = Event{At: e.At, Do: Void, Chain: e.Chain, Depth: 1}

@@ -88,3 +88,22 @@ func TestTheNewestSeedsTryWordsAgentsAndDerivedChains(t *testing.T) {
 		}
 	}
 }
+
+func TestSeedsWithAgesSetOneAtTheStartAndLiftSome(t *testing.T) {
+	lifts := 0
+	for seed := range uint64(20) {
+		w := Chaos(FirstAgeSeed+seed, 1)
+		wantRoundTrip(t, w)
+		if first := w.Events[0]; first.At != 0 || first.MinAge == nil || *first.MinAge == 0 {
+			t.Errorf("seed %d begins with {%s}", w.Seed, first)
+		}
+		for _, e := range w.Events {
+			if e.MinAge != nil && *e.MinAge == 0 {
+				lifts++
+			}
+		}
+	}
+	if lifts == 0 {
+		t.Error("no seed lifts an age")
+	}
+}

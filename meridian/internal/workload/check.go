@@ -136,6 +136,8 @@ func (c *checker) network(n Network) {
 	atLeast(c, "network.history.messages_per_second", n.History.MessagesPerSecond, 0)
 	atLeast(c, "network.unposted", n.Unposted, 0)
 	atLeast(c, "network.rebuild_delay", n.RebuildDelay, 0)
+	c.require(n.RebuildSpeed > 1 || !c.written("network.rebuild_speed"), "network.rebuild_speed",
+		"is %v, but must be over 1, or a chain would never catch up", n.RebuildSpeed)
 	atLeast(c, "network.link_delay", n.LinkDelay, 0)
 	atLeast(c, "network.region_delay", n.RegionDelay, 0)
 	within(c, "network.nodes.per_chain", n.Nodes.PerChain, 1, maxNodesOfAChain)

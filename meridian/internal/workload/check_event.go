@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/meridian-network/belay/api"
 )
 
 // event fills in an event's defaults and checks it, apart from when it happens.
@@ -95,7 +97,15 @@ func (c *checker) eventRules(e *Event) []eventRule {
 		}},
 		{"from", func(f string) { c.routeEnd(f, e.From) }},
 		{"to", func(f string) { c.routeEnd(f, e.To) }},
-		{"min_level", func(f string) { c.require(e.MinLevel != 0, f, "needs a level") }},
+		{"min_level", func(f string) {
+			c.require(e.MinLevel != 0 || e.MinAge != nil, f, "set_route needs this field, or min_age")
+		}},
+		{"min_age", func(f string) {
+			if e.MinAge != nil && *e.MinAge != 0 {
+				c.wholeSeconds(f, *e.MinAge)
+				c.require(*e.MinAge <= api.MaxAgeSeconds*time.Second, f, "an age may be a day at most")
+			}
+		}},
 		{"via", func(f string) {
 			if e.Via != "" {
 				c.node(f, e.Via)

@@ -13,7 +13,7 @@ import (
 // Action is what an event does.
 type Action string
 
-// The actions. docs/meridian.md says what each does.
+// The actions. meridian/README.md says what each does.
 const (
 	Rollback          Action = "rollback"
 	FalseWord         Action = "false_word"
@@ -131,6 +131,8 @@ type Event struct {
 	From     *int      `yaml:"from,omitempty"`
 	To       *int      `yaml:"to,omitempty"`
 	MinLevel api.Level `yaml:"min_level,omitempty" json:",omitzero"`
+	// MinAge is nil to keep the route's age, and zero to lift it.
+	MinAge *time.Duration `yaml:"min_age,omitempty" json:",omitzero"`
 }
 
 // fields lists, for each action, the fields that it needs and those that it may have,
@@ -150,7 +152,7 @@ var fields = map[Action]struct{ needs, may []string }{
 	SlowLink:          {[]string{"node", "delay", "for"}, nil},
 	Burst:             {[]string{"factor", "for"}, []string{"of"}},
 	Halt:              {[]string{"for"}, []string{"via", "from", "to"}},
-	SetRoute:          {[]string{"min_level"}, []string{"via", "from", "to"}},
+	SetRoute:          {nil, []string{"min_level", "min_age", "via", "from", "to"}},
 	Freeze:            {[]string{"node", "for"}, nil},
 	Lag:               {[]string{"node", "delay", "for"}, nil},
 	Lie:               {[]string{"node", "how", "for"}, nil},
@@ -188,11 +190,14 @@ func (e Event) String() string {
 		{"circular", e.Circular}, {"node", e.Node}, {"disk", e.Disk}, {"sides", list(sides)},
 		{"one_way", e.OneWay}, {"delay", e.Delay}, {"how", e.How}, {"with", e.With}, {"factor", e.Factor},
 		{"of", e.Of}, {"via", e.Via}, {"per_second", e.PerSecond}, {"by", e.By}, {"share", e.Share}, {"for", e.For},
-		{"from", endText(e.From)}, {"to", endText(e.To)}, {"min_level", e.MinLevel},
+		{"from", optionalText(e.From)}, {"to", optionalText(e.To)}, {"min_age", optionalText(e.MinAge)},
 	} {
 		if text := fmt.Sprint(f.value); e.has(f.name) && text != "" {
 			parts = append(parts, f.name+": "+text)
 		}
+	}
+	if e.MinLevel != 0 {
+		parts = append(parts, fmt.Sprint("min_level: ", e.MinLevel))
 	}
 	if e.Sent {
 		parts = append(parts, "sent: true")
@@ -203,11 +208,11 @@ func (e Event) String() string {
 	return strings.Join(parts, ", ")
 }
 
-func endText(chain *int) string {
-	if chain == nil {
+func optionalText[T any](value *T) string {
+	if value == nil {
 		return ""
 	}
-	return fmt.Sprint(*chain)
+	return fmt.Sprint(*value)
 }
 
 // MarshalYAML writes the event on one line, with just the fields of its action.

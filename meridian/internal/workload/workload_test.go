@@ -128,6 +128,8 @@ func TestErrorsNameTheLineAndField(t *testing.T) {
 		{"\ntraffic: {sources: {1: [7]}}", 2, "traffic.sources.1", "no chain 7"},
 		{"checks:\n  mix: {real: 0.5}", 2, "checks.mix", "add up to 0.5"},
 		{"checks:\n  min_level: {safe: 1}", 2, "checks.min_level.safe", "unknown field"},
+		{"network:\n  rebuild_speed: 1", 2, "network.rebuild_speed", "must be over 1"},
+		{events + "{at: 1s, do: set_route, min_age: 1500ms}", 3, "events[1].min_age", "whole seconds"},
 		{"\ncluster: {voters: 2}", 2, "cluster.voters", "1, 3 or 5"},
 		{"network:\n  derived: [4]", 2, "network.derived[0]", "no chain 4"},
 		{"events: [{at: 1s, do: reset, node: chain-1, for: 1s}]", 1, "events[0].node", "a node of a derived chain"},

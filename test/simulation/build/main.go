@@ -24,7 +24,7 @@ import (
 
 // unscheduled are the folders under internal that keep their own goroutines and clocks, for a simulation runs
 // none of that code: the front door, the object store, the threads for bulk work, and what only computes or reads a file.
-var unscheduled = []string{"rpc", "bucket", "config", "base/bulk", "base/hashing", "base/crashpoint"}
+var unscheduled = []string{"rpc", "admit", "bucket", "config", "base/bulk", "base/hashing", "base/crashpoint"}
 
 func scheduled(folder string) bool {
 	return !slices.Contains(unscheduled, folder) && !strings.HasPrefix(folder, "rpc/")

@@ -49,7 +49,7 @@ export function drawCascade(state) {
   if (imagined) {
     const { chainID, block } = inspection.report;
     const cascade = { cause: "Imagined rollback", fault: { chainID, block }, falls: inspection.exposure.chains ?? [] };
-    show(cascade, [h("span.tag.warn", "what if"), ` Nothing has fallen. A rollback would undo ${damage(cascade.falls)}. `, followLink()]);
+    show(cascade, [h("span.tag.warn", "what if"), ` Nothing has been undone. A rollback would undo ${damage(cascade.falls)}. `, followLink()]);
   } else if (notice) {
     const rebuilds = Object.fromEntries(status.chains.filter((chain) => chain.rebuild).map((chain) => [chain.chainID, height(chain.rebuild.rebuildOn)]));
     const cascade = { cause: causes[notice.cause] ?? notice.cause, fault: notice.fault, ring: notice.ring, falls: notice.chains ?? [], rebuilds, number: notice.number };
@@ -57,7 +57,7 @@ export function drawCascade(state) {
       ` undid ${damage(cascade.falls)}. `, notice.beforeRestore && "That was before the restore. ", state.chosenNotice && followLink()]);
   } else {
     draw(byID("cascade-title"), null, () => []);
-    draw(byID("cascade"), null, () => h("span.soft", "Nothing has fallen. The next cascade will be drawn here as it happens."));
+    draw(byID("cascade"), null, () => h("span.soft", "Nothing has been undone. The next cascade will be drawn here as it happens."));
   }
 }
 
@@ -73,7 +73,7 @@ function show(cascade, title) {
   const redrawn = draw(box, [cascade, box.clientWidth], () => [
     h("div.scroller", picture(cascade, owes, stacked)),
     stacked && h("p.soft", "Each is a chain, and ✕ the blocks that it lost. ↺ marks one that has yet to rebuild."),
-    h("details", open ? { open } : {}, h("summary", "As a table, with each level's fall"), h("div.scroller", fallsTable(falls))),
+    h("details", open ? { open } : {}, h("summary", "As a table, with each level"), h("div.scroller", fallsTable(falls))),
   ]);
   if (redrawn && !stacked) connect(box.querySelector(".picture"));
 }

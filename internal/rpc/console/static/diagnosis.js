@@ -4,6 +4,7 @@ import { h, byID, draw, table, cells, decimal, label, height, count, clock, ago 
 
 const troublesShown = 3;
 const chainsShown = 8;
+const nodesShown = 8;
 
 export const kindWords = (kind) => kind.replaceAll("-", " ");
 
@@ -19,20 +20,29 @@ export function drawDiagnosis({ diagnosis }) {
   ]);
 }
 
-function entry({ kind, warning, text, since, holdsUp, advice }) {
+const listed = (chains) => chains.slice(0, chainsShown).map(label).join(", ") + (chains.length > chainsShown ? ", …" : ".");
+
+function entry({ kind, warning, text, since, chainIDs, holdsUp, advice }) {
   return h("div.trouble",
     h(`span.tag.${warning ? "warn" : "bad"}`, `⚠ ${kindWords(kind)}`),
     h("div", h("b", text), " ", h("span.soft", `Since ${clock(since)}, ${ago(since)}.`), h("br"),
-      holdsUp && h("span.bad", `It holds up ${count(holdsUp.length, "chain")}: ${holdsUp.slice(0, chainsShown).map(label).join(", ")}${holdsUp.length > chainsShown ? ", …" : "."} `),
+      chainIDs && h("span", `Chains: ${listed(chainIDs)} `),
+      holdsUp && h("span.bad", `It holds up ${count(holdsUp.length, "chain")}: ${listed(holdsUp)} `),
       advice.split("`").map((part, i) => (i % 2 ? h("code", part) : part))));
 }
 
-// drawNodes lists the nodes that are unwell, and folds the others away.
+// drawNodes lists the first nodes that are unwell, and folds the others away.
 export function drawNodes({ status }) {
   const nodes = [status.settlement, ...status.chains].flatMap(({ chainID, nodes }) => (nodes ?? []).map((node) => ({ chainID, ...node })));
   const { true: healthy = [], false: unwell = [] } = Object.groupBy(nodes, (node) => node.state === "healthy");
   byID("healthy-count").textContent = count(healthy.length, "healthy node");
-  draw(byID("unwell"), unwell, () => unwell.length > 0 && nodesTable(unwell));
+  unwell.sort((a, b) => (b.state === "dissenting") - (a.state === "dissenting"));
+  const open = byID("unwell").querySelector("details")?.open;
+  draw(byID("unwell"), unwell, () => unwell.length > 0 && [
+    nodesTable(unwell.slice(0, nodesShown)),
+    unwell.length > nodesShown && h("details", open ? { open } : {},
+      h("summary", `${unwell.length - nodesShown} more that are unwell`), nodesTable(unwell.slice(nodesShown))),
+  ]);
   const box = byID("healthy");
   if (box.parentElement.open) draw(box, healthy, () => nodesTable(healthy));
 }
@@ -42,4 +52,4 @@ const nodesTable = (nodes) => table(["Chain", "Node", "Head", "Lag", "State"], n
   [node.name, node.sequencer && h("span.soft", " sequencer")],
   node.head ? height(node.head) : "–",
   Number(node.lagBlocks),
-  node.state === "healthy" ? h("span.good", "✓") : h(`span.tag.${node.state === "dissenting" ? "bad" : "warn"}`, node.state)))));
+  node.state === "healthy" ? h("span.good", "✓") : h(`span.tag.${node.state === "dissenting" ? "bad" : "warn"}`, kindWords(node.cause ?? node.state))))));

@@ -35,7 +35,7 @@ function haltBanner(halt) {
 
 export function drawSummary({ status, node }) {
   const { chains, settlement } = status;
-  const troubles = status.diagnosis?.length ?? 0;
+  const troubles = (status.summary ?? status.diagnosis)?.length ?? 0;
   const nodes = [settlement, ...chains].flatMap((chain) => chain.nodes ?? []);
   const healthy = nodes.filter((node) => node.state === "healthy").length;
   const members = node?.members ?? [];

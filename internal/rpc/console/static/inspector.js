@@ -34,7 +34,7 @@ export function drawBlock({ inspection }) {
       h("p", h("b", `Chain ${label(report.chainID)}, block ${height(report.block)}`), h("br"), h("code.soft", report.block.hash)),
       report.status === "live" ? live(report, exposure) : fallen(report),
       report.notice && h("p", h("a", { href: noticeHref(report.notice) }, `Notice ${Number(report.notice)}`), " undid it."),
-      report.replaced?.map((other) => h("p", blockLink(report.chainID, other, "Another block of this number"), " has fallen.")),
+      report.replaced?.map((other) => h("p", blockLink(report.chainID, other, "Another block of this number"), " was undone.")),
     ];
   });
 }

@@ -108,7 +108,7 @@ function blocks({ chainID }, { kind, first, last, slots }, replaced, chosen) {
     const rebuilt = kind !== "fallen" && replaced.some(([from, to]) => from <= number && number <= to);
     return h(`a.block.${kind}.${rebuilt ? "rebuilt" : ""}.${number === chosen ? "chosen" : ""}`, {
       href: blockHref(chainID, number), tabindex: -1,
-      title: `block ${number}: ${kind}${rebuilt ? ", in place of one that fell" : ""}`,
+      title: `block ${number}: ${kind}${rebuilt ? ", in place of one that was undone" : ""}`,
     });
   };
   const from = (start) => Array.from({ length: last - start + 1 }, (_, i) => block(start + i));

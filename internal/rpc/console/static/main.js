@@ -41,7 +41,7 @@ const state = {
 async function pollStatus() {
   try {
     state.status = await call("belay_status");
-    state.diagnosis = state.status.diagnosis ?? [];
+    state.diagnosis = state.status.summary ?? state.status.diagnosis ?? [];
     learnNames(state.status);
     state.heardAt = Date.now();
     state.trouble = null;
@@ -53,7 +53,7 @@ async function pollStatus() {
 // pollLastKnown fills the page from a validator that has no quorum.
 async function pollLastKnown() {
   const { asOf, status, halts, notices } = await call("belay_lastKnown");
-  state.diagnosis = status.diagnosis ?? [];
+  state.diagnosis = status.summary ?? status.diagnosis ?? [];
   if (!asOf) return;
   learnNames(status);
   Object.assign(state, { status, halts, heardAt: asOf });

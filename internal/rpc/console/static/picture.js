@@ -27,7 +27,7 @@ function column(families, hop, node, stacked) {
   const size = sum([...families.values()], (family) => family.length);
   const wide = size > 3 && !stacked;
   const element = h(`div.hop.${wide ? "wide" : ""}`,
-    h("h3", hop === 0 ? "Fell first" : `${count(hop, "hop")} away`, stacked && size > 1 && h("b", ` ${count(size, "chain")}`)),
+    h("h3", hop === 0 ? "Undone first" : `${count(hop, "hop")} away`, stacked && size > 1 && h("b", ` ${count(size, "chain")}`)),
     h("div.families", [...families].map(([parent, family]) => h("div.family", { "data-parent": parent },
       parent !== "cause" && h("span.soft", `${stacked ? "" : "consumed "}from ${decimal(parent)}`), family.map(node)))));
   if (wide) element.style.flexGrow = size;
@@ -83,7 +83,7 @@ function chip(fall, owed) {
 
 function levelFall({ old, new: now }) {
   const [before, after] = [old["cross-safe"], now["cross-safe"]];
-  return before && after ? `cross-safe ${height(before)} → ${height(after)}` : "a level fell";
+  return before && after ? `cross-safe ${height(before)} → ${height(after)}` : "a level moved back";
 }
 
 // connect draws a line from each family to what pulled it down. It needs the

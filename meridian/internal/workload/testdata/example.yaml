@@ -9,7 +9,9 @@ network:
   expiry_window: 168h
   history: {span: 1h, messages_per_second: 500}   # final blocks from before the run, below the anchors
   rebuild_delay: 100ms            # from a chain's rewind to its first new block
+  rebuild_speed: 4                # the most that a rewound chain outruns real time by; default no limit
   link_delay: 0ms                 # one way, between all processes
+  engine_api: false               # with --agents, derived chains seal through their agents; default false
   micros_per_log: 7               # the time that a node takes over each log of a reply, as geth does; default 0
   nodes: {per_chain: 3, settlement: 3, lag: 30ms}   # a chain's first is its sequencer's own; the others are replicas, that far behind
   derived: [8, 9]                 # chains that emit no BatchPosted, and whose nodes have a safe head

@@ -21,6 +21,8 @@ type nodes interface {
 	AskHeader(ctx context.Context, url, key string, again time.Duration) (Header, error)
 	AskReceipts(ctx context.Context, url string, block common.Hash) (*Logs, []Batch, error)
 	AskSyncStatus(ctx context.Context, url string, again time.Duration) (SafeHead, error)
+	AskRollupConfig(ctx context.Context, url string, again time.Duration) (RollupConfig, error)
+	AskSuperRoot(ctx context.Context, url string, timestamp uint64, again time.Duration) (Derivation, error)
 	RawHeader(common.Hash) []byte
 	TakeoversIn(block common.Hash) [][]byte
 	Subscribe(url string, pushed func())
@@ -35,8 +37,16 @@ func (n *Node) header(ctx context.Context, key string) (Header, error) {
 	return header, err
 }
 
-func (n *Node) syncStatus(ctx context.Context) (SafeHead, error) {
+func (n *Node) SafeHead(ctx context.Context) (SafeHead, error) {
 	return sched.Host[nodes]().AskSyncStatus(ctx, n.heads.url, max(patience, redialInterval))
+}
+
+func (n *Node) RollupConfig(ctx context.Context) (RollupConfig, error) {
+	return sched.Host[nodes]().AskRollupConfig(ctx, n.heads.url, max(patience, redialInterval))
+}
+
+func (n *Node) DerivedAt(ctx context.Context, timestamp uint64) (Derivation, error) {
+	return sched.Host[nodes]().AskSuperRoot(ctx, n.heads.url, timestamp, max(patience, redialInterval))
 }
 
 func (n *Node) headerAt(ctx context.Context, number uint64) (Header, error) {

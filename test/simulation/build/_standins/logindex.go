@@ -17,13 +17,11 @@ import (
 
 // A run of a minute seals many segments, and has spare copies.
 const (
-	segmentHeights = 8
-	sealBytes      = segmentHeights * rowBytes
-	everywhereSpan = 2 * time.Second
-	pruneInterval  = time.Second
+	SegmentHeights = 8
+	SealBytes      = SegmentHeights * rowBytes
+	EverywhereSpan = 2 * time.Second
+	PruneInterval  = time.Second
 )
-
-var maxHole int
 
 // host is a machine. In most seeds its index has no files, so each restart finds it empty. It is a cache, and may lose anything.
 type host interface {
@@ -35,23 +33,26 @@ type host interface {
 
 func files() map[string][]byte { return sched.Host[host]().IndexFiles() }
 
-func Open(dir string, o Options) (*Index, error) {
+func New(dir string, o Options) (*Index, error) {
 	if files() == nil {
-		x := newIndex(dir, o)
-		x.disk.catalog.complete.Store(true)
-		maxHole = originalmaxHole
+		x := NewIndex(dir, o)
+		x.Disk.Catalog.complete.Store(true)
 		return x, nil
 	}
-	maxHole = segmentHeights
 	o.BudgetBytes, o.MemoryBytes = sched.Host[host]().IndexLimits()
-	return originalOpen(dir, o)
+	return originalNew(dir, o)
 }
 
 func CheckFormat(string) error { return nil }
 
-func (x *Index) Close() {}
+// The real one outlasts ctx, as a machine that stops writes nothing more.
+func (x *Index) Run(context.Context) {
+	if files() != nil {
+		sched.Go(func() { x.originalRun(context.Background()) })
+	}
+}
 
-func (d *disk) existing(id segmentID) *segment {
+func (d *Disk) existing(id SegmentID) *segment {
 	if files() == nil {
 		return nil
 	}
@@ -59,53 +60,40 @@ func (d *disk) existing(id segmentID) *segment {
 }
 
 // With no files there is no writer to wait for, and a block is held once it is in memory.
-func (x *Index) inWriter(ctx context.Context, do func() error) error {
+func (x *Index) InWriter(ctx context.Context, do func() error) error {
 	if files() == nil {
 		return ctx.Err()
 	}
-	return x.originalinWriter(ctx, do)
+	return x.originalInWriter(ctx, do)
 }
 
-func (x *Index) syncNow(ctx context.Context, chain message.ChainID) bool {
-	return files() == nil || x.originalsyncNow(ctx, chain)
+func (x *Index) SyncNow(ctx context.Context, chain message.ChainID) bool {
+	return files() == nil || x.originalSyncNow(ctx, chain)
 }
-
-// Work takes no simulated time, and so needs no pacing.
-func (p *pace) pay(context.Context, cost) {}
 
 // These only count the paths that were taken.
 
-func counted(taken bool, path string) bool {
+func Counted(taken bool, path string) bool {
 	if taken {
 		sched.Host[host]().Count("path: " + path)
 	}
 	return taken
 }
 
-func (d *disk) readSealedPage(id pageID, into *page) bool {
-	return counted(d.originalreadSealedPage(id, into), "a sealed segment is read by address")
+func (d *Disk) readSealedPage(id PageID, into *Page) bool {
+	return Counted(d.originalreadSealedPage(id, into), "a sealed segment is read by address")
 }
 
-func (f *Filler) runFromPeers(top blockID, lowest uint64, keep keeper) bool {
-	return counted(f.originalrunFromPeers(top, lowest, keep), "a run of blocks comes from a peer")
-}
-
-func (f *Filler) readPeersPage(id pageID, c class) (*page, cost, error) {
-	p, spent, err := f.originalreadPeersPage(id, c)
-	counted(err == nil, "a page comes from a peer")
-	return p, spent, err
-}
-
-func (x *Index) remove(t tail, reason string) {
-	counted(x.isSpare(t.last(), t.time), "a spare copy makes room")
+func (x *Index) remove(t Tail, reason string) {
+	Counted(x.IsSpare(t.Last(), t.time), "a spare copy makes room")
 	x.originalremove(t, reason)
 }
 
 // The rest takes the place of the file system. Folders are implied by the files' paths.
 
-func (d *disk) space() (spare, reserve int64) { return 1 << 40, 0 }
+func (d *Disk) Space() (spare, reserve int64) { return 1 << 40, 0 }
 
-func (d *disk) readOnce(path string, data []byte, offset int64) bool {
+func (d *Disk) readOnce(path string, data []byte, offset int64) bool {
 	_, err := (&os_File{path: path}).ReadAt(data, offset)
 	return err == nil
 }
@@ -166,8 +154,6 @@ func os_ReadDir(folder string) (entries []*os_File, _ error) {
 	return slices.CompactFunc(entries, func(a, b *os_File) bool { return a.path == b.path }), nil
 }
 
-func os_CreateTemp(string, string) (*os_File, error) { return nil, fs.ErrPermission }
-
 func (f *os_File) Name() string                          { return f.path[strings.LastIndex(f.path, "/")+1:] }
 func (f *os_File) Size() int64                           { return int64(len(files()[f.path])) }
 func (f *os_File) ModTime() time.Time                    { return sched.Now() }
@@ -207,25 +193,27 @@ func (f *os_File) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 // sync_Map ranges in the order in which keys first came, so that a seed gives one run.
-type sync_Map struct {
+type sync_Map = OrderedMap
+
+type OrderedMap struct {
 	sync.Map
 	keys []any
 }
 
-func (m *sync_Map) note(key any) {
+func (m *OrderedMap) note(key any) {
 	if _, held := m.Load(key); !held {
 		m.keys = append(m.keys, key)
 	}
 }
 
-func (m *sync_Map) Store(key, value any) { m.note(key); m.Map.Store(key, value) }
+func (m *OrderedMap) Store(key, value any) { m.note(key); m.Map.Store(key, value) }
 
-func (m *sync_Map) LoadOrStore(key, value any) (any, bool) {
+func (m *OrderedMap) LoadOrStore(key, value any) (any, bool) {
 	m.note(key)
 	return m.Map.LoadOrStore(key, value)
 }
 
-func (m *sync_Map) Range(yield func(key, value any) bool) {
+func (m *OrderedMap) Range(yield func(key, value any) bool) {
 	seen := map[any]bool{}
 	m.keys = slices.DeleteFunc(slices.Clone(m.keys), func(key any) bool {
 		_, held := m.Load(key)
@@ -238,3 +226,6 @@ func (m *sync_Map) Range(yield func(key, value any) bool) {
 		}
 	}
 }
+
+// HasFiles is for the stand-ins of package fill.
+func HasFiles() bool { return files() != nil }

@@ -19,3 +19,6 @@ func (l *Log) Append(ctx context.Context, data []byte) (uint64, error) {
 
 // No voter changes its address, and the operator stops them all before a restore.
 func dial(context.Context, string) (net.Conn, error) { return nil, errors.ErrUnsupported }
+
+// Every simulated crash is a reboot. The tests of package protocol play those that leave a note.
+func openMemberNote(Config) (*memberNote, error) { return nil, nil }

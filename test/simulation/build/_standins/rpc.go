@@ -23,6 +23,8 @@ func (s *Server) HandleAdmin(name string, m Method) { sched.Host[door]().Handle(
 
 func (s *Server) Handle(string, Method) {}
 
+func (s *Server) handleChange(string, Method) {}
+
 func (s *Server) Mount(string, http.Handler) {}
 
 func (s *Server) MountAdmin(pattern string, handler http.Handler) {

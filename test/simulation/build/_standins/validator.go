@@ -4,16 +4,13 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/machine"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
-	"github.com/meridian-network/belay/internal/notes"
-	"github.com/meridian-network/belay/internal/operator"
-	"github.com/meridian-network/belay/internal/operator/revocation"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/retention"
 	"github.com/meridian-network/belay/internal/rpc"
@@ -23,17 +20,17 @@ import (
 )
 
 func doorOptions(*config.Config) (rpc.Options, error) {
-	return rpc.Options{JWTSecret: sched.Host[interface{ AdminSecret() [32]byte }]().AdminSecret()}, nil
+	return rpc.Options{}, nil
 }
 
-func listen(addresses ...string) ([]net.Listener, error) {
+func listen(_ machine.Machine, addresses ...string) ([]net.Listener, error) {
 	return make([]net.Listener, len(addresses)), nil
 }
 
 func closeAll([]net.Listener) {}
 
 // The file is read twice before it counts.
-func (v *Validator) keepRereadingVoters(ctx context.Context) {
+func (v *Validator) keepRereading(ctx context.Context) {
 	for sleep.For(ctx, 2*rereadPace) {
 		v.log.Configure(sched.Host[interface{ ConfiguredVoters() []config.Voter }]().ConfiguredVoters())
 	}
@@ -53,7 +50,7 @@ func (v *Validator) SuccessorsTakeover(head api.Block) []byte {
 	if err != nil {
 		return nil
 	}
-	return restored.WithTakeover(safety.PublicKeyOf(v.takeover.Key), &head, false).SignTakeover(v.takeover.Key)
+	return restored.WithTakeover(safety.PublicKeyOf(v.takeover.Key), head, false).SignTakeover(v.takeover.Key)
 }
 
 // Foresee names the kind of a record, and says what it would do now. Faults are aimed by it, and nothing is judged by it.
@@ -76,8 +73,7 @@ func (v *Validator) Foresee(data []byte) (kind string, makesNotice, movesSettlem
 }
 
 // Nobody edits a chain's nodes.
-func (v *Validator) keepRereadingNodes(context.Context, *following) {}
-func (v *Validator) rereadNodesFirst()                              {}
+func (v *Validator) rereadFirst() {}
 
 // Archive proposes the digest of a chain's first object, as if it had written that.
 func (v *Validator) Archive(ctx context.Context, chain message.ChainID) error {
@@ -87,18 +83,6 @@ func (v *Validator) Archive(ctx context.Context, chain message.ChainID) error {
 // HasArchived reports whether that digest is agreed.
 func (v *Validator) HasArchived(chain message.ChainID) bool {
 	return v.replica.Load().ArchivedDigest(chain, 0) == common.Hash{1}
-}
-
-// Nobody changes a secret.
-func (v *Validator) keepAdmins(_ context.Context, server *rpc.Server, _ [32]byte) func() error {
-	a := &admins{name: v.config.Name, ledger: revocation.Open(notes.Of(v.config).Admins())}
-	var listed []revocation.Entry
-	for _, admin := range server.Admins() {
-		listed = append(listed, revocation.Entry{Admin: admin})
-	}
-	a.ledger.Hear(a.name, listed, time.Time{})
-	v.peerMux.HandleFunc("GET "+operator.AdminsPath, a.serveAdmins)
-	return func() error { return nil }
 }
 
 // No promise rests on the record of transfers, and its store needs real files.

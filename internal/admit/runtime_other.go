@@ -1,0 +1,9 @@
+//go:build !linux
+
+package admit
+
+import "time"
+
+func setTimeSlice(time.Duration) {}
+
+func yieldCore() {}

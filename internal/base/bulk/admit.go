@@ -1,0 +1,136 @@
+package bulk
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Work that can wait does so before it has begun, where it keeps no node waiting and costs nothing. It is admitted
+// when a worker finds no published block to hash, and none is waiting to be fetched. Spare work waits for drafts too.
+//
+// The newest of the most urgent class goes first. Most checks ask about the last few blocks, so after a burst they
+// would otherwise all wait until its backlog had gone. But the oldest of all gets on too, slowly, so none is lost.
+
+const (
+	// turnLasts bounds a turn, as its work may be waiting for a slow node.
+	turnLasts = 250 * time.Millisecond
+	// The oldest work is admitted each oldestPace, even while published blocks take every worker.
+	oldestPace = 250 * time.Millisecond
+	// unfetchedLasts is how long a call of [NoteUnfetched] holds.
+	unfetchedLasts = 100 * time.Millisecond
+)
+
+type admission struct {
+	// waiting has each class's work, the oldest first.
+	waiting [Draft][]*waiter
+	// turns counts the work that has been admitted, and has neither ended nor had its time.
+	turns          int
+	oldestAdmitted time.Time
+	// unfetchedUntil is as in [NoteUnfetched].
+	unfetchedUntil time.Time
+}
+
+type waiter struct {
+	class    Class
+	since    time.Time
+	admitted chan struct{}
+}
+
+// Admit waits until some work may begin, or ctx ends. It returns the work's context, and what to call once it has ended.
+func Admit(ctx context.Context, class Class) (_ context.Context, end func()) {
+	if class == Published {
+		return ctx, func() {}
+	}
+	return processQueue().awaitTurn(ctx, class)
+}
+
+func (q *queue) awaitTurn(ctx context.Context, class Class) (_ context.Context, end func()) {
+	w := &waiter{class, time.Now(), make(chan struct{})}
+	q.mu.Lock()
+	q.waiting[class] = append(q.waiting[class], w)
+	q.admit()
+	q.mu.Unlock()
+	select {
+	case <-w.admitted:
+	case <-ctx.Done():
+		q.mu.Lock()
+		withdrawn := q.remove(w)
+		q.mu.Unlock()
+		if withdrawn {
+			return ctx, func() {}
+		}
+	}
+	endTurn := sync.OnceFunc(func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.turns--
+		q.admit()
+	})
+	timer := time.AfterFunc(turnLasts, endTurn)
+	return WithTask(ctx, newTask(class, time.Now().Add(admittedGivesWay))), func() { timer.Stop(); endTurn() }
+}
+
+// remove reports whether the work was still waiting.
+func (a *admission) remove(w *waiter) bool {
+	k := slices.Index(a.waiting[w.class], w)
+	if k >= 0 {
+		a.waiting[w.class] = slices.Delete(a.waiting[w.class], k, k+1)
+	}
+	return k >= 0
+}
+
+// ends returns the oldest work that waits, and the newest of the most urgent class. Both are nil if none does.
+func (a *admission) ends() (oldest, newest *waiter) {
+	for _, all := range slices.Backward(a.waiting[:]) {
+		if len(all) == 0 {
+			continue
+		}
+		if newest = all[len(all)-1]; oldest == nil || !oldest.since.Before(all[0].since) {
+			oldest = all[0]
+		}
+	}
+	return oldest, newest
+}
+
+// admit lets in as much work as there is room for. A turn waits for its node at first, so there are two for each worker.
+func (q *queue) admit() {
+	for ; q.turns < 2*q.workers; q.turns++ {
+		oldest, next := q.ends()
+		switch {
+		case oldest == nil:
+			return
+		case min(time.Since(oldest.since), time.Since(q.oldestAdmitted)) >= oldestPace:
+			next, q.oldestAdmitted = oldest, time.Now()
+		case q.published.Load() > 0, time.Now().Before(q.unfetchedUntil):
+			return
+		case next.class == Spare && slices.ContainsFunc(q.tasks, func(t *Task) bool { return t.class == Draft }):
+			return
+		}
+		q.remove(next)
+		close(next.admitted)
+	}
+}
+
+// NoteUnfetched says whether published blocks wait for their turn to be fetched. The workers see only the few that are
+// under way, and run out of their jobs now and then even in a burst. It must be called many times a second.
+func NoteUnfetched(any bool) { processQueue().noteUnfetched(any) }
+
+func (q *queue) noteUnfetched(any bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if any {
+		q.unfetchedUntil = time.Now().Add(unfetchedLasts)
+	}
+	q.admit()
+}
+
+// Backlogged reports whether any work has waited long for its turn.
+func Backlogged() bool {
+	q := processQueue()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	oldest, _ := q.ends()
+	return oldest != nil && time.Since(oldest.since) >= oldestPace
+}

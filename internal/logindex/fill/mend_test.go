@@ -1,0 +1,101 @@
+package fill
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/test/eventually"
+)
+
+// flipBitOf changes a file in place, as the index may have it open.
+func flipBitOf(t *testing.T, path string, offset int64) {
+	t.Helper()
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	if _, err := file.WriteAt([]byte{contentOf(t, path)[offset] ^ 1}, offset); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func damagePages(t *testing.T, x *logindex.Index, s sample, pages ...int64) {
+	t.Helper()
+	_, r := x.Disk.Find(s.ID())
+	for _, page := range pages {
+		flipBitOf(t, x.Disk.Path(s.ID().Segment())+logindex.PagesSuffix, r.Offset+page*logindex.PageBytes)
+	}
+}
+
+// damagedDisk returns a folder with one block, some of whose pages are damaged.
+func damagedDisk(t *testing.T, s sample, pages ...int64) (dir string) {
+	dir = t.TempDir()
+	x := manual(t, dir, deadA)
+	store(t, x, s)
+	damagePages(t, x, s, pages...)
+	return dir
+}
+
+func TestADeadChainsBlockOutlastsDamageToADifferentPageOnEachDisk(t *testing.T) {
+	t.Parallel()
+	block := newSample(chainA, 0, 0, 3*logindex.PageEntries)
+	peer, dir := startNode(t, damagedDisk(t, block, 1), deadA, new(fakeChain)), damagedDisk(t, block, 0)
+	n := startNode(t, dir, deadA, new(fakeChain), peer.addr)
+	peer.setFinal(block)
+	n.setFinal(block)
+	n.finds(t, logindex.Matches, Public, claimsOf([]sample{block})...)
+	eventually.Holds(t, "the disk is mended", func() bool { return block.WholeIn(dir) })
+}
+
+// The chain is alive, but its nodes have pruned the block.
+func TestALookupMendsABlockThatNobodyHasWhole(t *testing.T) {
+	t.Parallel()
+	block := newSample(chainA, 5, 0, 2*logindex.PageEntries+3)
+	peer := startNode(t, damagedDisk(t, block, 1), logindex.Options{}, new(fakeChain))
+	n := startNode(t, damagedDisk(t, block, 2), logindex.Options{}, new(fakeChain), peer.addr)
+	if got := n.index.Match(block.Hash, block.Claim(2*logindex.PageEntries)); got != logindex.Missing {
+		t.Fatalf("a damaged page gives %v", got)
+	}
+	n.await(t, block)
+}
+
+// Page 1 is damaged on both disks. The block below has no mark, so only the damaged block's parent link leads to it.
+func TestANewDiskCopiesTheSoundPagesOfABlockThatCannotBeMended(t *testing.T) {
+	t.Parallel()
+	blocks := run(chainA, 0, 2, 3*logindex.PageEntries)
+	one := startNode(t, damagedDisk(t, blocks[1], 0, 1), deadA, new(fakeChain))
+	other := startNode(t, damagedDisk(t, blocks[1], 1, 2), deadA, new(fakeChain))
+	blocks[0].Put(other.index)
+	dir := t.TempDir()
+	fresh := startNode(t, dir, deadA, new(fakeChain), one.addr, other.addr)
+	fresh.setFinal(blocks[1])
+	eventually.Holds(t, "the copying ends", func() bool { return !fresh.Copying(chainA) })
+	restarted := manual(t, dir, deadA)
+	for _, page := range []int{1, 0, 2} {
+		got := restarted.Match(blocks[1].Hash, blocks[1].Claim(page*logindex.PageEntries))
+		if got == logindex.Differs || (got == logindex.Missing) != (page == 1) {
+			t.Errorf("page %d gives %v", page, got)
+		}
+	}
+	if !fresh.isFinal(blocks[0]) {
+		t.Error("the block below was not copied")
+	}
+}
+
+// One block's page is mended from the peer. The other's record, which the peer lacks, is mended from memory.
+func TestTheScrubMendsAnOnlyCopyThatNobodyReads(t *testing.T) {
+	t.Parallel()
+	blocks, dir := run(chainA, 0, 2, 2*logindex.PageEntries), t.TempDir()
+	store(t, manual(t, dir, deadA), blocks...)
+	peer := startNode(t, damagedDisk(t, blocks[1]), deadA, new(fakeChain))
+	often := func(f *Filler) { f.scrubInterval = 100 * time.Millisecond }
+	n := startNodeWith(t, dir, deadA, new(fakeChain), often, peer.addr)
+	n.setFinal(blocks[1])
+	eventually.Holds(t, "the copying ends", func() bool { return !n.Copying(chainA) })
+	damagePages(t, n.index, blocks[1], 1)
+	flipBitOf(t, n.index.Disk.Path(blocks[0].ID().Segment())+logindex.RecordsSuffix, 20)
+	eventually.Holds(t, "the disk is mended", func() bool { return blocks[0].WholeIn(dir) && blocks[1].WholeIn(dir) })
+}

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package admit
-
-import "time"
-
-func setTimeSlice(time.Duration) {}
