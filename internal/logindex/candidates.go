@@ -2,8 +2,6 @@ package logindex
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -60,25 +58,4 @@ func (q *candidates) TakeOldest() (oldest Tail, found bool) {
 		q.chains = slices.DeleteFunc(q.chains, func(other *chainCandidates) bool { return other == c })
 	}
 	return oldest, true
-}
-
-var errPledged = errors.New("a voter may be leaving on the strength of this disk")
-
-// Evict deletes a segment whose other copies have just been proved: on voters' disks, or else in the archive.
-func (x *Index) Evict(ctx context.Context, victim Tail, byPeers bool) error {
-	return x.InWriter(ctx, func() error {
-		if byPeers && x.IsPledged() {
-			return errPledged
-		}
-		if !byPeers {
-			x.RaiseHorizon(victim.seen)
-		} else if !x.Format.OthersHold(victim.Last(), x.ListVoters()) {
-			x.Shortage.yielded.Store(true)
-		}
-		wasLow, before := x.IsLow(), x.Disk.Catalog.SizeBytes()
-		if x.remove(victim, "room"); wasLow {
-			x.noteTrimmed(before - x.Disk.Catalog.SizeBytes())
-		}
-		return nil
-	})
 }

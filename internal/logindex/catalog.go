@@ -1,6 +1,8 @@
 package logindex
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"maps"
 	"os"
@@ -130,25 +132,24 @@ func (c *catalog) ListSealed() SealedList {
 }
 
 // Survey completes the catalog. It leaves the files of other formats and keys, which may be a dead chain's only logs.
-// A folder that cannot be listed counts as empty.
-func (d *Disk) Survey(cancel <-chan struct{}) {
-	chains, _ := os.ReadDir(d.root)
+// If it fails, the catalog stays incomplete.
+func (d *Disk) Survey(ctx context.Context) error {
+	chains, err := os.ReadDir(d.root)
+	failure := unlessAbsent(err)
 	for _, folder := range chains {
-		select {
-		case <-cancel:
-			return
-		default:
-		}
-		if chain, err := message.ParseChainID(folder.Name()); err == nil {
-			d.surveyChain(chain, filepath.Join(d.root, folder.Name()))
+		if chain, err := message.ParseChainID(folder.Name()); err == nil && ctx.Err() == nil {
+			failure = errors.Join(failure, d.surveyChain(chain, filepath.Join(d.root, folder.Name())))
 		}
 	}
-	d.Catalog.complete.Store(true)
+	failure = cmp.Or(ctx.Err(), failure)
+	d.Catalog.complete.Store(failure == nil)
+	return failure
 }
 
-func (d *Disk) surveyChain(chain message.ChainID, dir string) {
+func (d *Disk) surveyChain(chain message.ChainID, dir string) error {
 	sizes := map[uint64]int64{}
-	files, _ := os.ReadDir(dir)
+	files, err := os.ReadDir(dir)
+	failure := unlessAbsent(err)
 	for _, file := range files {
 		name, _, _ := strings.Cut(file.Name(), ".")
 		first, err := strconv.ParseUint(name, 10, 64)
@@ -160,11 +161,14 @@ func (d *Disk) surveyChain(chain message.ChainID, dir string) {
 			sizes[first] += 0 // Even a seal that has lost its segment must expire.
 		} else if info, err := file.Info(); err == nil {
 			sizes[first] += info.Size()
+		} else {
+			failure = cmp.Or(failure, unlessAbsent(err))
 		}
 	}
 	for first, sizeBytes := range sizes {
 		d.Catalog.grow(SegmentOf(chain, first), sizeBytes)
 	}
+	return failure
 }
 
 // SealedList has the first numbers of a disk's sealed segments, by chain and in order.

@@ -11,11 +11,11 @@ const folderVersion = 1
 
 // CheckFormat fails if a later release has marked the index in dir.
 func CheckFormat(dir string) error {
-	entries, _ := os.ReadDir(dir) // A folder that cannot be listed counts as empty.
+	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
 		if err := formats.CheckMark("the log index in "+dir, entry.Name(), folderVersion); err != nil {
 			return err
 		}
 	}
-	return nil
+	return unlessAbsent(err)
 }

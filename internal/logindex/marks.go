@@ -99,7 +99,7 @@ func (d *Disk) noteMarkWriters(s *segment) {
 			names = append(names, mark.Time)
 		}
 	}
-	if len(names) > 0 { // Otherwise its records may only have failed to be read.
+	if len(names) > 0 {
 		d.markedBy.Store(s.id, names)
 	}
 }
@@ -147,9 +147,9 @@ func (x *Index) Link(id BlockID) {
 	}
 }
 
-// MayHaveBlockAt is also true if too many segments are open to look.
+// MayHaveBlockAt is also true if the segment is unread.
 func (d *Disk) MayHaveBlockAt(at Height) bool {
-	if s := d.existing(at.Segment()); s != nil {
+	if s := d.existing(at.Segment()); s != nil && s.failure == nil {
 		return len(s.slot(at.Number).blocks)+len(s.slot(at.Number).damaged) > 0
 	}
 	return d.Catalog.mayHold(at.Segment())

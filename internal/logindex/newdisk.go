@@ -12,11 +12,11 @@ const unfilledName = "unfilled"
 
 func (d *Disk) unfilledPath() string { return filepath.Join(filepath.Dir(d.root), unfilledName) }
 
-// IsNew reports whether the disk has no segment, or has never had its share.
+// IsNew reports whether the disk has no segment, or has never had its share. It is also true if it cannot tell.
 func (d *Disk) IsNew() bool {
 	_, noSegments := os.Stat(d.root)
 	_, noMark := os.Stat(d.unfilledPath())
-	return noSegments != nil || noMark == nil
+	return noSegments != nil || !isAbsent(noMark)
 }
 
 // markUnfilled comes before the first segment is written.

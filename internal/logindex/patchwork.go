@@ -1,6 +1,11 @@
 package logindex
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+)
 
 // Patchwork is a block whose pages have yet to be verified. It must never be in the index's memory, which believes them.
 type Patchwork struct {
@@ -38,17 +43,32 @@ func (d *Disk) ReadAsItIs(id BlockID) *Patchwork {
 	return p
 }
 
-// Patch writes a block again if it has a sound page that the disk lacks.
+// Patch writes a block again if it has a sound page that the disk lacks, and lacks none that the disk may have.
 func (x *Index) Patch(p *Patchwork) error {
 	id, holes := p.ID(), x.Format.Holes(p)
 	if own := x.Disk.ReadAsItIs(id); own != nil && len(x.Format.Holes(own)) <= len(holes) {
 		return nil
 	}
-	if x.write(&Packed{Record: p.Record, Pages: p.Pages}) != nil {
+	if x.Disk.mayHaveAnyOf(id, holes) || x.write(&Packed{Record: p.Record, Pages: p.Pages}) != nil {
 		return ErrUnwritten
 	}
 	x.Disk.ReadBlock(id) // That marks it, if it still has holes.
 	return nil
+}
+
+// mayHaveAnyOf is false only if each of some pages of a block is proven absent or damaged. A later record would hide them.
+func (d *Disk) mayHaveAnyOf(id BlockID, pages []int) bool {
+	s, r := d.findAny(id)
+	if r == nil {
+		return len(pages) > 0 && d.IsUnread(id.Segment())
+	}
+	return slices.ContainsFunc(pages, func(number int) bool {
+		data, offset := new(Page).prepare(r, uint32(number))
+		if _, err := s.pages.ReadAt(data, offset); err != nil {
+			return !errors.Is(err, io.EOF)
+		}
+		return d.format.isSound(&r.Block, uint32(number), data)
+	})
 }
 
 // FillHole gives a block the entries of one of its pages, from the archive. It reports false if they are another block's.

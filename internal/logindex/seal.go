@@ -142,7 +142,7 @@ func (d *Disk) SealedBelow(top BlockID) (lowest Block, whole bool) {
 
 // completeFromSeal gives a segment that is being loaded the blocks and marks whose records are lost. The backfill
 // passes it for its seal, so they would never be fetched again.
-func (s *segment) completeFromSeal(pagesEnd int64) {
+func (s *segment) completeFromSeal(pagesEnd int64) (err error) {
 	var data []byte
 	for i := range uint64(SegmentHeights) {
 		mark := s.mark(i)
@@ -150,10 +150,10 @@ func (s *segment) completeFromSeal(pagesEnd int64) {
 			continue
 		}
 		if data == nil {
-			data, _ = os.ReadFile(s.path + SealSuffix) // An error is a short read.
+			data, err = os.ReadFile(s.path + SealSuffix)
 		}
 		if len(data) != SealBytes || s.pages == nil {
-			return
+			return unlessAbsent(err)
 		}
 		r := s.format.decodeRow(Height{s.id.Chain, s.id.First + i}, data[i*rowBytes:][:rowBytes])
 		if r == nil {
@@ -168,6 +168,7 @@ func (s *segment) completeFromSeal(pagesEnd int64) {
 			s.publish(mark)
 		}
 	}
+	return nil
 }
 
 // encodeSeal returns nil unless a segment has all of its final blocks, whole.

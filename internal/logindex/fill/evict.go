@@ -84,10 +84,7 @@ func (f *Filler) evictBy(ground eviction) (evicted bool) {
 		if !found {
 			break
 		}
-		err := ground.prove(victim.Last())
-		if err == nil {
-			err = x.Evict(f.ctx, victim, ground.byPeers)
-		}
+		err := x.Evict(f.ctx, victim, ground.byPeers, ground.prove)
 		if evicted = evicted || err == nil; err != nil && !errors.Is(err, logindex.ErrNotHeld) {
 			x.Logger.Debug("segment not evicted", "chain", victim.Last().Chain, "first", victim.Last().First, "err", err)
 			break

@@ -216,14 +216,17 @@ func (f *Filler) serve(w http.ResponseWriter, r *http.Request) {
 			p = &logindex.Packed{Record: held.Record, Pages: held.Pages}
 		}
 	}
-	if p == nil {
-		if f.index.Disk.HasAny(id) {
-			w.Header().Set(damagedHeader, "true")
-		}
+	switch {
+	case p != nil:
+		f.serveRun(w, r, p)
+	case f.index.Disk.HasAny(id):
+		w.Header().Set(damagedHeader, "true")
 		w.WriteHeader(http.StatusNotFound)
-		return
+	case f.index.Disk.IsUnread(id.Segment()):
+		w.WriteHeader(http.StatusServiceUnavailable)
+	default:
+		w.WriteHeader(http.StatusNotFound)
 	}
-	f.serveRun(w, r, p)
 }
 
 func writeBody(w http.ResponseWriter, body io.Reader, sizeBytes int64) {

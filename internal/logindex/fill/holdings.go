@@ -77,6 +77,10 @@ func (h *chainHoldings) addSegment(x *logindex.Index, id logindex.SegmentID) {
 		h.Held = append(h.Held, span{id.First, id.Top() + 1})
 		return
 	}
+	if x.Disk.IsUnread(id) {
+		h.Unlinked = append(h.Unlinked, span{id.First, min(id.Top()+1, h.Unexpired.End)})
+		return
+	}
 	for n := id.First; n <= id.Top(); n++ {
 		at := logindex.Height{Chain: id.Chain, Number: n}
 		if hash, known := x.Final(id.Chain, n); known {

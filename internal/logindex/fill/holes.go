@@ -31,7 +31,7 @@ func (f *Filler) servedBelow(at logindex.Height) uint64 {
 		first := logindex.SegmentOf(at.Chain, end-1).First
 		for at.Number = end; at.Number > first; at.Number-- {
 			id := logindex.FinalAt(at.Chain, at.Number-1)
-			if f.mayYetLink(id) || !f.index.Resolve(id).WantsFinal() {
+			if f.mayYetLink(id) || !f.index.Resolve(id).WantsFinal() || f.index.Disk.IsUnread(id.Segment()) {
 				return at.Number
 			}
 		}

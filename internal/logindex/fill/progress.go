@@ -45,7 +45,7 @@ func (f *Filler) Progress() []Progress {
 
 // mayLackShare reports whether the disk may lack blocks that it is to hold, wherever the backfill stands.
 func (f *Filler) mayLackShare(c *chainFiller) bool {
-	return c.unasked.Load() || (f.lacksUnserved(c) && len(f.peers()) > 0)
+	return c.unasked.Load() || c.unsaved.Load() || (f.lacksUnserved(c) && len(f.peers()) > 0)
 }
 
 func (f *Filler) progress(c *chainFiller) Progress {

@@ -16,7 +16,7 @@ import (
 
 // A segment's holders may be dead, new or damaged. So a validator that is short of room asks the voters what they have
 // sealed, and before it evicts a segment it has them read their copies through. It goes only by voters that rank higher for
-// the segment. Two voters rank alike in every list, so they never evict a segment on each other's word.
+// the segment. Lists of voters differ while those change, so a disk also vouches for no segment that it is evicting.
 //
 //	GET /index/sealed               which segments have you sealed?
 //	GET /index/proof/CHAIN/FIRST    sync this one, and read it through; do you have each of its final blocks whole?
@@ -119,7 +119,7 @@ func (f *Filler) serveProof(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case chainErr != nil || firstErr != nil || first%logindex.SegmentHeights != 0:
 		w.WriteHeader(http.StatusBadRequest)
-	case f.index.Disk.SyncSegment(id) != nil || !f.hasWhole(id):
+	case f.index.IsEvicting(id) || f.index.Disk.SyncSegment(id) != nil || !f.hasWhole(id):
 		w.WriteHeader(http.StatusNotFound)
 	}
 }

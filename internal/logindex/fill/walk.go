@@ -13,6 +13,7 @@ import (
 const (
 	backfillRetry    = time.Second
 	maxBackfillRetry = time.Minute // a node that has pruned its history never will answer
+	maxSavePause     = time.Hour
 	congestionPause  = 20 * time.Millisecond
 	// Blocks already held are paid for in lots, or each would queue behind other chains' fetches.
 	backfillLot = 100 * pace.Lookup
@@ -31,6 +32,9 @@ type walk struct {
 	objectRead *logindex.SegmentID
 	// The last run brought the blocks from ranTo to just below ranFrom. Any that the disk has not kept are fetched singly.
 	ranTo, ranFrom uint64
+	// savedAgain is when it last began again for a write that failed. It next does so after savePause.
+	savedAgain time.Time
+	savePause  time.Duration
 }
 
 func (f *Filler) fillBack(c *chainFiller) {
@@ -40,6 +44,7 @@ func (f *Filler) fillBack(c *chainFiller) {
 		g, at := c.backfill.newestGap()
 		switch copying := f.lacksUnserved(c) && !c.copied.Load() && len(f.peers()) > 0; {
 		case g == nil:
+			w.saveAgainIfDue()
 			sleep.Unless(f.ctx, maxBackfillRetry, c.backfill.wake)
 		case copying || f.index.Memory.Congested():
 			sleep.For(f.ctx, congestionPause)
@@ -50,11 +55,25 @@ func (f *Filler) fillBack(c *chainFiller) {
 			sleep.For(f.ctx, backfillRetry)
 		default:
 			w.meetHole(at)
+			w.saveAgainIfDue()
 			sleep.Unless(f.ctx, retry, c.backfill.wake)
 			if retry = min(2*retry, maxBackfillRetry); retry == maxBackfillRetry {
 				w.objectRead = nil
 			}
 		}
+	}
+}
+
+// saveAgainIfDue begins the walk again if it has passed a block that the disk failed to write. The nodes may prune
+// that. The pause doubles while the failure lasts.
+func (w *walk) saveAgainIfDue() {
+	switch {
+	case !w.chain.unsaved.Load():
+		w.savePause = 0
+	case time.Since(w.savedAgain) >= w.savePause:
+		w.savedAgain, w.savePause = time.Now(), min(2*w.savePause+backfillRetry, maxSavePause)
+		w.chain.walkAgain()
+		w.chain.unsaved.Store(false)
 	}
 }
 

@@ -1,6 +1,7 @@
 package indextest
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -50,3 +51,26 @@ func FolderBytes(t testing.TB, dir string) (total int64) {
 }
 
 func SegmentPath(x *logindex.Index) string { return x.Disk.Path(logindex.SegmentOf(ChainA, 0)) }
+
+// Hide makes each attempt to open a file or a folder fail, even root's, and not for its absence: a link to itself takes
+// its place. It returns where it has moved the file.
+func Hide(t testing.TB, path string) (place string) {
+	t.Helper()
+	place = filepath.Join(t.TempDir(), "hidden")
+	if err := errors.Join(os.Rename(path, place), os.Symlink(path, path)); err != nil {
+		t.Fatal(err)
+	}
+	return place
+}
+
+// Unhide undoes [Hide], unless the file has been deleted meanwhile.
+func Unhide(t testing.TB, path, place string) {
+	t.Helper()
+	err := os.Remove(path)
+	if err == nil {
+		err = os.Rename(place, path)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		t.Fatal(err)
+	}
+}

@@ -56,7 +56,9 @@ func Open(t testing.TB, dir string, o logindex.Options) (_ *logindex.Index, stop
 func Manual(t testing.TB, dir string, o logindex.Options) *logindex.Index {
 	o.Logger = Quiet
 	x := logindex.NewIndex(dir, o)
-	x.Disk.Survey(nil)
+	if err := x.Disk.Survey(t.Context()); err != nil {
+		t.Fatal(err)
+	}
 	t.Cleanup(x.Disk.Close)
 	return x
 }
