@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/meridian-network/belay/internal/base/absent"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -135,7 +136,7 @@ func (c *catalog) ListSealed() SealedList {
 // If it fails, the catalog stays incomplete.
 func (d *Disk) Survey(ctx context.Context) error {
 	chains, err := os.ReadDir(d.root)
-	failure := unlessAbsent(err)
+	failure := absent.Ignore(err)
 	for _, folder := range chains {
 		if chain, err := message.ParseChainID(folder.Name()); err == nil && ctx.Err() == nil {
 			failure = errors.Join(failure, d.surveyChain(chain, filepath.Join(d.root, folder.Name())))
@@ -149,7 +150,7 @@ func (d *Disk) Survey(ctx context.Context) error {
 func (d *Disk) surveyChain(chain message.ChainID, dir string) error {
 	sizes := map[uint64]int64{}
 	files, err := os.ReadDir(dir)
-	failure := unlessAbsent(err)
+	failure := absent.Ignore(err)
 	for _, file := range files {
 		name, _, _ := strings.Cut(file.Name(), ".")
 		first, err := strconv.ParseUint(name, 10, 64)
@@ -162,7 +163,7 @@ func (d *Disk) surveyChain(chain message.ChainID, dir string) error {
 		} else if info, err := file.Info(); err == nil {
 			sizes[first] += info.Size()
 		} else {
-			failure = cmp.Or(failure, unlessAbsent(err))
+			failure = cmp.Or(failure, absent.Ignore(err))
 		}
 	}
 	for first, sizeBytes := range sizes {

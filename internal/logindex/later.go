@@ -3,6 +3,7 @@ package logindex
 import (
 	"os"
 
+	"github.com/meridian-network/belay/internal/base/absent"
 	formats "github.com/meridian-network/belay/internal/base/format"
 )
 
@@ -17,5 +18,5 @@ func CheckFormat(dir string) error {
 			return err
 		}
 	}
-	return unlessAbsent(err)
+	return absent.Ignore(err)
 }

@@ -16,7 +16,7 @@ var (
 		Name: "belay_index_memory_bytes", Help: "Size of the blocks that the log index holds in memory.",
 	})
 	damagedTotal = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "belay_index_damaged_total", Help: "Records dropped because they or their pages could not be read back.",
+		Name: "belay_index_damaged_total", Help: "Failures to read back a record, its pages, or a whole file.",
 	})
 	unwrittenTotal = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "belay_index_unwritten_total", Help: "Records never written because the disk was full, failing or too slow.",

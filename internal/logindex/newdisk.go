@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+
+	"github.com/meridian-network/belay/internal/base/absent"
 )
 
 // unfilledName is an empty file beside the segments' folder. It stands from a disk's first start until it has copied
@@ -16,7 +18,7 @@ func (d *Disk) unfilledPath() string { return filepath.Join(filepath.Dir(d.root)
 func (d *Disk) IsNew() bool {
 	_, noSegments := os.Stat(d.root)
 	_, noMark := os.Stat(d.unfilledPath())
-	return noSegments != nil || !isAbsent(noMark)
+	return noSegments != nil || !absent.Is(noMark)
 }
 
 // markUnfilled comes before the first segment is written.

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/meridian-network/belay/internal/base/absent"
 )
 
 // A week is too many segments to keep open, and opening one takes far longer than a lookup. So once a segment has all
@@ -153,7 +155,7 @@ func (s *segment) completeFromSeal(pagesEnd int64) (err error) {
 			data, err = os.ReadFile(s.path + SealSuffix)
 		}
 		if len(data) != SealBytes || s.pages == nil {
-			return unlessAbsent(err)
+			return absent.Ignore(err)
 		}
 		r := s.format.decodeRow(Height{s.id.Chain, s.id.First + i}, data[i*rowBytes:][:rowBytes])
 		if r == nil {

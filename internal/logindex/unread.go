@@ -2,9 +2,6 @@ package logindex
 
 import (
 	"context"
-	"errors"
-	"io/fs"
-	"syscall"
 
 	"github.com/meridian-network/belay/internal/base/sleep"
 )
@@ -12,18 +9,6 @@ import (
 // A file that cannot be opened or read may well be sound: the process may only be short of descriptors. Its segment is
 // then unread. That serves what could be read, but denies no block to a peer, and is not dated by its own blocks.
 // The writer tries it again regularly. Likewise the catalog is incomplete until every folder has been listed.
-
-// isAbsent reports whether an error proves that there is no such file.
-func isAbsent(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
-}
-
-func unlessAbsent(err error) error {
-	if isAbsent(err) {
-		return nil
-	}
-	return err
-}
 
 // IsUnread reports whether a segment may have blocks that the disk does not find. So it is too if too many are open to look.
 func (d *Disk) IsUnread(id SegmentID) bool {
@@ -60,6 +45,7 @@ func (x *Index) survey(ctx context.Context) {
 }
 
 func (x *Index) complainOfReading(err error) {
+	damagedTotal.Inc()
 	x.readComplaints.Do(func() {
 		x.Logger.Warn("log index cannot read some of its files; it keeps them, and tries again", "err", err)
 	})

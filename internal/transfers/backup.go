@@ -117,15 +117,15 @@ func Restore(dir string, budgetBytes int64, from *bufio.Reader) error {
 	s := newStore(dir, budgetBytes)
 	// A running record can wait for room, or copy a block later. This may be the only copy of an undone one.
 	s.undone.minFreeBytes = 0
-	for _, into := range []*series{s.undone, s.blocks} {
-		_ = into.open(s.paths()) // The backup may make up for what is lost.
+	if err := s.open(); s.unlisted { // Otherwise the backup may make up for what is lost.
+		return err
 	}
 	err := s.restore(from)
 	undoneFailure, standingFailure := s.undone.flush(), s.blocks.flush()
 	if errors.Is(standingFailure, errNoRoom) {
 		err, standingFailure = errors.Join(ErrStandingLeftOut, err), nil
 	}
-	if failure := errors.Join(undoneFailure, s.undone.close(), standingFailure, s.blocks.close()); failure != nil {
+	if failure := errors.Join(undoneFailure, standingFailure, s.each((*series).close)); failure != nil {
 		return fmt.Errorf("saving the backup's transactions in %s: %w", dir, failure)
 	}
 	return err

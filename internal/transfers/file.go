@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"maps"
 	"os"
 	"runtime/debug"
@@ -195,10 +196,18 @@ func putIn(bucket *bolt.Bucket, key, value []byte) error {
 
 func (f *file) close() error { return f.use(f.db.Close) }
 
-// remove reports no error. A file that stays is found again at the next start.
-func (f *file) remove() {
-	_ = f.close()
-	_ = os.Remove(f.path)
+// removeDamaged deletes a file that has given errDamaged, if it can be read through. Otherwise the disk's error may
+// have been the cause: bbolt takes that for an invalid file, or meets it as a fault in its mapping.
+func removeDamaged(path string) error {
+	raw, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer raw.Close()
+	if _, err := io.Copy(io.Discard, raw); err != nil {
+		return err
+	}
+	return os.Remove(path)
 }
 
 // seal appends a checksum of all that follows an offset.

@@ -139,7 +139,7 @@ func (r *Record) Run(ctx context.Context) {
 	defer r.close()
 	r.workers.Go(func() {
 		for sleep.For(ctx, flushPace) {
-			r.noteWrite(r.store.each((*series).flush))
+			r.noteWrite(r.store.flush())
 		}
 	})
 	r.workers.Go(func() { r.keepSpares(ctx) })
@@ -163,7 +163,7 @@ func (r *Record) Run(ctx context.Context) {
 func (r *Record) close() {
 	r.workers.Wait()
 	r.closed.Store(true)
-	r.noteWrite(errors.Join(r.store.each((*series).flush), r.store.each((*series).close)))
+	r.noteWrite(errors.Join(r.store.flush(), r.store.each((*series).close)))
 }
 
 // work does something that may wait. What it returns is then called by the goroutine of Run.

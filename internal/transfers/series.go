@@ -59,7 +59,7 @@ func (s *series) open(paths []string) (err error) {
 		if failure == nil {
 			files = append(files, f)
 		} else if errors.Is(failure, errDamaged) {
-			failure = errors.Join(failure, os.Remove(path))
+			failure = errors.Join(failure, removeDamaged(path))
 		}
 		err = errors.Join(err, failure)
 	}
@@ -207,7 +207,7 @@ func (s *series) allowedBytes() int64 {
 // trim deletes the oldest files, until the others fit.
 func (s *series) trim() {
 	for files := s.list(); len(files) > 0 && s.diskBytes() > s.allowedBytes(); files = files[1:] {
-		s.drop(files[0])
+		s.drop(files[0], os.Remove)
 	}
 }
 
@@ -231,18 +231,20 @@ func (s *series) fileFor(size int64) (*file, error) {
 	return f, nil
 }
 
-// drop deletes a file. The loss is counted before and after, so that whoever reads meanwhile sees the count change.
-func (s *series) drop(f *file) {
+// drop closes a file, and calls remove. One that stays is found again at the next start.
+// The loss is counted before and after, so that whoever reads meanwhile sees the count change.
+func (s *series) drop(f *file, remove func(path string) error) {
 	s.losses.Add(1)
 	defer s.losses.Add(1)
 	s.mu.Lock()
 	s.files = slices.DeleteFunc(slices.Clone(s.files), func(other *file) bool { return other == f })
 	s.mu.Unlock()
-	f.remove()
+	_ = f.close()
+	_ = remove(f.path)
 }
 
 func (s *series) dropDamaged(f *file) {
-	s.drop(f)
+	s.drop(f, removeDamaged)
 	s.damaged.Store(true)
 }
 

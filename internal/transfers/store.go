@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/absent"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -31,6 +32,8 @@ import (
 type store struct {
 	dir                                string
 	deliveries, blocks, undone, spares *series
+	// unlisted is set while the files are not open, as their folder could not be listed.
+	unlisted bool
 }
 
 const (
@@ -68,16 +71,26 @@ func (s *store) each(do func(*series) error) error {
 	return errors.Join(do(s.undone), do(s.blocks), do(s.deliveries), do(s.spares))
 }
 
-func (s *store) paths() (paths []string) {
-	entries, _ := os.ReadDir(s.dir) // The first flush makes the folder, or says why it cannot.
+func (s *store) open() error {
+	entries, err := os.ReadDir(s.dir)
+	if s.unlisted = absent.Ignore(err) != nil; s.unlisted {
+		return err
+	}
+	var paths []string
 	for _, entry := range entries {
 		paths = append(paths, filepath.Join(s.dir, entry.Name()))
 	}
-	return paths
+	return s.each(func(one *series) error { return one.open(paths) })
 }
 
-func (s *store) open() error {
-	return s.each(func(one *series) error { return one.open(s.paths()) })
+// flush writes nothing until the folder has been listed, as a new file could take an old one's name.
+func (s *store) flush() error {
+	if s.unlisted {
+		if err := s.open(); s.unlisted {
+			return err
+		}
+	}
+	return s.each((*series).flush)
 }
 
 func numberKey(n uint64) string { return string(binary.BigEndian.AppendUint64(nil, n)) }
