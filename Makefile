@@ -32,8 +32,8 @@ SIDE_BY_SIDE = $(MAKE) --keep-going --output-sync=target --jobs=$(shell echo $$(
 
 # All that CI runs, in stages. A validator rightly acts on a node that is unheard for a second, so a test in real time
 # fails if it is starved. Work that takes every core it can get therefore has a stage of its own.
-STAGES := stage-computing stage-real-time stage-heavy-stories timed
-.PHONY: $(STAGES) beside-e2e fake-clock-stories light-stories
+STAGES := stage-computing stage-whole-runs stage-real-time stage-heavy-stories timed
+.PHONY: $(STAGES) beside-e2e fake-clock-stories light-stories shake
 test: $(TEST_INPUTS)
 	@failed=0; for stage in $(STAGES); do \
 		began=$$(date +%s); $(MAKE) --keep-going --jobs=1 $$stage RACE=-race || failed=1; \
@@ -42,13 +42,14 @@ test: $(TEST_INPUTS)
 
 stage-computing:
 	$(SIDE_BY_SIDE) quick-model simulation fake-clock-stories compiled core lint
+# These judge real processes against the promises' times. Meridian's nodes would also take the cores from other tests.
+stage-whole-runs:
+	$(SIDE_BY_SIDE) whole-runs short-audit
 # The tests of e2e mostly wait, so all the rest of the stage goes on beside them.
 stage-real-time:
 	$(SIDE_BY_SIDE) e2e beside-e2e
-# Meridian's nodes would take the cores from the stories and the commands, so they do not meet.
 beside-e2e:
-	failed=0; $(SIDE_BY_SIDE) packages whole-runs short-audit other-modules || failed=1; \
-		$(SIDE_BY_SIDE) light-stories commands && exit $$failed
+	$(MAKE) --keep-going --jobs=1 packages other-modules light-stories commands
 stage-heavy-stories:
 	$(MAKE) stories ONLY=heavy
 
@@ -113,8 +114,8 @@ short-audit:
 quick-model:
 	nice spec/check.sh --quick
 
-# The tests that are timed against the promises. They come last, as a busy machine would fail them. The scenes keep a
-# quarter of the cores busy, so from twice TIMED_CORES the lighter others run beside them.
+# The tests that are timed against the promises. They come last, and one kind at a time, as a busy machine would fail
+# them. Each starts once the cores are idle: see scripts/await-idle.sh.
 TIMED_CORES := 16
 # Their files are in memory if there is room. A disk that stalls is a fault, which their limits would not know of.
 IN_MEMORY = $(shell findmnt -bnro AVAIL,OPTIONS /dev/shm 2>/dev/null | awk '$$1 > 8e9 && !/noexec/ { print "TMPDIR=/dev/shm"; exit }')
@@ -122,9 +123,13 @@ timed:
 	@if [ $$(nproc) -lt $(TIMED_CORES) ]; then \
 		echo "Left out the timed tests (make backlog attacks scenes): they need $(TIMED_CORES) cores, and this machine has $$(nproc)."; \
 	else \
-		failed=0; $(MAKE) attacks ONLY=heavy || failed=1; \
-		$(MAKE) --keep-going --output-sync=target --jobs=$$(($$(nproc) < 2 * $(TIMED_CORES) ? 1 : 2)) scenes backlog attacks ONLY=light && exit $$failed; \
+		export BELAY_WAITED=$$(mktemp); trap 'rm "$$BELAY_WAITED"' EXIT; \
+		$(MAKE) --keep-going --jobs=1 backlog attacks scenes; \
 	fi
+
+# Plays tests 40 times, while goroutines rest at random. IN is their package, and RUN selects them. RACE=-race is as in CI.
+shake:
+	go run ./test/shake $(RACE) -tags $(TAGS),twoworlds -run '$(value RUN)' $(or $(IN),./test/stories)
 
 # Gets the programs that the tests run, or says at once how to.
 needs:
@@ -172,11 +177,12 @@ attacks:
 
 # The stories that cannot bear the cost of the core's audits, or of the race detector.
 backlog:
+	scripts/await-idle.sh
 	BELAY_CLOCK=real go test -run 'AChainWithALongBacklog|VastBatches|OnlyTheLastPieceOfADigest' -count 1 ./test/stories
 
-# The scenes of meridian/strict. Each takes a minute or two. One for each core starves them whenever the machine is slow for a moment.
+# The scenes of meridian/strict. Each takes a minute or two. More than one for every four cores starve when the machine is slow.
 scenes:
-	$(IN_MEMORY) go test -tags scenes -count 1 -timeout 30m -parallel $$((($$(nproc) + 1) / 2)) ./meridian/strict
+	$(IN_MEMORY) go test -tags scenes -count 1 -timeout 30m -parallel $$((($$(nproc) + 3) / 4)) ./meridian/strict
 
 # Holds real processes, under load and faults, to meridian/strict/promises-checked.md, with new seeds. See meridian/strict/README.md.
 # SEED=7 repeats a run's seeds, SIZE=3 plays three times as many, and CORES=12 sets how much runs at once.

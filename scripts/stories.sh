@@ -13,6 +13,7 @@ go -C ../../tools/s3 tool -n versitygw >/dev/null # or many stories would build 
 
 # play runs one story, and notes how it ended and how many seconds it took.
 play() {
+	../../scripts/await-idle.sh
 	local began=$SECONDS outcome=passed
 	"$work/stories.test" -test.run "^$1\$" -test.parallel 3 -test.timeout "$limit" >"$work/$1.log" 2>&1 || outcome=failed
 	if grep -q 'NEEDS REAL PROCESSES: ' "$work/$1.log"; then
