@@ -3,7 +3,7 @@
 There is one entry for each decision: the problem, what was tried, the numbers, and the wrong guesses. An entry's figures are those
 of its own day. [Performance](../docs/guarantees/performance.md) has the present ones. Language models did all the work that it records, the testing and the reviews included.
 
-The work between 12f1ce31 and 5256c82e is kept as that one commit. Hashes from in between, which entries and patches name, no longer resolve.
+The work between 12f1ce31 and d86e8271 is kept as that one commit. Hashes from in between, such as 5256c82e and b4a707c2, which entries and patches name, no longer resolve.
 
 To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls that wait for nothing](quick-falls.md) and [the target on one machine](target.md).
 
