@@ -19,6 +19,8 @@ type backfill struct {
 	wake latest.Prompt // there is a new final head
 	// given is one more than the number for [Filler.HasFinal], or zero.
 	given atomic.Uint64
+	// rounds counts the times that it has begun again.
+	rounds atomic.Uint64
 
 	mu        sync.RWMutex
 	started   bool
@@ -139,6 +141,7 @@ func (w *backfill) again() {
 	if w.started {
 		w.gaps = []*gap{{next: w.final, time: w.finalTime}}
 		w.progress = Progress{Number: w.final.Number, Time: w.finalTime}
+		w.rounds.Add(1)
 		w.wake.Send()
 	}
 }

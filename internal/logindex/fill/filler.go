@@ -100,6 +100,7 @@ type chainFiller struct {
 	// unasked is set while the chain is unserved, and a voter that is down may have a block that the live peers lack.
 	unasked atomic.Bool
 	// unsaved is set once the backfill has passed a block that the disk failed to write, though it had room.
+	// It stays set until a later round has ended with no such failure.
 	unsaved atomic.Bool
 	// missed says who was asked for what an unserved chain's copying could not get. It is nil until a walk has ended.
 	missed atomic.Pointer[denials]

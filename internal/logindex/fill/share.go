@@ -41,7 +41,7 @@ func (f *Filler) ShareOf(chain message.ChainID, leaving string) Share {
 	case !f.hasPeersShare(c) || c.mayNeed(leaving):
 		c.backfill.wake.Send()
 		return ShareAwaited
-	case c.unsaved.Swap(false):
+	case c.unsaved.Load():
 		c.walkAgain()
 		return ShareRefused
 	}

@@ -32,7 +32,8 @@ type walk struct {
 	objectRead *logindex.SegmentID
 	// The last run brought the blocks from ranTo to just below ranFrom. Any that the disk has not kept are fetched singly.
 	ranTo, ranFrom uint64
-	// savedAgain is when it last began again for a write that failed. It next does so after savePause.
+	// unsavedIn is the last round in which a write failed. It last began again for that at savedAgain, and next does after savePause.
+	unsavedIn  uint64
 	savedAgain time.Time
 	savePause  time.Duration
 }
@@ -41,10 +42,11 @@ func (f *Filler) fillBack(c *chainFiller) {
 	w := &walk{Filler: f, chain: c}
 	for retry := backfillRetry; f.ctx.Err() == nil; {
 		f.beginAgainIfDue()
+		round := c.backfill.rounds.Load()
 		g, at := c.backfill.newestGap()
 		switch copying := f.lacksUnserved(c) && !c.copied.Load() && len(f.peers()) > 0; {
 		case g == nil:
-			w.saveAgainIfDue()
+			w.saveAgainIfDue(round)
 			sleep.Unless(f.ctx, maxBackfillRetry, c.backfill.wake)
 		case copying || f.index.Memory.Congested():
 			sleep.For(f.ctx, congestionPause)
@@ -55,7 +57,7 @@ func (f *Filler) fillBack(c *chainFiller) {
 			sleep.For(f.ctx, backfillRetry)
 		default:
 			w.meetHole(at)
-			w.saveAgainIfDue()
+			w.saveAgainIfDue(round)
 			sleep.Unless(f.ctx, retry, c.backfill.wake)
 			if retry = min(2*retry, maxBackfillRetry); retry == maxBackfillRetry {
 				w.objectRead = nil
@@ -64,16 +66,16 @@ func (f *Filler) fillBack(c *chainFiller) {
 	}
 }
 
-// saveAgainIfDue begins the walk again if it has passed a block that the disk failed to write. The nodes may prune
-// that. The pause doubles while the failure lasts.
-func (w *walk) saveAgainIfDue() {
+// saveAgainIfDue is called when a round of the walk can go no further. It begins another if this one has passed a block
+// that the disk failed to write, as the nodes may prune that. The pause doubles while the failure lasts.
+func (w *walk) saveAgainIfDue(round uint64) {
 	switch {
-	case !w.chain.unsaved.Load():
+	case !w.chain.unsaved.Load() || w.unsavedIn < round:
+		w.chain.unsaved.Store(false)
 		w.savePause = 0
 	case time.Since(w.savedAgain) >= w.savePause:
 		w.savedAgain, w.savePause = time.Now(), min(2*w.savePause+backfillRetry, maxSavePause)
 		w.chain.walkAgain()
-		w.chain.unsaved.Store(false)
 	}
 }
 
@@ -176,6 +178,7 @@ func (w *walk) passBlock(id logindex.BlockID, at gap, share *pace.Pace) (b login
 	if !w.index.Disk.Has(id) { // Memory may outlast a segment that was dropped, or a write that was refused.
 		// If there is still no room, the walk is made again once there is.
 		if errors.Is(w.index.Save(w.ctx, id), logindex.ErrWriteFailed) {
+			w.unsavedIn = w.chain.backfill.rounds.Load()
 			w.chain.unsaved.Store(true)
 		}
 	}
