@@ -117,6 +117,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [The archive](archive.md): a week of history in an object store, against the validators' own disks; what vouches for a page; who gets the reads.
 - [A dead chain's only copies](only-copies.md): receipts, scrubbing, and marks of finality.
 - [No last copy is deleted for room](no-last-copy.md): why a node is no copy, and what it costs to read another before each deletion.
+- [Who may delete](who-may-delete.md): each path that deletes or overwrites, its proof, and a model of faults.
 - [Archive what no disk has](archive-what-no-disk-has.md): single blocks, a given-up copy's digests, and blocks' transactions.
 - [The record of transfers](transfers.md): deliveries by block, hashes kept once until they fall, and a fixed share.
 - [Following a transaction](transactions.md): finding one that was undone, with no index.

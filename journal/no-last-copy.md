@@ -25,7 +25,7 @@ That deleted the ranks, each chain's share, the allowance for dead chains, the f
 
 Two races needed care.
 
-- **Two voters evict on each other's word.** Each goes only by voters that rank higher, and two voters rank alike in every list.
+- **Two voters evict on each other's word.** Each goes only by voters that rank higher, and two voters rank alike in every list. [That proved too little](bugs/two-holders-evicted-on-each-others-word.md).
 - **A voter leaves on the strength of a disk that then evicts on that voter's word.** A disk that has said what it holds evicts on no voter's word for a minute.
 
 A full disk still takes marks of finality, from a further quarter of the reserve. After a restart the old marks count only once a recent one has proved right. Without that, a hole between the disk's top and the finalized head would hide every log on the disk.

@@ -33,12 +33,13 @@ import (
 // The model runs whole indexes and fillers on a fake clock, with real files. No node serves a block twice, and there
 // is no archive. So a log that leaves its last disk is lost, and a seed's faults must never bring that about.
 
-var modelSeeds = flag.Uint64("seeds", 6, "how many seeds the model of last copies plays")
+var modelSeeds = flag.Uint64("seeds", 8, "how many seeds the model of last copies plays")
 
 const (
 	modelVoters, modelSteps = 3, 30
 	// Each chain begins with modelSegments, an hour apart. The window is a little shorter.
 	modelSegments, modelWindow = 4, 210 * time.Minute
+	modelHistoryBytes          = 2 * modelSegments * slowSegmentBytes
 	modelRoundTrip             = 20 * time.Millisecond
 )
 
@@ -48,6 +49,8 @@ type model struct {
 	t      *testing.T
 	draw   *rand.Rand
 	voters []*modelVoter
+	// maxDiskBytes is too little for the history in every other seed, so each segment is down to its last copy.
+	maxDiskBytes int64
 	// final has each chain's final blocks, and stored those that have been seen on a disk.
 	final  map[message.ChainID][]sample
 	stored map[logindex.BlockID]bool
@@ -80,6 +83,8 @@ func TestNoFaultLosesAnUnexpiredLog(t *testing.T) {
 					time.Sleep(time.Duration(1+m.draw.IntN(7)) * time.Second)
 					m.expectOnSomeDisk()
 				}
+				m.restartUnable(m.voters[m.draw.IntN(modelVoters)], chainA)
+				time.Sleep(logindex.PruneInterval)
 				m.heal()
 				m.expectServed()
 			})
@@ -92,6 +97,7 @@ func newModel(t *testing.T, seed uint64) *model {
 		t: t, draw: rand.New(rand.NewPCG(seed, 0)), final: map[message.ChainID][]sample{}, stored: map[logindex.BlockID]bool{},
 		hidden: map[string]string{}, unserved: map[message.ChainID]bool{}, fallen: map[message.ChainID][]api.Block{},
 	}
+	m.maxDiskBytes = []int64{modelHistoryBytes * 2 / 3, modelHistoryBytes * 2}[seed%2]
 	var all []sample
 	for _, chain := range modelChains {
 		all = append(all, m.extend(chain, modelSegments*logindex.SegmentHeights+1)...)
@@ -99,7 +105,7 @@ func newModel(t *testing.T, seed uint64) *model {
 	first := t.TempDir()
 	sealedIn(t, first, all)
 	for _, named := range among(modelVoters, 0) {
-		v := &modelVoter{name: named.Name, dir: t.TempDir()}
+		v := &modelVoter{name: named.Name, dir: t.TempDir(), isUninformed: m.draw.IntN(3) == 0}
 		m.must(os.CopyFS(v.dir, os.DirFS(first)))
 		m.voters = append(m.voters, v)
 	}
@@ -138,9 +144,8 @@ func (m *model) head(chain message.ChainID) sample { return m.final[chain][len(m
 
 // start draws a voter's budget and the size of its disk.
 func (m *model) start(v *modelVoter) {
-	const historyBytes = 2 * modelSegments * slowSegmentBytes
 	o := logindex.Options{
-		BudgetBytes: 1 + m.draw.Int64N(historyBytes), CapacityBytes: 1 + m.draw.Int64N(2*historyBytes),
+		BudgetBytes: 1 + m.draw.Int64N(modelHistoryBytes), CapacityBytes: 1 + m.draw.Int64N(m.maxDiskBytes),
 		MemoryBytes: 1 << 17, ExpiryWindow: modelWindow, Logger: indextest.Quiet,
 		Voters: func() []logindex.Voter { return m.votersSeenBy(v) },
 		Unserved: func(chain message.ChainID) (is bool) {
@@ -292,9 +297,7 @@ func (m *model) fault() string {
 		m.locked(func() { v.isUninformed = !v.isUninformed })
 		return v.name + " forgets or hears that it votes"
 	case 9, 10:
-		v.stop()
-		m.hideSome(v, chain)
-		m.start(v)
+		m.restartUnable(v, chain)
 		return fmt.Sprint(v.name, " restarts, and cannot open some files of ", chain)
 	default:
 		m.unhideAll()
@@ -323,8 +326,10 @@ func (m *model) finalize(count int) {
 	}
 }
 
-// hideSome makes a chain's folder fail to open, or else some of its files.
-func (m *model) hideSome(v *modelVoter, chain message.ChainID) {
+// restartUnable restarts a voter, which then fails to open a chain's folder, or else some of its files.
+func (m *model) restartUnable(v *modelVoter, chain message.ChainID) {
+	v.stop()
+	defer m.start(v)
 	wholeFolder, suffix := m.draw.IntN(4) == 0, []string{logindex.PagesSuffix, logindex.RecordsSuffix}[m.draw.IntN(2)]
 	paths := []string{filepath.Dir(v.index.Disk.Path(logindex.SegmentOf(chain, 0)))}
 	if !wholeFolder {
