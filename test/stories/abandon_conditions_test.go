@@ -46,7 +46,7 @@ func TestAbandon_AChainIsAbandonedOnlyIfNoVoterHearsItThoughSettlementIsHeard(t 
 	v.refusesToAbandon(n.A, "yet to read settlement")
 
 	v.endpoints[n.S].Heal()
-	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
+	succeeds(t, "the abandon", func() error { return v.abandon(n.A) })
 	v.told("abandoned A1: B0")
 	v.says(a1.Message(0), "invalid rolled-back")
 	v.says(n.B.Move(b1.Parent.Child(hello)).Message(0), "valid cross-unsafe")

@@ -22,7 +22,7 @@ func TestAbandon_AConsumerStandsThoughTheIndexOfItsDeadSourceIsMislaidForAWhile(
 	a := n.finalize(3, hello)
 	v.says(a[1].Message(0), "valid finalized")
 	refusesAll(v.endpoints[n.A])
-	waitFor(t, "an abandon", func() bool { return v.abandon(n.A) == nil })
+	succeeds(t, "an abandon", func() error { return v.abandon(n.A) })
 	v.stop()
 	index, away := filepath.Join(v.config.DataDir, "index"), filepath.Join(t.TempDir(), "away")
 	must(t, os.Rename(index, away))
@@ -64,7 +64,7 @@ func (v *node) abandonByForce(c *chain) error {
 func TestAbandon_AConsumerOfAFinalizedLogStandsThoughTheVoterIsBackOnAnOldDisk(t *testing.T) {
 	v, consumer := withOldDisk(t, func(*node) {}, func(*node) {})
 	v.start().shows("cross-unsafe", v.C.Add(hello))
-	waitFor(t, "an abandon", func() bool { return v.abandon(v.A) == nil })
+	succeeds(t, "an abandon", func() error { return v.abandon(v.A) })
 	v.outlasts(12*time.Second, v.B.Move(consumer))
 	v.endpoints[v.A].Heal()
 	defer v.keepProducing(v.A, time.Second)()
@@ -79,7 +79,7 @@ func TestAbandon_AForcedAbandonOnAnOldDiskIsRefusedUntilSettlementIsReadAgain(t 
 		t.Errorf("the abandon gives %v", err)
 	}
 	v.endpoints[v.S].Heal()
-	waitFor(t, "an abandon", func() bool { return v.abandonByForce(v.A) == nil })
+	succeeds(t, "an abandon", func() error { return v.abandonByForce(v.A) })
 	v.outlasts(3*time.Second, consumer)
 	v.endpoints[v.A].Heal()
 	v.shows("cross-unsafe", consumer)
@@ -89,7 +89,7 @@ func TestAbandon_AForcedAbandonOnAnOldDiskIsRefusedUntilSettlementIsReadAgain(t 
 func TestAbandon_AnOldDisksAbandonInvalidatesNoConsumerUntilSettlementIsReadAgain(t *testing.T) {
 	v, consumer := withOldDisk(t, func(v *node) { must(t, v.abandonByForce(v.A)) }, func(v *node) {
 		request := api.ReadmitRequest{ChainID: v.A.ID}
-		waitFor(t, "the readmission", func() bool { return v.admin.ReadmitChain(t.Context(), request) == nil })
+		succeeds(t, "the readmission", func() error { return v.admin.ReadmitChain(t.Context(), request) })
 	})
 	refusesAll(v.endpoints[v.S])
 	v.start().outlasts(12*time.Second, v.B.Move(consumer))

@@ -11,7 +11,7 @@ func TestAbandon_ARetiredChainsNewLogsAreNeverValid(t *testing.T) {
 	n, v := alone(t)
 	old := n.finalize(1, hello)[0]
 	v.shows("finalized", old)
-	waitFor(t, "the retirement", func() bool { return v.retireByForce(n.A) == nil })
+	succeeds(t, "the retirement", func() error { return v.retireByForce(n.A) })
 	v.neverSays(15*time.Second, "valid", n.finalize(1, hello)[0].Message(0), api.LocalUnsafe)
 	v.says(old.Message(0), "valid finalized")
 }
@@ -22,7 +22,7 @@ func TestAbandon_ARetiredChainsBatchStillCountsIfSettlementMovesIt(t *testing.T)
 	batch := n.S.Add(post(a1))
 	v.shows("cross-safe", a1)
 	v.shows("cross-unsafe", b1)
-	waitFor(t, "the retirement", func() bool { return v.retireByForce(n.A) == nil })
+	succeeds(t, "the retirement", func() error { return v.retireByForce(n.A) })
 	a2 := n.A.Add(hello)
 	n.S.Finalize(n.S.Move(batch.Parent.Child(post(a1, a2), post(b1))))
 	v.shows("finalized", b1)

@@ -74,7 +74,7 @@ func TestAbandon_ABlockWaitsForAnAbandonedChainsOldLogsUntilANodeServesThem(t *t
 	v := n.configure("validator-0")
 	refusesAll(v.endpoints[n.A])
 	v.start()
-	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
+	succeeds(t, "the abandon", func() error { return v.abandon(n.A) })
 	b1 := n.B.Move(n.B.Head().ChildAt(old.Time, consume(old.Message(0))))
 	v.outlasts(10*time.Second, b1)
 	v.waitsBecause(b1, "Bring back a node of that chain")
@@ -89,7 +89,7 @@ func TestAbandonedChainIsToldOfItsBlocksThatConsumedWhatFell(t *testing.T) {
 	a2 := n.A.Add(consume(b1.Message(0)))
 	v.shows("cross-unsafe", a2)
 	v.endpoints[n.A].Hold(chaintest.Everything)
-	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
+	succeeds(t, "the abandon", func() error { return v.abandon(n.A) })
 	v.shows("cross-unsafe", n.B.Move(b1.Parent.ChildAt(b1.Time, hello)))
 
 	v.endpoints[n.A].Heal()

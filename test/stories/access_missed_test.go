@@ -55,7 +55,7 @@ func TestAccess_ARevokedCredentialTakesNoBackupAtAVoterThatHasJustWoken(t *testi
 	start(voters...)
 	missed := voters[2]
 	onCall := missed.adminWith(onCallSecret)
-	waitFor(t, "a backup", func() bool { return onCall.Backup(t.Context(), io.Discard) == nil })
+	succeeds(t, "a backup", func() error { return onCall.Backup(t.Context(), io.Discard) })
 	missed.pause()
 	dropOnCall(voters[:2]...)
 	time.Sleep(2 * time.Second) // A revocation may take that long.

@@ -89,7 +89,7 @@ func TestArchive_ANoteOfDigestsServesWhenEveryVoterStartsOnAnOldDisk(t *testing.
 	v.hideItsReturn()
 	defer n.keepProducing(n.S, 300*time.Millisecond)()
 	v.start().shows("cross-unsafe", n.C.Add(hello))
-	waitFor(t, "an abandon", func() bool { return v.abandon(n.A) == nil })
+	succeeds(t, "an abandon", func() error { return v.abandon(n.A) })
 	v.shows("cross-unsafe", n.B.Add(consume(past[7].Message(0))))
 	b := n.B.Add(consume(later.Message(0)))
 	v.waitsForAVoid(b)

@@ -207,7 +207,7 @@ func TestArchive_AVoterIsNotRemovedUntilOneThatStaysHasADeadChainsLogs(t *testin
 		return strings.Contains(err.Error(), "still copying")
 	})
 	must(t, os.Remove(folders[0]))
-	waitFor(t, "the removal", func() bool { return remove() == nil })
+	succeeds(t, "the removal", remove)
 	goes.stop()
 	stays.stop()
 	stays.config.Voters = stays.config.Voters[:1]

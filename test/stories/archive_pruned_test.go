@@ -53,7 +53,7 @@ func TestArchive_AVoterIsNotRemovedUntilTheOthersHoldTheirShares(t *testing.T) {
 		return strings.Contains(err.Error(), "may have the last copy")
 	})
 	makeRoom()
-	waitFor(t, "the removal", func() bool { return remove() == nil })
+	succeeds(t, "the removal", remove)
 	goes.stop()
 	stays.stop()
 	stays.config.Voters = stays.config.Voters[:1]

@@ -36,7 +36,7 @@ func TestArchive_ALogOutlastsAChainThatIsBehindAndMayHaveConsumedIt(t *testing.T
 	refusesAll(v.endpoints[n.A])
 	v.start()
 	defer n.keepProducing(n.S, time.Second)()
-	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
+	succeeds(t, "the abandon", func() error { return v.abandon(n.A) })
 	v.endpoints[n.B].Heal()
 	v.shows("cross-unsafe", consumer)
 }

@@ -96,7 +96,7 @@ func TestCascade_AConsumerOfARolledBackBlockIsInvalidHoweverLateItReturns(t *tes
 			a1, b1 := n.pair()
 			v.shows("cross-unsafe", b1)
 			v.endpoints[n.B].Hold(chaintest.Everything)
-			waitFor(t, "the abandon", func() bool { return v.abandon(n.B) == nil })
+			succeeds(t, "the abandon", func() error { return v.abandon(n.B) })
 			v.shows("rolled-back", b1)
 
 			again := n.A.Move(a1.Parent.Child(hello))
@@ -162,7 +162,7 @@ func TestCascade_ALateConsumerOfASourceThatHasRewoundAndStoppedFallsByAnAbandon(
 	b1 := n.B.Add(consume(a1.Message(0)))
 	v.keeps("needs source A1", b1)
 	v.explains(api.ProblemSilent, "belay chains abandon")
-	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
+	succeeds(t, "the abandon", func() error { return v.abandon(n.A) })
 	v.shows("invalid", b1)
 }
 

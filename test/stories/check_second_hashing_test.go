@@ -240,7 +240,7 @@ func TestDigest_AMisreadBlockNumberInvalidatesNoBlockThoughItsSourceIsAbandoned(
 	refusesReceipts(others[0].endpoints[n.B], others[1].endpoints[n.B])
 	consumer := n.B.Move(n.B.Head().ChildAt(source.Last().Time, consume(source.Message(0))))
 	faulty.outlasts(2*time.Second, consumer)
-	waitFor(t, "the abandon", func() bool { return faulty.abandonByForce(n.A) == nil })
+	succeeds(t, "the abandon", func() error { return faulty.abandonByForce(n.A) })
 	faulty.outlasts(2*time.Second, consumer)
 	others[0].endpoints[n.B].Heal()
 	others[0].shows("cross-unsafe", consumer)
@@ -254,7 +254,7 @@ func TestDigest_AValidatorAloneReadsAgainBeforeItTellsOfAWait(t *testing.T) {
 	v.shows("cross-safe", source)
 	consumer := n.B.Move(n.B.Head().ChildAt(source.Last().Time, consume(source.Message(0))))
 	time.Sleep(2 * time.Second)
-	waitFor(t, "the abandon", func() bool { return v.abandonByForce(n.A) == nil })
+	succeeds(t, "the abandon", func() error { return v.abandonByForce(n.A) })
 	v.outlasts(time.Second, consumer)
 	v.shows("cross-unsafe", consumer)
 }

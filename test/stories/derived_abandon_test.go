@@ -112,7 +112,7 @@ func TestDerived_AVoidFreesTheOthersFromADeadChain(t *testing.T) {
 	_, err := v.admin.VoidBlock(t.Context(), api.VoidRequest{ChainID: n.A.ID, Hash: a1.Hash, Reason: "a story"})
 	must(t, err)
 	v.shows("invalid", b1)
-	waitFor(t, "the retirement", func() bool { return v.retireByForce(n.A) == nil })
+	succeeds(t, "the retirement", func() error { return v.retireByForce(n.A) })
 	rebuilt := n.B.Move(b1.Parent.Child(hello))
 	v.says(rebuilt.Message(0), "valid cross-unsafe")
 	n.S.Finalize(n.S.Add(post(rebuilt)))

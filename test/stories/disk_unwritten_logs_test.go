@@ -26,7 +26,7 @@ func TestDisk_LogsThatNobodyHasCostNoLevelAndInvalidateNoBlock(t *testing.T) {
 	refusesAll(v.endpoints[n.A])
 	v.start().shows("finalized", source, consumer)
 	v.withholds(source.Message(0))
-	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
+	succeeds(t, "the abandon", func() error { return v.abandon(n.A) })
 	late := n.B.Add(consume(source.Message(0)))
 	v.waitsForAVoid(late)
 }

@@ -104,6 +104,6 @@ func TestForgeryFallsThoughNobodyHasItsAbandonedSourcesPostedLogs(t *testing.T) 
 		return
 	}
 	n, voters, old := withLogsUnread(t)
-	waitFor(t, "the abandon", func() bool { return voters[0].abandon(n.A) == nil })
+	succeeds(t, "the abandon", func() error { return voters[0].abandon(n.A) })
 	voters[0].invalidatesNewBlock(n.B.Move(n.B.Head().ChildAt(old.Time, consume(forged(old.Message(0))))))
 }

@@ -151,7 +151,7 @@ func (v *node) abandonsDead(c *chain, validators ...*node) {
 	for _, other := range append(validators, v) {
 		refusesAll(other.endpoints[c])
 	}
-	waitFor(v.t, "the abandon", func() bool { return v.abandon(c) == nil })
+	succeeds(v.t, "the abandon", func() error { return v.abandon(c) })
 }
 
 // reboot kills a validator, and leaves it no note of when the nodes moved.

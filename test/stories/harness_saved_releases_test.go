@@ -103,7 +103,7 @@ func (c *savedCluster) live(then func(step func(v *node))) {
 	}
 	then(func(v *node) {
 		start(c.nodes...)
-		waitFor(c.t, "D to be added", func() bool { return v.addChain(c.D, v.endpoints[c.D]) == nil })
+		succeeds(c.t, "D to be added", func() error { return v.addChain(c.D, v.endpoints[c.D]) })
 		v.issueKey("kept", c.B.ID)
 		v.issueKey("revoked", c.C.ID)
 		v.resume(v.halt("lifted"))

@@ -17,7 +17,7 @@ func TestOPStack_AMonitorReadsHeadsAndHashesAsFromASupernode(t *testing.T) {
 	head := a[1].Last()
 	v.shows("cross-unsafe", head)
 	call := func(result any, method string, params ...any) {
-		waitFor(t, method, func() bool { return v.admin.Call(t.Context(), result, method, params...) == nil })
+		succeeds(t, method, func() error { return v.admin.Call(t.Context(), result, method, params...) })
 	}
 
 	var beat hexutil.Bytes

@@ -164,7 +164,7 @@ func TestRestore_AConfirmationListsWhatTheOldVotersAcknowledgedSince(t *testing.
 	request := fresh.listsALostHalt(votersStopped)
 	old.start().haltAndStop("the second", store)
 	request = fresh.listsALostHalt(request)
-	waitFor(t, "the confirmation", func() bool { return fresh.admin.ConfirmChains(t.Context(), request) == nil })
+	succeeds(t, "the confirmation", func() error { return fresh.admin.ConfirmChains(t.Context(), request) })
 	fresh.stop()
 	old.launch()
 	old.refusesToServe("the archive has the later copy")

@@ -15,7 +15,7 @@ import (
 
 func (v *node) revokeKey(name string) {
 	v.t.Helper()
-	waitFor(v.t, "the revocation", func() bool { return v.admin.RevokeKey(v.t.Context(), api.KeyRequest{Name: name}) == nil })
+	succeeds(v.t, "the revocation", func() error { return v.admin.RevokeKey(v.t.Context(), api.KeyRequest{Name: name}) })
 }
 
 func (v *node) hasRevoked(name string) bool {

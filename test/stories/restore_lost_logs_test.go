@@ -22,7 +22,7 @@ func TestRestore_AnAbandonAfterARestoreSparesTheConsumerOfLogsThatWereLost(t *te
 	v.shows("finalized", b1)
 
 	v.restoreWithoutA(backup)
-	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
+	succeeds(t, "the abandon", func() error { return v.abandon(n.A) })
 	for until := time.Now().Add(2 * verdict.AbandonedLogsWait); time.Now().Before(until); time.Sleep(lookPace) {
 		if v.standing(b1) == "invalid" {
 			t.Fatal("B1 was finalized, and is now invalid")
@@ -47,7 +47,7 @@ func TestRestoreFromBeforeADeadChainsLastBlocksFinalizesTheirConsumer(t *testing
 // With no archive, B1 may have consumed a log that never was. So it neither rises nor falls by itself.
 func TestRestoreWithNoArchiveLeavesTheConsumerOfLostLogsToTheOperator(t *testing.T) {
 	v, b1 := withDeadSource(t, "empty", 0)
-	waitFor(t, "the abandon", func() bool { return v.abandon(v.A) == nil })
+	succeeds(t, "the abandon", func() error { return v.abandon(v.A) })
 	for until := time.Now().Add(20 * time.Second); time.Now().Before(until); time.Sleep(lookPace) {
 		if got := v.standing(b1); slices.Contains([]string{"invalid", "cross-unsafe", "cross-safe", "finalized"}, got) {
 			t.Fatalf("B1 is %s, and does not wait", got)

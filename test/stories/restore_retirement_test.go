@@ -52,7 +52,7 @@ func TestRestore_ARetirementHaltsNoLogThatWasFinalized(t *testing.T) {
 	refusal := v.retireByForce(n.A)
 	v.endpoints[n.A].Heal()
 	if v.shows("finalized", rival); refusal != nil {
-		waitFor(t, "the retirement", func() bool { return v.retireByForce(n.A) == nil })
+		succeeds(t, "the retirement", func() error { return v.retireByForce(n.A) })
 	}
 	v.says(rival.Message(0), "valid finalized")
 }

@@ -92,7 +92,7 @@ func startsSnapshotsAfterARestore(t *testing.T, how string) {
 		remained = append(remained, next.start())
 		method, param = "admin_addVoter", inPlaceOf(back, next.config.Name).VoterRequest
 	}
-	waitFor(t, "the change", func() bool { return voters[0].admin.Call(t.Context(), nil, method, param) == nil })
+	succeeds(t, "the change", func() error { return voters[0].admin.Call(t.Context(), nil, method, param) })
 	for _, v := range remained {
 		v.says(a1.Message(0), "valid cross-unsafe")
 	}

@@ -71,7 +71,7 @@ func TestSettings_NoSecretIsShownOrStoredInTheClear(t *testing.T) {
 	added := n.C.Serve(t)
 	added.URL += "/SECRET-ADDED"
 	n.finalize(3, hello)
-	waitFor(t, "the new chain", func() bool { return v.addChain(n.C, added) == nil })
+	succeeds(t, "the new chain", func() error { return v.addChain(n.C, added) })
 	v.says(n.C.Add(hello).Message(0), "valid cross-unsafe")
 	v.configures(func(*config.Settings) {})
 
