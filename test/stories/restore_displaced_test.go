@@ -80,17 +80,18 @@ func TestRestore_ARecoveryThatWasOvertakenLosesNoLaterHalt(t *testing.T) {
 			recovered.mustRecover("")
 			survivor.wake()
 			far.wake()
-			// A status needs no leader. Until they have elected one, the recovery would rightly take their place.
 			agreed := survivor.A.Add(hello)
 			survivor.shows("cross-unsafe", agreed)
 			far.shows("cross-unsafe", agreed)
+			// Until they have acknowledged something, the recovery would rightly take their place whenever they had no leader.
+			survivor.halt("a drill")
 			recovered.launch()
 			recovered.refusesToServe("leads a cluster that lacks this voter's restore")
 			survivor.halt("an incident")
 			fault(far)
 			time.Sleep(3 * time.Second)
-			if !survivor.hasHalt("an incident") {
-				t.Error("the halt is lost")
+			if !survivor.hasHalt("a drill") || !survivor.hasHalt("an incident") {
+				t.Error("a halt is lost")
 			}
 		})
 	}
