@@ -238,6 +238,17 @@ func awaitServing(nodes ...*node) {
 	}
 }
 
+// promote makes a reader a voter, once the leader hears it. One that serves may so far only hear the leader.
+func (n *node) promote(name string) {
+	n.t.Helper()
+	var err error
+	eventually(n.t, "the leader hears "+name, func() bool {
+		err = n.AddVoter(deadline(n.t), name)
+		return err == nil || !strings.Contains(err.Error(), "the leader does not hear")
+	})
+	must(n.t, err)
+}
+
 func (n *node) awaitProblem(text string) {
 	n.t.Helper()
 	eventually(n.t, n.cfg.Name+" says "+text, func() bool { return strings.Contains(n.Problem(), text) })

@@ -64,7 +64,7 @@ func TestVotersThatWereAddedSinceABackupOrAnOldDiskAreLookedFor(t *testing.T) {
 		added := newReader(t, name, nodes[:1])
 		start(added)
 		awaitServing(added)
-		must(t, first.AddVoter(deadline(t), name))
+		first.promote(name)
 		nodes = append(nodes, added)
 	}
 	wantVoters("v0 v1 v2", nodes...)

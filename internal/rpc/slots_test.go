@@ -36,6 +36,8 @@ type toil struct {
 	over            <-chan struct{}
 	slowProbes      atomic.Bool
 	working, paused atomic.Int64
+	// shed counts the attackers that were refused, for having waited too long.
+	shed atomic.Int64
 }
 
 func (w *toil) work() {
@@ -89,9 +91,11 @@ func newToil(t *testing.T, options rpc.Options) (*siege, *toil) {
 	return s, w
 }
 
-// holds waits until every attacker is at work or waits for a slot, and demands that only so many are at work.
+// holds waits until every attacker is at work, waits for a slot or has been shed, and demands that only so many are at work.
 func (w *toil) holds(s *siege, class *admit.Class, attackers, slots int64) {
-	s.until("all work or wait", func() bool { return w.working.Load() >= slots && w.working.Load()+class.Waiting() >= attackers })
+	s.until("all work or wait", func() bool {
+		return w.working.Load() >= slots && w.working.Load()+class.Waiting()+w.shed.Load() >= attackers
+	})
 	if working := w.working.Load(); working != slots {
 		s.Errorf("%d are at work, in %d slots", working, slots)
 	}
@@ -178,6 +182,11 @@ func TestClosingHalfOfAConnectionGetsNobodyMoreSlots(t *testing.T) {
 		t.Cleanup(func() { _ = conn.Close() })
 		_, err = conn.Write(request[:len(request)-1])
 		must(t, errors.Join(err, conn.(*net.TCPConn).CloseWrite()))
+		go func() {
+			if status, _ := bufio.NewReader(conn).ReadString('\n'); strings.Contains(status, " 503 ") {
+				w.shed.Add(1)
+			}
+		}()
 	}
 	w.holds(s, s.Public(), 8, 1)
 }

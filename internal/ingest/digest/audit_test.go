@@ -5,6 +5,9 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/ethrpc"
@@ -54,8 +57,8 @@ func TestAnAuditOfOnePageDoesNotCountForTheWholeBlock(t *testing.T) {
 	index, filler, _ := startIndex(t, addr)
 	filler.AddChain(chain.ID, nodes, nil)
 	d.Logs.Index, d.Logs.Filler = index, filler
-	d.workers.Go(func() { d.keepAuditing(t.Context()) })
 	t.Cleanup(d.workers.Wait)
+	audited := lru.NewBasicLRU[question, time.Time](auditedKept)
 
 	checkAndAudit := func(log uint32, want logindex.Result) {
 		claim := b.Message(log).Claim()
@@ -64,8 +67,7 @@ func TestAnAuditOfOnePageDoesNotCountForTheWholeBlock(t *testing.T) {
 			return index.Match(b.Hash, claim) == want
 		})
 		d.Suspect(chain.ID, b.Block)
-		d.suspects <- question{} // This is taken once the audit has ended.
-		eventually.Holds(t, "the audit ends", func() bool { return len(d.suspects) == 0 })
+		d.auditIfDue(t.Context(), <-d.suspects, &audited)
 	}
 	checkAndAudit(onAnotherPage, logindex.Matches)
 	checkAndAudit(spoiled, logindex.Differs)
