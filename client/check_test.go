@@ -102,7 +102,9 @@ func TestALostValidatorIsLeftAndItsLoadShared(t *testing.T) {
 			}
 			// A survivor that stumbles is passed over for a while, so only the long run is fair.
 			eventually.Holds(t, "both survivors take a share, and the lost one little", func() bool {
-				requireValid(t, belay, 0)
+				for i := range 100 { // The tries slow down, and with one check each would make no long run.
+					requireValid(t, belay, i)
+				}
 				first, lost, last := len(cluster.validators[0].asked()), len(cluster.validators[1].asked()), len(cluster.validators[2].asked())
 				return min(first, last) > max(first, last)/2 && lost < min(first, last)/2
 			})
