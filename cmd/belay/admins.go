@@ -112,6 +112,11 @@ func rotateAdminCommand() *cobra.Command {
 		Example: "  belay admins rotate admin --config belay.yaml",
 	}, func(ctx context.Context, admin *client.Admin, r *remote, name, file string) error {
 		next := file + ".new"
+		if haveOneSecret(next, file) { // An earlier rotation has finished, and left it.
+			if err := os.Remove(next); err != nil {
+				return err
+			}
+		}
 		outcome, err := r.setSecret(ctx, admin, next, func(s *config.Settings, secret config.Secret) error {
 			k := indexOfAdmin(s, name)
 			if k < 0 {
@@ -130,6 +135,12 @@ func rotateAdminCommand() *cobra.Command {
 		}
 		return r.adminChanged(outcome, "%s has a new secret, in %s, and every validator refuses the old one. Give a copy to its holder.", name, file)
 	})
+}
+
+func haveOneSecret(file, other string) bool {
+	secret, err := config.ReadSecret(file)
+	others, otherErr := config.ReadSecret(other)
+	return err == nil && otherErr == nil && secret == others
 }
 
 func moveSecret(from, to string) error {

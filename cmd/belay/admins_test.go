@@ -79,6 +79,19 @@ func TestASecretThatWasRotatedDoesNotComeBackWithANewVoter(t *testing.T) {
 	outcome{0, "admin admin"}.eventuallyOf(t, c.at("fresh", "admins")...)
 }
 
+// A rotation that took effect, and was interrupted before its reply, leaves its secret in a second file.
+func TestARotationAfterAnInterruptedOneMakesANewSecret(t *testing.T) {
+	c := newCluster(t, load(t, newNetwork(t).shortFile(t)).Network, 1)
+	leaked := filepath.Join(t.TempDir(), "leaked.hex")
+	secret, err := os.ReadFile(c.file("v0", "jwt.hex"))
+	must(t, errors.Join(err, os.WriteFile(leaked, secret, 0o600), os.WriteFile(c.file("v0", "jwt.hex.new"), secret, 0o600)))
+	c.start("v0")
+	outcome{0, "All is well"}.eventuallyOf(t, c.at("v0", "status")...)
+	outcome{0, "has a new secret"}.of(t, c.at("v0", "admins", "rotate", "admin")...)
+	outcome{exitFailed, "credentials refused"}.of(t, c.at("v0", "admins", "--jwt-secret", leaked)...)
+	outcome{0, "admin admin"}.of(t, c.at("v0", "admins")...)
+}
+
 func TestAWrongKeyShowsInTheReplyAndTheMetrics(t *testing.T) {
 	t.Parallel()
 	path := newNetwork(t).shortFile(t)

@@ -163,7 +163,10 @@ func (o *Operator) RevokeMember(ctx context.Context, name string) error {
 	if o.Log.Problem() != "" {
 		return quorum.ErrNoQuorum
 	}
-	return o.recorded(ctx, func(ctx context.Context) error { return o.Log.Revoke(ctx, name) })
+	if err := o.recorded(ctx, func(ctx context.Context) error { return o.Log.Revoke(ctx, name) }); err != nil {
+		return err
+	}
+	return o.Quorum.AwaitArchived(ctx, o.Replica.Load())
 }
 
 // SkipVoters ends the wait for some dead voters, after a crash of another.

@@ -25,6 +25,15 @@ func (o *Operator) ShowSettings(ctx context.Context) (api.Settings, error) {
 func (o *Operator) ApplySettings(ctx context.Context, request api.SettingsChange) (api.SettingsOutcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
+	outcome, err := o.putInForce(ctx, request)
+	if err != nil || request.DryRun {
+		return outcome, err
+	}
+	// Even if nothing has changed: this may repeat a call whose change the archive lacks.
+	return outcome, o.Quorum.AwaitArchived(ctx, o.Replica.Load())
+}
+
+func (o *Operator) putInForce(ctx context.Context, request api.SettingsChange) (api.SettingsOutcome, error) {
 	for {
 		outcome, record, err := o.planSettings(ctx, request)
 		if err != nil || record == nil || request.DryRun {
@@ -32,7 +41,7 @@ func (o *Operator) ApplySettings(ctx context.Context, request api.SettingsChange
 		}
 		act, _ := caller.ActOf(ctx)
 		act.Detail = strings.Join(outcome.Changes, "; ")
-		_, err = o.Quorum.Change(caller.WithAct(ctx, act), record)
+		_, err = o.Quorum.ChangeAtOnce(caller.WithAct(ctx, act), record)
 		o.Settings.Now()
 		// Another record may have come first. If that changed what was got, the next plan is refused.
 		if _, now := o.Replica.Load().Apply(record); err == nil || !errors.Is(now, safety.ErrStale) {

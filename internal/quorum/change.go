@@ -47,12 +47,20 @@ func (a *Access) Change(ctx context.Context, record safety.Record) (*cluster.Sna
 	if err != nil {
 		return nil, err
 	}
+	if err := a.AwaitArchived(ctx, snapshot); err != nil {
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+// AwaitArchived comes before the acknowledgement of a snapshot's acts. It fails only with [ErrUncopied].
+func (a *Access) AwaitArchived(ctx context.Context, snapshot *cluster.Snapshot) error {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
 	if a.AwaitCopy(ctx, snapshot) != nil {
-		return nil, ErrUncopied
+		return ErrUncopied
 	}
-	return snapshot, nil
+	return nil
 }
 
 // ChangeAtOnce is [Access.Change] without the wait for the archive.

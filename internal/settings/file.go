@@ -3,12 +3,15 @@ package settings
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/absent"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/safety"
 )
@@ -58,10 +61,12 @@ type File struct {
 	credentials []Credential
 	// unread says why each of the others is missing, by its name.
 	unread [][2]string
+	// unsure names those that have never been read, though their files are there.
+	unsure []string
 }
 
-// Read reads a configuration's secrets. It leaves out a named credential that cannot be read. The admin secret stays as
-// it was in the last reading instead, or nobody might be left to halt.
+// Read reads a configuration's secrets. It leaves out a named credential whose file is gone, or holds no secret of its own.
+// After any other error a secret stays as it was in the last reading. The admin secret always does, or nobody might be left to halt.
 func Read(cfg config.Config, last File) File {
 	f := File{Config: cfg}
 	for _, admin := range slices.Concat([]config.Admin{cfg.MainAdmin()}, cfg.Admins) {
@@ -74,8 +79,12 @@ func Read(cfg config.Config, last File) File {
 			f.credentials = append(f.credentials, Credential{admin.Name, admin.Role, secret})
 			continue
 		}
-		if kept, had := last.main(); had && admin.Name == api.MainAdmin {
-			f.credentials = append(f.credentials, kept)
+		_, isOfDisk := errors.AsType[*fs.PathError](err)
+		isUnsure := isOfDisk && !absent.Is(err)
+		if kept, had := named(last.credentials, admin.Name); had && (isUnsure || admin.Name == api.MainAdmin) {
+			f.credentials = append(f.credentials, Credential{admin.Name, admin.Role, kept.Secret})
+		} else if isUnsure {
+			f.unsure = append(f.unsure, admin.Name)
 		}
 		if admin.Name != api.MainAdmin || !cfg.Reader() {
 			f.unread = append(f.unread, [2]string{admin.Name, err.Error()})

@@ -33,6 +33,8 @@ type offer struct {
 	AutoHalt     safety.AutoHalt
 	AbandonAfter time.Duration
 	Admins       []safety.Admin
+	// Unsure names the credentials whose secrets the validator has failed to read.
+	Unsure []string
 	// Chains has a keyed hash of each chain's nodes, unless those are chosen or overridden.
 	Chains    map[message.ChainID]common.Hash
 	Overrides []message.ChainID
@@ -56,6 +58,7 @@ func offerOf(now *InForce, limits config.AutoHalt) offer {
 		AutoHalt: autohalt.LimitsOf(limits), AbandonAfter: now.file.Config.AbandonAfter,
 		Chains: map[message.ChainID]common.Hash{}, Overrides: now.overrides(),
 	}
+	o.Unsure = now.file.unsure
 	for _, c := range now.file.credentials {
 		o.Admins = append(o.Admins, c.listed())
 	}
@@ -185,12 +188,12 @@ func (s survey) differsOn(id message.ChainID) bool {
 	return len(slices.Compact(all)) > 1
 }
 
-// tally says which voters list a credential, and which lack it. One that has not answered does neither.
+// tally says which voters list a credential, and which lack it. One that has not answered, or is unsure, does neither.
 func (s survey) tally(admin safety.Admin) (listedBy, lackedBy []string) {
 	for _, voter := range s.ofVoters() {
 		if lists(voter.said.Admins, admin) {
 			listedBy = append(listedBy, voter.Name)
-		} else {
+		} else if !slices.Contains(voter.said.Unsure, admin.Name) {
 			lackedBy = append(lackedBy, voter.Name)
 		}
 	}
