@@ -43,7 +43,8 @@ func mixed(n int) (checks []api.Check, answers []api.Answer) {
 
 func TestConcurrentChecksTravelTogetherAndGetTheirOwnAnswers(t *testing.T) {
 	cluster := startCluster(t, 1)
-	belay := cluster.connect(t, client.Options{})
+	// If the pause is long, the validator rightly calls any client but a sequencer overloaded.
+	belay := cluster.connect(t, client.Options{Key: rpctest.SequencerKey})
 	checks, want := mixed(2000)
 	checks[7].MinLevel = 0
 	resume := cluster.validators[0].pause(t)

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -59,14 +60,28 @@ func TestChangesOfMembersAndARollingRestartKeepEveryPromise(t *testing.T) {
 
 	for _, name := range everyone {
 		afterARollback()
-		old := serverOf(t, network.Config(name))
-		must(t, syscall.Kill(old, syscall.SIGTERM))
+		old := stopServer(t, network.Config(name))
 		eventually.Succeeds(t, func() error { return expect(serverOf(t, network.Config(name)) != old, "%s has not stopped", name) })
 		wantVoters("reader-0 reader-1 validator-2")
 	}
 	if err := network.Verdict(); err != nil {
 		t.Fatalf("the judge: %v", err)
 	}
+}
+
+// stopServer sends SIGTERM to the process that serves a configuration, and returns its ID. It is no child of the
+// test's, so its ID may pass to another at any time. The signal goes by a handle, which is taken before a second look.
+func stopServer(t *testing.T, path string) int {
+	t.Helper()
+	id := serverOf(t, path)
+	process, err := os.FindProcess(id)
+	must(t, err)
+	defer process.Release()
+	if id == 0 || serverOf(t, path) != id {
+		t.Fatalf("the process that served %s has ended by itself", path)
+	}
+	must(t, process.Signal(syscall.SIGTERM))
+	return id
 }
 
 // serverOf returns the ID of the process that serves a configuration, or 0.

@@ -181,7 +181,7 @@ var operatorScenes = []scene{
 		o.awaitReady(ruleTLS, 0, 1, 2, reader)
 		o.resumeAll()
 	}},
-	{name: "disks-retired-chain", about: "A is retired, with 4,000 final blocks and no node; each disk is replaced in turn", operate: func(o *operator) {
+	{name: "disks-retired-chain", about: "A is retired, with 4,000 final blocks and no node; each disk is replaced in turn", alone: true, operate: func(o *operator) {
 		o.init()
 		tip := o.burst(o.A, 4000)
 		time.Sleep(8 * sec)

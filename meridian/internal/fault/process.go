@@ -106,6 +106,9 @@ func (p *Process) Confine(cpus []int) error {
 	confined := map[int]bool{}
 	for before := -1; len(confined) > before; {
 		before = len(confined)
+		if err := p.cmd.Process.Signal(syscall.Signal(0)); err != nil { // Once it has ended, its ID may be another's.
+			return err
+		}
 		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", p.cmd.Process.Pid))
 		if err != nil {
 			return err
