@@ -139,11 +139,11 @@ func TestDerived_NodesThatHaveStoppedDerivingPostAndFinalizeNothing(t *testing.T
 	paced := func(v *node) { v.follows(v.A).BlockTime, v.follows(v.S).BlockTime = time.Second, time.Second }
 	story := func(n *network, v *node, stall func(at *block)) {
 		v.seesMove(n.S)
-		stopFilling := n.S.KeepFilling(v.t) // Otherwise it is overdue after one slow moment, and A1 waits for ever.
+		stopFilling := n.S.KeepFilling(v.t) // If a chain stood still, one slow moment would make it overdue for good.
 		a1 := n.A.Add(hello)
+		n.keepProducing(n.A, 500*time.Millisecond)
 		v.shows("cross-unsafe", a1)
 		stopFilling()
-		n.keepProducing(n.A, 500*time.Millisecond)
 		s1 := n.derive(a1)
 		stall(s1)
 		v.hears(n.S)
