@@ -386,6 +386,23 @@ Of the Go tests of 12f1ce31, 130 names are gone. The rows above account for all 
 
 The rest of the change to `meridian/strict` is in the rows for its scenes, and is as they say. Its new row for P76 is what the contract now promises.
 
+### Found by shaking
+
+[The causes](shaking-the-tests.md). No assertion, limit, workload or seed has changed. One model wrote the first five changes, and another read them, and found them as strict.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `TestTheAgentSurvivesItsCrashAtEachStep` | Each call is judged by the number that it drew, and the wait takes that step or a later one. | The agent still dies at each of 17 steps, and must reach each. No call after that step takes effect. |
+| `TestCrashWhileSavingACheckpoint`, and the other tests with that child | The child serves all its test methods at once. | Only the start differs. |
+| `TestDiagnosis_AWayOutOfBurstsOfMisplacedBatches` | It gives the command that it saw, and does not look again. | The block must still fall by that command, and the advice must end. |
+| `TestOPStack_SyncStatusDoesNotGoBackWhileANodeIsSlow` | Two more cases, in which the validator has read only A's batches. | The old cases are as they were. |
+| 38 waits for a call to succeed | `succeeds` prints the last error. | The condition and the time are the same. |
+| The scenes in `scenes.go` | Each sleep ends at a due time, and the chains build at due times. | The times are the same. A step that comes late now shortens the sleep after it, and no longer delays all the rest. |
+| `TestDerived_NodesThatHaveStoppedDerivingPostAndFinalizeNothing` | A and settlement build while A1 becomes cross-unsafe. | The stall, the reorganization and the demands come after that, as before. |
+| `TestTakeoverOutwaitsAClusterWhoseSettlementNodeHasFrozen` | Settlement builds until its node freezes. | The old voter's last block is no older at the freeze. The test still notices the guard "frozen nodes get no time". |
+| `TestConcurrentChecksTravelTogetherAndGetTheirOwnAnswers` | Its client has a sequencer's key. | Each check must still get its own answer, in as few requests. The client gathers checks alike with a key and without. |
+| `TestChangesOfMembersAndARollingRestartKeepEveryPromise` | It signals a validator by a handle, and fails if there is none. | The signal and the moment are the same. |
+
 ## Since de916af3
 
 The contract changed, and so did the tests that demanded the old behaviour. [The review](tests-reviewed.md#the-changes-since-de916af3) has the verdicts, and the changes that had no record.
