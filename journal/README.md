@@ -157,6 +157,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Stories on a fake clock](fake-clock.md): a bubble for each story's process, a network in memory, and CI's stages.
 - [Quicker tests](quicker-tests.md): what runs side by side, and what cannot.
 - [Steadier tests](steadier-tests.md): why `make test` has stages, and what a thousand repeats found.
+- [Shaking the tests](shaking-the-tests.md): how rests before statements find the tests that fail by chance, and what they found.
 - [Moving code](moves.md): taking `validator` apart, with the same simulated traces before and after; and the side files.
 
 ## Attempts to break it
