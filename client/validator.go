@@ -16,6 +16,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/api/direct"
 	"github.com/meridian-network/belay/api/urlkeys"
 )
 
@@ -82,9 +83,7 @@ func newValidator(index int, address string, options Options) (*validator, error
 		return handshake(ctx, conn, options.TLS, parsed.Hostname())
 	}
 	v.pool, v.waits = newPool(connect), newPoolOf(maxWaitConnections, connect)
-	v.streams = &http.Client{Transport: &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: options.Dial, TLSClientConfig: options.TLS.Clone(),
-	}}
+	v.streams = direct.Client(&http.Transport{DialContext: dial, TLSClientConfig: options.TLS.Clone()})
 	if options.Key != "" {
 		v.token = func() (string, error) { return options.Key, nil }
 	}

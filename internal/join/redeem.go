@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/meridian-network/belay/api/direct"
 	"github.com/meridian-network/belay/internal/base/machine"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/peer"
@@ -57,7 +58,7 @@ func Redeem(ctx context.Context, token Token, key crypto.Signer) (folder provisi
 	if err != nil {
 		return nil, err
 	}
-	client := &http.Client{Timeout: attemptTimeout, Transport: &http.Transport{
+	client := direct.Client(&http.Transport{
 		DisableKeepAlives: true,
 		DialContext: func(dialing context.Context, _, address string) (net.Conn, error) {
 			return machine.Of(ctx).Dial(dialing, address, attemptTimeout)
@@ -67,7 +68,8 @@ func Redeem(ctx context.Context, token Token, key crypto.Signer) (folder provisi
 			MinVersion: tls.VersionTLS13, ServerName: peer.NewcomerName,
 			InsecureSkipVerify: true, VerifyConnection: token.verify, //nolint:gosec // See above.
 		},
-	}}
+	})
+	client.Timeout = attemptTimeout
 	var last error
 	for {
 		err := post(ctx, client, "https://"+token.Peer+"/", body, &folder)

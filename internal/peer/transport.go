@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/meridian-network/belay/api/direct"
 	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/base/machine"
 	"github.com/meridian-network/belay/internal/config"
@@ -67,16 +68,14 @@ func New(cluster string, files *config.TLS) (*Transport, error) {
 		}
 	}
 	dial := func(ctx context.Context, _, addr string) (net.Conn, error) { return t.connect(ctx, "", addr) }
-	t.Client = &http.Client{
-		Timeout: exchangeTimeout,
-		Transport: namedRequests{cluster, &http.Transport{
-			DialContext:         dial,
-			DialTLSContext:      dial,
-			DisableCompression:  true,
-			MaxIdleConnsPerHost: maxIdleConnections,
-			IdleConnTimeout:     idleTimeout / 2, // so that the server never closes one under a request
-		}},
-	}
+	t.Client = direct.Client(namedRequests{cluster, &http.Transport{
+		DialContext:         dial,
+		DialTLSContext:      dial,
+		DisableCompression:  true,
+		MaxIdleConnsPerHost: maxIdleConnections,
+		IdleConnTimeout:     idleTimeout / 2, // so that the server never closes one under a request
+	}})
+	t.Client.Timeout = exchangeTimeout
 	return t, nil
 }
 

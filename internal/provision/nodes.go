@@ -8,9 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/rpc"
-
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/rpcdial"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -89,7 +88,7 @@ func Call(ctx context.Context, node string, result any, method string, params ..
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	client, err := rpc.DialContext(ctx, node)
+	client, err := rpcdial.Dial(ctx, node)
 	if err == nil {
 		defer client.Close()
 		err = client.CallContext(ctx, result, method, params...)

@@ -111,6 +111,17 @@ func (b *savedBlock) read(from *bufio.Reader, member *gzip.Reader) error {
 	return nil
 }
 
+// CheckBackup returns [ErrBackupDamaged] unless [Restore] could read all of what is left in from.
+func CheckBackup(from *bufio.Reader) error {
+	for member := new(gzip.Reader); ; {
+		if err := new(savedBlock).read(from, member); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
 // Restore adds what [Record.Backup] wrote to the record in a folder, whose validator is stopped.
 // If it returns [ErrBackupDamaged], it has added the blocks before the damage.
 func Restore(dir string, budgetBytes int64, from *bufio.Reader) error {

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/meridian-network/belay/api/direct"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/admit"
 	"github.com/meridian-network/belay/internal/base/bulk"
@@ -38,7 +39,10 @@ func prepareProcess() {
 }
 
 // This serves http.Get, WebSockets and go-ethereum's client.
-func init() { http.DefaultTransport.(*http.Transport).DialContext = testnet.DialContext }
+func init() {
+	http.DefaultTransport.(*http.Transport).DialContext = testnet.DialContext
+	direct.Transport.DialContext = testnet.DialContext
+}
 
 func newClient(urls []string, options client.Options) (*client.Client, error) {
 	options.Dial = testnet.DialContext

@@ -266,7 +266,8 @@ export class Cluster {
     }
     const late = AbortSignal.timeout(Math.ceil(timeoutMs))
     if (signal) late.addEventListener('abort', () => {}) // With no listener of its own, Node 20 may collect it before it fires.
-    const response = await fetch(url, { method: 'POST', headers, body, signal: signal ? AbortSignal.any([signal, late]) : late })
+    const ended = signal ? AbortSignal.any([signal, late]) : late
+    const response = await fetch(url, { method: 'POST', headers, body, redirect: 'manual', signal: ended })
     const { result, error } = (await response.json().catch(() => null)) ?? {}
     // An overloaded validator sends its error with status 503. With that status any other code is a gateway's own.
     if (error && (response.ok || (response.status === 503 && error.code === codes.retry))) throw new RpcRequestError({ body: JSON.parse(body), error, url })

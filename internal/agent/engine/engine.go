@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/api/direct"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/agent/upstream"
 	"github.com/meridian-network/belay/internal/config"
@@ -40,7 +41,7 @@ func Open(cfg *config.Agent) (*Node, error) {
 		return nil, fmt.Errorf("engine.jwt_secret_file: %w", err)
 	}
 	n := &Node{unsigned: upstream.New(cfg.Engine.URL), secret: secret, moving: semaphore.NewWeighted(1)}
-	n.Client = upstream.New(cfg.Engine.URL, Authenticate(secret), rpc.WithHTTPClient(&http.Client{Transport: &n.clock}))
+	n.Client = upstream.New(cfg.Engine.URL, Authenticate(secret), rpc.WithHTTPClient(direct.Client(&n.clock)))
 	if cfg.Engine.PlainGeth {
 		n.geth = upstream.New(cfg.Node)
 	}

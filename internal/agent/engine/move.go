@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/api/direct"
 	"github.com/meridian-network/belay/internal/agent/upstream"
 )
 
@@ -148,7 +149,7 @@ type nodeClock struct {
 
 // RoundTrip implements [http.RoundTripper].
 func (c *nodeClock) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := http.DefaultTransport.RoundTrip(request)
+	response, err := direct.Transport.RoundTrip(request)
 	if err == nil {
 		if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
 			c.issued.Store(date.Unix() + tokenLastsSeconds - tokenWindowSeconds)

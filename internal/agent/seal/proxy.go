@@ -26,6 +26,7 @@ import (
 	jsonv1 "github.com/go-json-experiment/json/v1" // It does as encoding/json does, in half the time.
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/api/direct"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/agent/engine"
 	"github.com/meridian-network/belay/internal/agent/upstream"
@@ -114,6 +115,7 @@ func New(
 		receipts:  upstream.New(cfg.Node),
 		evict:     evict,
 		forward: httputil.ReverseProxy{
+			Transport: direct.Transport,
 			Rewrite: func(r *httputil.ProxyRequest) {
 				r.Out.URL, r.Out.Host = new(*target), ""
 				r.Out.Header.Set("Accept-Encoding", "identity")

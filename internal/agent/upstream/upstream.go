@@ -15,6 +15,7 @@ import (
 
 	"github.com/meridian-network/belay/api/urlkeys"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/rpcdial"
 )
 
 const (
@@ -122,12 +123,7 @@ func (u *Client) Pass(ctx context.Context, method string, params ...any) (result
 
 func (u *Client) connect(ctx context.Context) (*rpc.Client, error) {
 	if u.client.Load() == nil {
-		endpoint, headers, err := config.SplitNodeURL(u.url)
-		if err != nil {
-			return nil, err
-		}
-		options := append([]rpc.ClientOption{rpc.WithHeaders(headers)}, u.options...)
-		client, err := rpc.DialOptions(ctx, endpoint.String(), options...)
+		client, err := rpcdial.Dial(ctx, u.url, u.options...)
 		if err != nil {
 			return nil, err
 		}

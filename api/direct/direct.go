@@ -1,0 +1,23 @@
+// Package direct is how every client of Belay's reaches a server: at the address that it was given, and at no other.
+// Requests carry keys, tokens and backups, and replies are trusted. So no client obeys HTTP_PROXY or HTTPS_PROXY, which
+// a machine often has for another purpose, and none follows a redirect.
+package direct
+
+import "net/http"
+
+// Transport takes the place of [http.DefaultTransport].
+var Transport = newTransport()
+
+func newTransport() *http.Transport {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.Proxy = nil
+	return transport
+}
+
+// Client returns a client that hands a redirect to its caller, like any other reply. Give it a transport with no proxy.
+func Client(transport http.RoundTripper) *http.Client {
+	return &http.Client{
+		Transport:     transport,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
