@@ -107,7 +107,8 @@ type UndonePage struct {
 	Blocks  []UndoneBlock `json:"blocks"`
 	// Next is the cursor of the next page, or nil after the last.
 	Next *UndoneCursor `json:"next,omitempty"`
-	// Incomplete is set if the page lacks the transactions of some blocks, or a forgery that it should name.
+	// Incomplete is set if the page lacks the transactions of some blocks, or a forgery that it should name. It is also set
+	// if the page may list one that stands, in posted blocks that could not be read.
 	Incomplete bool `json:"incomplete,omitempty"`
 }
 

@@ -22,6 +22,8 @@ const (
 // which. It waits for a transaction that is in no block yet, and through the loss of validators. If ctx ends first, it
 // returns the last report that it got, if any, with an error.
 //
+// An undone transaction can return, and be finalized, until another with its nonce is final. [Client.AwaitTransactionLive] waits for that.
+//
 // Each wait reads the chain's nodes, which are rationed. For many users, give their receipts' blocks to [Client.AwaitBlock].
 func (c *Client) AwaitTransaction(
 	ctx context.Context, chain message.ChainID, hash common.Hash, level api.Level,
@@ -57,4 +59,28 @@ func (c *Client) AwaitTransaction(
 		}
 	}
 	return report, err
+}
+
+// AwaitTransactionLive is [Client.AwaitTransaction], except that an undo does not end it: with no error, the transaction has
+// the level. It tells onUndone, unless that is nil, of each undo that it sees.
+func (c *Client) AwaitTransactionLive(
+	ctx context.Context, chain message.ChainID, hash common.Hash, level api.Level, onUndone func(api.TransactionReport),
+) (api.TransactionReport, error) {
+	for told := new(api.BlockReport); ; {
+		report, err := c.AwaitTransaction(ctx, chain, hash, level)
+		if err != nil || report.Standing == api.Live {
+			return report, err
+		}
+		if in := report.Block; onUndone != nil && in != nil && (in.Block != told.Block || in.Notice != told.Notice) {
+			told = in
+			onUndone(report)
+		}
+		select {
+		case <-time.After(transactionHold): // No validator holds a call for one that is undone, and each call reads the nodes.
+		case <-ctx.Done():
+			return report, context.Cause(ctx)
+		case <-c.closing.Done():
+			return report, ErrClosed
+		}
+	}
 }

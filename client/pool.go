@@ -28,6 +28,9 @@ type pool struct {
 	// A connection of an earlier generation is not used again. renewing spaces the starts of new ones.
 	generation atomic.Int64
 	renewing   rate.Sometimes
+	// unansweredAt, unless nil, is when a request was sent that got no byte in reply. A NAT may have forgotten its
+	// connection, and then the others too. So one that has shown no life since is not used again.
+	unansweredAt atomic.Pointer[time.Time]
 
 	closing context.Context
 	stop    context.CancelFunc
@@ -37,8 +40,9 @@ type connection struct {
 	net.Conn
 	in  *bufio.Reader
 	out *bufio.Writer
-	// usedAt is zero until it has carried a request.
-	usedAt     time.Time
+	// aliveAt is when it was opened, or last brought a reply. used is set once it has.
+	aliveAt    time.Time
+	used       bool
 	generation int64
 }
 
@@ -60,13 +64,16 @@ func (p *pool) do(request *fasthttp.Request, response *fasthttp.Response, deadli
 		if err != nil {
 			return err
 		}
-		reused := !c.usedAt.IsZero()
-		if (reused && time.Since(c.usedAt) > maxIdle) || c.generation < p.generation.Load() {
+		if p.isStale(c) {
 			p.discard(c)
 			continue
 		}
+		sentAt := time.Now()
 		if err = c.send(request, deadline); err != nil {
-			if p.discard(c); reused && !errors.Is(err, os.ErrDeadlineExceeded) {
+			p.discard(c)
+			if errors.Is(err, os.ErrDeadlineExceeded) {
+				p.unansweredAt.Store(new(sentAt))
+			} else if c.used {
 				continue
 			}
 			return err
@@ -75,10 +82,16 @@ func (p *pool) do(request *fasthttp.Request, response *fasthttp.Response, deadli
 			p.discard(c)
 			return err
 		}
-		c.usedAt = time.Now()
+		c.aliveAt, c.used = time.Now(), true
 		p.put(c)
 		return nil
 	}
+}
+
+func (p *pool) isStale(c *connection) bool {
+	unanswered := p.unansweredAt.Load()
+	mayBeForgotten := unanswered != nil && c.aliveAt.Before(*unanswered)
+	return mayBeForgotten || (c.used && time.Since(c.aliveAt) > maxIdle) || c.generation < p.generation.Load()
 }
 
 // send returns once the reply has begun.
@@ -146,7 +159,7 @@ func (p *pool) grow(deadline time.Time, generations int64) error {
 	// A batch then goes out in one write.
 	p.put(&connection{
 		Conn: conn, in: bufio.NewReaderSize(conn, 16<<10), out: bufio.NewWriterSize(conn, 32<<10),
-		generation: p.generation.Add(generations),
+		aliveAt: time.Now(), generation: p.generation.Add(generations),
 	})
 	return nil
 }

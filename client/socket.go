@@ -77,7 +77,7 @@ func (s socket) run(ctx context.Context, v *validator) error {
 func (v *validator) dial(ctx context.Context, through *http.Client, protocol string) (*websocket.Conn, error) {
 	options := websocket.DialOptions{HTTPClient: through, Subprotocols: []string{protocol}}
 	if v.token != nil {
-		token, err := v.token()
+		token, err := v.token([]byte("/"))
 		if err != nil {
 			return nil, err
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -42,8 +43,8 @@ type validator struct {
 	waits *pool
 	// streams is for what fasthttp cannot do: WebSockets, and a backup.
 	streams *http.Client
-	// token, if set, makes the credentials for a request.
-	token    func() (string, error)
+	// token, if set, makes the credentials for a request, from its body or else its path.
+	token    func(body []byte) (string, error)
 	answers  answerMemo
 	holder   holder
 	streamer streamer
@@ -85,7 +86,7 @@ func newValidator(index int, address string, options Options) (*validator, error
 	v.pool, v.waits = newPool(connect), newPoolOf(maxWaitConnections, connect)
 	v.streams = direct.Client(&http.Transport{DialContext: dial, TLSClientConfig: options.TLS.Clone()})
 	if options.Key != "" {
-		v.token = func() (string, error) { return options.Key, nil }
+		v.token = func([]byte) (string, error) { return options.Key, nil }
 	}
 	v.holder.sent, v.holder.arrived = map[int]*call{}, make(chan struct{}, 1)
 	v.streamer.life, v.streamer.end = context.WithCancelCause(context.Background())
@@ -115,7 +116,7 @@ func (v *validator) post(connections *pool, timeout time.Duration, body []byte, 
 	request.Header.SetContentType("application/json")
 	request.SetBodyRaw(body)
 	if v.token != nil {
-		token, err := v.token()
+		token, err := v.token(body)
 		if err != nil {
 			return err
 		}
@@ -147,5 +148,5 @@ func (v *validator) quote(page []byte) string {
 	if !v.bare {
 		return ""
 	}
-	return fmt.Sprintf(": %.200s", page)
+	return fmt.Sprintf(": %.200s", bytes.Join(bytes.Fields(page), []byte(" ")))
 }

@@ -17,10 +17,11 @@ func abandonCommand() *cobra.Command {
 		Long: `Stop waiting for a chain, so that the others go on.
 
 Its unposted blocks count as rolled back, and every block that consumed from them or
-waits for it is undone, for good. This shows what would be undone, and asks.
+waits for it is undone. This shows what would be undone, and asks.
 
 It is refused while any voter hears the chain, and while settlement is silent.
-If the chain returns, Belay follows it again.
+If the chain returns, Belay follows it again. Its blocks stand again if it posts them,
+but not those that had consumed from them.
 
 With --force it works on a chain that is heard, and lasts until "belay chains readmit".
 

@@ -117,5 +117,8 @@ func parseMessages(text string, stdin io.Reader) (messages []message.Message, er
 	if err := json.Unmarshal([]byte(text), &messages); err != nil {
 		return nil, misuse("reading the messages: %w", jsonerror.Plain(err))
 	}
+	if len(messages) == 0 {
+		return nil, misuse("no message was given")
+	}
 	return messages, nil
 }

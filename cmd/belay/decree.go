@@ -56,8 +56,9 @@ func (r *remote) ifAgreed(action string, describe func(*output), act func(contex
 func (o *output) loss(deed string, exposure api.Exposure) {
 	for _, fall := range exposure.Chains {
 		if fall.FirstReplaced != nil {
-			o.line("%s undoes these blocks for good, and any that come to rest on them meanwhile:", deed)
+			o.line("%s undoes these blocks, and any that come to rest on them meanwhile:", deed)
 			o.falls(exposure.Chains)
+			o.line("This cannot be taken back. But their transactions may return, so users must not send them anew with a new nonce.")
 			return
 		}
 	}

@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
-	"regexp"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -13,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/printable"
 )
 
 // output shows a result: in tables for people, or as one line of JSON.
@@ -62,12 +61,7 @@ func (o *output) row(cells ...any) {
 	o.line("%s", strings.TrimRight(strings.Join(texts, "\t"), "\t"))
 }
 
-// unprintable matches a character that could begin a line or a column, or steer a terminal.
-var unprintable = regexp.MustCompile(`[\pC\p{Zl}\p{Zp}]`)
-
-func escaped(text string) string {
-	return unprintable.ReplaceAllStringFunc(text, func(c string) string { return strings.Trim(strconv.Quote(c), `"`) })
-}
+func escaped(text string) string { return printable.Line(text) }
 
 func (o *output) line(format string, args ...any) { _, _ = fmt.Fprintf(o.table, format+"\n", args...) }
 

@@ -33,8 +33,8 @@ waits for, or the notice that undid it. A sent message comes with the transactio
 that delivered it, and with the access list that a relayer needs. With no
 chain, every chain is searched.
 
-It exits 3 for a transaction that was undone. It exits 4 for one that was not found
-or has not reached the level in time, and if the answer is incomplete.`,
+It exits 3 for a transaction that was undone, which may yet return. It exits 4 for one
+that was not found or has not reached the level in time, and if the answer is incomplete.`,
 		Example: `  belay tx 0x5c50…
   belay tx 901 0x5c50… --json
   belay tx 901 0x5c50… --wait-for cross-safe --timeout 10m`,
@@ -195,6 +195,9 @@ func (o *output) transaction(report api.TransactionReport) {
 		return
 	}
 	o.blockReport(*report.Block, "")
+	if report.Standing != api.Live {
+		o.line("It can return until another transaction with its nonce is final. Send it anew only with the same nonce.")
+	}
 	if len(report.Messages) == 0 && !report.Incomplete {
 		o.line("It neither sent nor consumed a message.")
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/meridian-network/belay/api/urlkeys"
 	"github.com/meridian-network/belay/internal/base/jsondepth"
+	"github.com/meridian-network/belay/internal/base/printable"
 )
 
 // refusal is a node's own error: JSON-RPC's, or an HTTP status.
@@ -42,7 +43,9 @@ var (
 	saysTooLarge = regexp.MustCompile(`(?i)too (large|big)|size|batch limit`)
 )
 
-func (r *refusal) Error() string { return fmt.Sprintf("refused: %.200s (%d)", r.Message, r.Code) }
+func (r *refusal) Error() string {
+	return printable.Line(fmt.Sprintf("refused: %.200s (%d)", r.Message, r.Code))
+}
 
 var errRefusedAsTooLarge = errors.New("refused as too large")
 

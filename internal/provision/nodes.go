@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/meridian-network/belay/internal/base/printable"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/rpcdial"
 	"github.com/meridian-network/belay/message"
@@ -94,7 +95,7 @@ func Call(ctx context.Context, node string, result any, method string, params ..
 		err = client.CallContext(ctx, result, method, params...)
 	}
 	if withURL, ok := errors.AsType[*url.Error](err); ok {
-		return withURL.Err
+		err = withURL.Err
 	}
-	return err
+	return printable.Error(err)
 }

@@ -87,6 +87,10 @@ var errSettlementUnconfirmed = &api.Error{
 	Code: api.CodeRetry, Message: "settlement's nodes have not confirmed its head; `belay status` says why",
 }
 
+var errSettlementUnread = &api.Error{
+	Code: api.CodeRetry, Message: "settlement's nodes have that block, but it is not on the branch that Belay has read so far",
+}
+
 // explainSettlement knows only the blocks from the finalized one up.
 func (q *inquiry) explainSettlement(asked api.Block) (api.BlockReport, error) {
 	if q.State.SettlementStale() {
@@ -116,7 +120,9 @@ func olderSettlementBlock(ctx context.Context, nodes *ethrpc.Chain, finalized ap
 		if err != nil {
 			return report, confirmUnknown(ctx, nodes, asked.Hash, finalized, err)
 		}
-		asked = header.Block()
+		if asked = header.Block(); asked.Number > finalized.Number {
+			return report, errSettlementUnread
+		}
 	}
 	if asked.Number >= finalized.Number {
 		return report, nil

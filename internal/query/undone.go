@@ -73,7 +73,48 @@ func (e *Explainer) undonePage(ctx context.Context, snapshot *cluster.Snapshot, 
 		page.Blocks, page.Next, room = append(page.Blocks, block), next, room-len(block.Transactions)
 		page.Incomplete = page.Incomplete || block.Unavailable > 0
 	}
+	for _, fall := range falls {
+		if err := e.leaveOutPosted(ctx, snapshot, fall, &page); err != nil {
+			return page, lookupError(fall.ChainID, err)
+		}
+	}
 	return page, nil
+}
+
+// leaveOutPosted is for a chain that was sent back to posted blocks which it had left. Those stood throughout, so a
+// transaction that they hold was not undone, though a replaced block has it too. If they cannot all be read, the page is incomplete.
+func (e *Explainer) leaveOutPosted(ctx context.Context, snapshot *cluster.Snapshot, fall api.Fall, page *api.UndonePage) error {
+	posted := fall.RebuildOn
+	if posted == nil || fall.Old.LocalUnsafe == nil || *posted != *fall.Old.LocalUnsafe {
+		return nil
+	}
+	listed := map[common.Hash]bool{}
+	for _, b := range page.Blocks {
+		for _, hash := range b.Transactions {
+			if b.ChainID == fall.ChainID {
+				listed[hash] = true
+			}
+		}
+	}
+	for at := *posted; len(listed) > 0 && at.Number >= fall.FirstReplaced.Number; {
+		hashes, parent, err := e.transactionsOf(ctx, snapshot, api.ChainBlock{ChainID: fall.ChainID, Block: at})
+		if errors.Is(err, ethrpc.ErrNotFound) || posted.Number-at.Number == maxSearchedBlocks {
+			page.Incomplete = true
+			break
+		} else if err != nil {
+			return err
+		}
+		for _, hash := range hashes {
+			delete(listed, hash)
+		}
+		at = api.Block{Number: at.Number - 1, Hash: parent}
+	}
+	for k, b := range page.Blocks {
+		if b.ChainID == fall.ChainID {
+			page.Blocks[k].Transactions = slices.DeleteFunc(b.Transactions, func(hash common.Hash) bool { return !listed[hash] })
+		}
+	}
+	return nil
 }
 
 func firstOf(falls []api.Fall) *api.UndoneCursor {

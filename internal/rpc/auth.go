@@ -62,6 +62,8 @@ type tokenClaims struct {
 	jwt.RegisteredClaims
 	// Caller is the Engine API's optional name for the client.
 	Caller string `json:"id"`
+	// Body, if it is given, is the [api.BodyClaim] of the one request for which the token was made.
+	Body string `json:"body"`
 }
 
 // authenticate checks a request's JWT, and says who sent it.
@@ -76,7 +78,7 @@ func (s *Server) authenticate(r *http.Request) (sender, error) {
 		return sender{}, err
 	}
 	s.metrics.adminRequests.WithLabelValues(credential.Name).Inc()
-	proven := &proof{Credential: credential, address: r.RemoteAddr}
+	proven := &proof{Credential: credential, address: r.RemoteAddr, body: claims.Body}
 	return sender{admin: cmp.Or(claims.Caller, r.RemoteAddr, "admin"), proof: proven}, nil
 }
 
@@ -84,9 +86,16 @@ func (s *Server) authenticate(r *http.Request) (sender, error) {
 type proof struct {
 	Credential
 	address string
+	// body is the token's claim, or empty if the token is for any request.
+	body string
 	// failsafes has, by its number, when each halt that it began as the failsafe was acknowledged.
 	failsafes sync.Map
 }
+
+var errOtherRequest = errors.New("the token was made for another request")
+
+// covers reports whether the token was made for a request with some body.
+func (p *proof) covers(body []byte) bool { return p.body == "" || p.body == api.BodyClaim(body) }
 
 // endWithCredential ends an admin's session once its credential is changed or removed. No limit binds such a session.
 func (c *session) endWithCredential() {

@@ -188,6 +188,10 @@ func (s *Server) serveAdmin(w http.ResponseWriter, r *http.Request) {
 		defer x.release()
 		_ = transfer.SetReadDeadline(time.Now().Add(s.transferTimeout))
 		status := x.readBody(r.Body)
+		if status == http.StatusOK && !from.proof.covers(x.body) {
+			http.Error(w, errOtherRequest.Error(), http.StatusUnauthorized)
+			return
+		}
 		if status == http.StatusOK {
 			_ = transfer.SetReadDeadline(time.Time{}) // Or its passing would end the request's context.
 			x.answer(r.Context())
@@ -196,6 +200,8 @@ func (s *Server) serveAdmin(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", contentType)
 		w.WriteHeader(status)
 		_, _ = w.Write(x.reply)
+	case !from.proof.covers([]byte(r.URL.Path)):
+		http.Error(w, errOtherRequest.Error(), http.StatusUnauthorized)
 	case root && strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
 		s.serveWebSocket(w, r, from)
 	default:

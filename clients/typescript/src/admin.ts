@@ -1,5 +1,5 @@
 // A client of the admin listeners, for a program that acts as an operator, or that reads who did what.
-import { createHmac, randomUUID } from 'node:crypto'
+import { createHash, createHmac, randomUUID } from 'node:crypto'
 import type { Hash } from 'viem'
 import { change } from './change.js'
 import { Cluster, type Options } from './cluster.js'
@@ -46,8 +46,7 @@ export function createBelayAdmin(urls: string[], { secret, ...options }: { secre
   const hex = secret.trim().replace(/^0x/, '')
   if (!/^[0-9a-f]{64}$/i.test(hex)) throw new Error('belay: the secret must be 32 bytes in hex')
   const cluster = new Cluster(urls, { timeoutMs: 10_000, ...options })
-  // A token lasts for a minute, so each request gets a new one.
-  Object.defineProperty(cluster.headers, 'Authorization', { enumerable: true, get: () => `Bearer ${token(hex)}` })
+  cluster.headersFor = (body) => ({ Authorization: `Bearer ${token(hex, body)}` })
 
   /** Asks the first validator, once, for what is not safe to repeat. An abandon first waits for settlement. */
   async function once(method: string, request: object): Promise<any> {
@@ -101,8 +100,10 @@ export function createBelayAdmin(urls: string[], { secret, ...options }: { secre
   }
 }
 
-function token(secret: string): string {
-  const parts = [{ alg: 'HS256', typ: 'JWT' }, { iat: Math.floor(Date.now() / 1000) }]
+/** Makes a token that lasts for a minute, and is good only for a request with that body. */
+function token(secret: string, body: string): string {
+  const claims = { iat: Math.floor(Date.now() / 1000), body: createHash('sha256').update(body).digest('hex') }
+  const parts = [{ alg: 'HS256', typ: 'JWT' }, claims]
   const signed = parts.map((part) => Buffer.from(JSON.stringify(part)).toString('base64url')).join('.')
   return `${signed}.${createHmac('sha256', Buffer.from(secret, 'hex')).update(signed).digest('base64url')}`
 }

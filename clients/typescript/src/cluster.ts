@@ -81,6 +81,8 @@ export class Cluster {
   /** The preferred one comes first. */
   readonly validators: Validator[]
   readonly headers: Record<string, string>
+  /** Gives the credentials of a request. */
+  headersFor = (_body: string) => this.headers
   readonly timeoutMs: number
   readonly retries = new RetryBudget()
   #usualMs = 0
@@ -259,7 +261,7 @@ export class Cluster {
   }
 
   async #post(url: string, body: string, timeoutMs: number, signal?: AbortSignal): Promise<unknown> {
-    const headers: Record<string, string> = { 'Content-Type': 'application/json', ...this.headers }
+    const headers: Record<string, string> = { 'Content-Type': 'application/json', ...this.headersFor(body) }
     if (this.#redial.wanted && performance.now() >= this.#redial.notBeforeMs) {
       this.#redial = { wanted: false, notBeforeMs: performance.now() + redialMs }
       headers.Connection = 'close'

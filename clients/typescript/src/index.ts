@@ -103,6 +103,9 @@ function actions(cluster: Cluster) {
      * Give a receipt's `block` if you can: that reads no node, and all such waits share one call for each chain and level.
      * Given a transaction's `hash`, it returns the whole report, and waits for one that is in no block yet. That reads the
      * chain's nodes, which are rationed to a few users at a time.
+     *
+     * An undone transaction can return, and be finalized, until another with its nonce is final. To wait for that, give its
+     * `hash` and `onUndone`.
      */
     waitForLevel: ((waiting: WaitForLevel | WaitForBlock) => waitForLevel(cluster, waiting)) as {
       (waiting: WaitForBlock): Promise<BlockOutcome>

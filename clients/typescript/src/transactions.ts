@@ -43,21 +43,35 @@ export type TransactionReport = {
 /** The report of a transaction that is in a block, or was. */
 export type FoundTransaction = Exclude<TransactionReport, { status: 'unknown' }>
 
-export type WaitForLevel = { chainID: bigint; hash: Hash; minLevel: Level; signal?: AbortSignal }
+export type WaitForLevel = {
+  chainID: bigint
+  hash: Hash
+  minLevel: Level
+  /** If given, an undo does not end the wait. This is told of each, and the wait goes on until the transaction has the level. */
+  onUndone?: (report: FoundTransaction) => void
+  signal?: AbortSignal
+}
 
 export async function waitForLevel(cluster: Cluster, waiting: WaitForLevel | WaitForBlock): Promise<FoundTransaction | BlockOutcome> {
   if (levels.indexOf(waiting.minLevel) < 1) throw new Error(`belay: minLevel must be one of ${levels.slice(1).join(', ')}`)
   return 'block' in waiting ? waitForBlock(cluster, waiting) : waitForTransaction(cluster, waiting)
 }
 
-async function waitForTransaction(cluster: Cluster, { chainID, hash, minLevel, signal }: WaitForLevel): Promise<FoundTransaction> {
+async function waitForTransaction(cluster: Cluster, { chainID, hash, minLevel, onUndone, signal }: WaitForLevel): Promise<FoundTransaction> {
   const held = encodeRequest('belay_transaction', [chainID, hash, { minLevel, wait: holdMs }])
   let reply = await cluster.race('belay_transaction', [chainID, hash], signal)
+  let told: string | undefined
   // Each validator has a turn, as one may be unable to vouch for a level that another can.
   for (let turn = 0, dueMs = 0; ; turn++) {
     if (definite(reply.error)) throw reply.error
     const report = reply.result ? decode<TransactionReport>(reply.result) : undefined
-    if (report?.status === 'rolled-back' || report?.status === 'invalid') return report
+    if (report?.status === 'rolled-back' || report?.status === 'invalid') {
+      if (!onUndone) return report
+      const undo = `${report.block.block.hash} ${report.block.notice}`
+      if (undo !== told) onUndone(report)
+      told = undo
+      dueMs = performance.now() + holdMs // No validator holds a call for one that is undone, and each call reads the nodes.
+    }
     if (report?.status === 'live' && levels.indexOf(report.block.level) >= levels.indexOf(minLevel)) return report
     await sleep(Math.max(0, dueMs - performance.now()), undefined, { signal })
     dueMs = performance.now() + repeatMs

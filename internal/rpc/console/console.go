@@ -32,6 +32,7 @@ func Handler(timeline *Timeline) http.Handler {
 		w.Header().Set("Content-Security-Policy", policy)
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-cache")
+		r.Header.Del("Range") // The files are small, and a request for many ranges draws a large and costly reply.
 		mux.ServeHTTP(w, r)
 	})
 }

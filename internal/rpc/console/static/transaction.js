@@ -40,6 +40,8 @@ export function drawTransaction({ quest }) {
     return [
       h("div.standing", standing(report.block)),
       h("p", "It is in ", chainBlockLink(report.block), "."),
+      report.status !== "live" && report.status !== "unknown" &&
+        h("p", "It can return until another transaction with its nonce is final. Send it anew only with the same nonce."),
       report.block.waiting && h("p", wait(report.block.waiting, report.chainID, report.block.block)),
       report.messages.length === 0 && !report.incomplete && h("p.soft", "It neither sent nor consumed a message."),
       h("div.list", report.messages.map(message)),

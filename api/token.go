@@ -1,0 +1,13 @@
+package api
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+)
+
+// BodyClaim returns the claim "body" of an admin token, which ties it to one request. Whoever sees that token can then
+// only repeat the request. A GET has no body, so its path takes the place of one.
+func BodyClaim(body []byte) string {
+	sum := sha256.Sum256(body)
+	return hex.EncodeToString(sum[:])
+}
