@@ -74,7 +74,7 @@ func newValidator(index int, address string, options Options) (*validator, error
 	v.keys, v.bare = urlkeys.Of(parsed, nil), parsed.User == nil && parsed.RequestURI() == "/"
 	dial := options.Dial
 	if dial == nil {
-		dial = new(net.Dialer).DialContext
+		dial = direct.Dial
 	}
 	connect := func(ctx context.Context) (net.Conn, error) {
 		conn, err := dial(ctx, "tcp", v.host)

@@ -3,7 +3,15 @@
 // a machine often has for another purpose, and none follows a redirect.
 package direct
 
-import "net/http"
+import (
+	"context"
+	"net"
+	"net/http"
+	"time"
+)
+
+// dialTimeout is that of [http.DefaultTransport].
+const dialTimeout = 30 * time.Second
 
 // Transport takes the place of [http.DefaultTransport].
 var Transport = newTransport()
@@ -11,6 +19,11 @@ var Transport = newTransport()
 func newTransport() *http.Transport {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.Proxy = nil
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		return Dial(ctx, network, address)
+	}
 	return transport
 }
 

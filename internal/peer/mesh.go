@@ -171,8 +171,11 @@ func (m *Mesh) keepDialing(ctx context.Context, t target) {
 	}
 }
 
-// isNetworkFault tells a peer that is down, which the heartbeats show, from one that refuses or is refused.
+// isNetworkFault tells a peer that is down, which the heartbeats show, from one that refuses, is refused, or cannot be looked up.
 func isNetworkFault(err error) bool {
+	if _, unresolved := errors.AsType[*net.DNSError](err); unresolved {
+		return false
+	}
 	var errno syscall.Errno
 	var timeout net.Error
 	return errors.As(err, &errno) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, &timeout) && timeout.Timeout()

@@ -8,6 +8,8 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"github.com/meridian-network/belay/api/direct"
 )
 
 // Machine is safe for concurrent use.
@@ -29,7 +31,12 @@ type local struct{}
 func (local) Listen(address string) (net.Listener, error) { return net.Listen("tcp", address) }
 
 func (local) Dial(ctx context.Context, address string, timeout time.Duration) (net.Conn, error) {
-	return (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", address)
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	return direct.Dial(ctx, "tcp", address)
 }
 
 type key struct{}
