@@ -65,7 +65,7 @@ func (g *Guard) maySeal(err error) bool {
 }
 
 // checkFetched says why a fetched block must be begun anew, or else why its messages may not be sealed.
-func (g *Guard) checkFetched(ctx context.Context, c call, envelope json.RawMessage) (orphaned, unfit error) {
+func (g *Guard) checkFetched(ctx context.Context, c call, envelope json.RawMessage) (orphaned, refusal error) {
 	payload, err := engine.ParsePayload(envelope)
 	if err != nil {
 		return nil, err
@@ -75,8 +75,8 @@ func (g *Guard) checkFetched(ctx context.Context, c call, envelope json.RawMessa
 	}
 	// The sequencer builds blocks from batches by the same calls. Their transactions are forced, and must pass.
 	recipe, _ := g.recipeOf(c)
-	unfit = g.checkPayload(ctx, payload, len(recipe.Attributes.Forced()))
-	return g.refuseIfOrphaned(ctx, payload.Block.Hash), unfit // The block may have been held for its parent's fate.
+	refusal = g.checkPayload(ctx, payload, len(recipe.Attributes.Forced()))
+	return g.refuseIfOrphaned(ctx, payload.Block.Hash), refusal // The block may have been held for its parent's fate.
 }
 
 func (g *Guard) checkPayload(ctx context.Context, payload *engine.Payload, forced int) error {
@@ -116,6 +116,9 @@ func (g *Guard) judgeFetched(ctx context.Context, c call, envelope json.RawMessa
 		if payload != nil {
 			envelope = payload.Envelope
 		}
+	}
+	if sound := g.buildWithSound(ctx, c, envelope, err); sound != nil {
+		payload, err = sound, nil
 	}
 	if !g.maySeal(err) {
 		if payload, err = g.buildAgain(ctx, c, envelope); err != nil {

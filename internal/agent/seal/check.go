@@ -23,7 +23,7 @@ func blockOf(payload *engine.Payload, forced int) (checkedBlock, error) {
 	for k := forced; k < len(payload.Transactions); k++ {
 		claims, err := engine.ClaimsOf(payload.Transactions[k : k+1])
 		if err != nil {
-			return block, err
+			return block, unfit{err}
 		}
 		if len(claims) > 0 {
 			block.claims = append(block.claims, claims...)
@@ -79,7 +79,7 @@ func (g *Guard) draft(ctx context.Context, claims []message.Claim, timestamp uin
 	for i, claim := range claims {
 		answer := answers[i/claimsPerCheck]
 		if answer.Verdict != api.Valid {
-			return draft, fmt.Errorf("a message got the answer %s: %s", answer.Verdict, answer.Reason)
+			return draft, unfit{fmt.Errorf("a message got the answer %s: %s", answer.Verdict, answer.Reason)}
 		}
 		draft.Add(api.ChainBlock{ChainID: claim.ChainID}, answer)
 	}
@@ -87,11 +87,12 @@ func (g *Guard) draft(ctx context.Context, claims []message.Claim, timestamp uin
 }
 
 // answers asks again, with a short wait, if a check gets retry: a moment's doubt should not empty the pool.
-// A message that is too young would take all of that wait, and is left for a later block at once.
+// A message that is too young, or halted, would take all of that wait, and is left for a later block at once.
 func (g *Guard) answers(ctx context.Context, checks []api.Check) ([]api.Answer, error) {
 	answers, err := g.belay.CheckAll(ctx, checks)
 	isRetry := func(a api.Answer) bool { return a.Verdict == api.Retry }
-	if err == nil && (!slices.ContainsFunc(answers, isRetry) || slices.ContainsFunc(answers, isYoung)) {
+	outlastsTheWait := func(a api.Answer) bool { return isYoung(a) || a.Reason == api.ReasonHalted }
+	if err == nil && (!slices.ContainsFunc(answers, isRetry) || slices.ContainsFunc(answers, outlastsTheWait)) {
 		return answers, nil
 	}
 	for k := range checks {

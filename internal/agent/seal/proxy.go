@@ -66,6 +66,8 @@ type Guard struct {
 	receipts *upstream.Client
 	// evict makes the pool drop its cross-chain transactions, or else the next block would have them again.
 	evict func(why string)
+	// canEvict is set if the pool heeds that.
+	canEvict bool
 	// forward passes the sequencer's own token on, so only those whom the node lets in get anything done.
 	forward httputil.ReverseProxy
 
@@ -114,6 +116,7 @@ func New(
 		logger:    logger,
 		receipts:  upstream.New(cfg.Node),
 		evict:     evict,
+		canEvict:  cfg.Filter != nil && !cfg.Engine.PlainGeth,
 		forward: httputil.ReverseProxy{
 			Transport: direct.Transport,
 			Rewrite: func(r *httputil.ProxyRequest) {

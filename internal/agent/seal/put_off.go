@@ -48,15 +48,14 @@ func (g *Guard) buildWithoutPutOff(
 	if err != nil {
 		return nil, err
 	}
-	recipe, _ := g.recipeOf(c)
-	forced := min(len(recipe.Attributes.Forced()), len(fetched.Transactions))
+	forced := g.forcedIn(c, fetched)
 	pooled := fetched.Transactions[forced:]
 	waits := func(k int) bool {
 		claims, _ := engine.ClaimsOf(pooled[k : k+1]) // They have been read once already.
 		return slices.ContainsFunc(claims, why.doubted)
 	}
 	if why.doubted == nil {
-		young, err := g.findYoung(ctx, pooled, fetched.Timestamp)
+		young, err := g.find(ctx, pooled, fetched.Timestamp, isYoung)
 		if err != nil {
 			return nil, err
 		}
@@ -69,14 +68,23 @@ func (g *Guard) buildWithoutPutOff(
 	return payload, g.checkPayload(ctx, payload, forced)
 }
 
-// findYoung says which transactions are too young. What is left is checked again as a block.
-func (g *Guard) findYoung(ctx context.Context, transactions []hexutil.Bytes, timestamp uint64) ([]bool, error) {
+// forcedIn counts the transactions with which a fetched block begins, and which are not from the pool.
+func (g *Guard) forcedIn(c call, fetched *engine.Payload) int {
+	recipe, _ := g.recipeOf(c)
+	return min(len(recipe.Attributes.Forced()), len(fetched.Transactions))
+}
+
+// find says which transactions get a kind of answer, or cannot be read. What is left is checked again as a block.
+func (g *Guard) find(
+	ctx context.Context, transactions []hexutil.Bytes, timestamp uint64, isSought func(api.Answer) bool,
+) ([]bool, error) {
 	var checks []api.Check
 	var owners []int
+	found := make([]bool, len(transactions))
 	for k := range transactions {
 		claims, err := engine.ClaimsOf(transactions[k : k+1])
-		if err != nil {
-			return nil, err
+		if found[k] = err != nil; found[k] {
+			continue
 		}
 		for some := range slices.Chunk(claims, claimsPerCheck) {
 			checks, owners = append(checks, g.checkOf(some, timestamp)), append(owners, k)
@@ -88,9 +96,8 @@ func (g *Guard) findYoung(ctx context.Context, transactions []hexutil.Bytes, tim
 	if err != nil {
 		return nil, fmt.Errorf("asking Belay: %w", err)
 	}
-	young := make([]bool, len(transactions))
 	for n, answer := range answers {
-		young[owners[n]] = young[owners[n]] || isYoung(answer)
+		found[owners[n]] = found[owners[n]] || isSought(answer)
 	}
-	return young, nil
+	return found, nil
 }

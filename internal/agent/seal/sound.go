@@ -1,0 +1,45 @@
+package seal
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/agent/engine"
+)
+
+// A pool that asks no filter cannot be made to drop a message. go-ethereum even returns an undone one to its pool, and
+// then offers it for every block. So that it holds up no other message, only the transactions at fault are left out.
+
+// unfit is the error for a block with a transaction at fault: its message is not valid, or cannot be read.
+type unfit struct{ error }
+
+// buildWithSound builds a fetched block with only those of its messages that are valid, and checks the result.
+// It returns nil unless that leaves a message, and the block may be sealed.
+func (g *Guard) buildWithSound(ctx context.Context, c call, envelope json.RawMessage, why error) *engine.Payload {
+	if _, atFault := errors.AsType[unfit](why); !atFault || g.canEvict {
+		return nil
+	}
+	fetched, err := engine.ParsePayload(envelope)
+	if err != nil {
+		return nil
+	}
+	forced := g.forcedIn(c, fetched)
+	pooled := fetched.Transactions[forced:]
+	faulty, err := g.find(ctx, pooled, fetched.Timestamp, func(a api.Answer) bool { return a.Verdict != api.Valid })
+	if err != nil {
+		return nil
+	}
+	sound := without(pooled, func(k int) bool { return faulty[k] })
+	if claims, _ := engine.ClaimsOf(sound); len(claims) == 0 || !slices.Contains(faulty, true) {
+		return nil
+	}
+	payload, err := g.buildWith(ctx, c, sound)
+	if err != nil || g.checkPayload(ctx, payload, forced) != nil {
+		return nil
+	}
+	g.logger.Warn("the next block leaves out some messages", "reason", why)
+	return payload
+}
