@@ -60,17 +60,22 @@ type waitTopic struct {
 type awaitGroup struct {
 	waitTopic
 	client *Client
-	waits  map[api.Block]*blockWait
+	// waits has each block's, oldest first. asked counts the calls that have been begun.
+	waits map[api.Block][]*blockWait
+	asked int
 	// added is signalled when waits has a new block.
 	added chan struct{}
 }
 
-// blockWait is shared by all who wait for one block. Its outcome and error are set before ended is closed.
+// blockWait is shared by all who began to wait for one block between the same two calls. Its outcome and error are set
+// before ended is closed.
 type blockWait struct {
-	users   int
-	ended   chan struct{}
-	outcome api.BlockOutcome
-	err     error
+	// afterCall is the last call that was begun before it. That one's reply may have been untrue for all of this wait.
+	afterCall int
+	users     int
+	ended     chan struct{}
+	outcome   api.BlockOutcome
+	err       error
 }
 
 func (gs *awaitGroups) join(c *Client, key waitTopic, block api.Block) (_ *blockWait, leave func()) {
@@ -78,29 +83,39 @@ func (gs *awaitGroups) join(c *Client, key waitTopic, block api.Block) (_ *block
 	defer gs.mu.Unlock()
 	g := gs.all[key]
 	if g == nil {
-		g = &awaitGroup{key, c, map[api.Block]*blockWait{}, make(chan struct{}, 1)}
+		g = &awaitGroup{waitTopic: key, client: c, waits: map[api.Block][]*blockWait{}, added: make(chan struct{}, 1)}
 		if gs.all == nil {
 			gs.all = map[waitTopic]*awaitGroup{}
 		}
 		gs.all[key] = g
 		go g.run()
 	}
-	w := g.waits[block]
-	if w == nil {
-		w = &blockWait{ended: make(chan struct{})}
-		g.waits[block] = w
+	waits := g.waits[block]
+	if len(waits) == 0 {
 		select {
 		case g.added <- struct{}{}:
 		default:
 		}
 	}
+	if len(waits) == 0 || waits[len(waits)-1].afterCall != g.asked {
+		waits = append(waits, &blockWait{afterCall: g.asked, ended: make(chan struct{})})
+		g.waits[block] = waits
+	}
+	w := waits[len(waits)-1]
 	w.users++
 	return w, func() {
 		gs.mu.Lock()
 		defer gs.mu.Unlock()
-		if w.users--; w.users == 0 && g.waits[block] == w {
-			delete(g.waits, block)
+		if w.users--; w.users == 0 {
+			g.drop(block, func(other *blockWait) bool { return other == w })
 		}
+	}
+}
+
+// drop forgets some of a block's waits. The caller holds the lock.
+func (g *awaitGroup) drop(block api.Block, goes func(*blockWait) bool) {
+	if g.waits[block] = slices.DeleteFunc(g.waits[block], goes); len(g.waits[block]) == 0 {
+		delete(g.waits, block)
 	}
 }
 
@@ -120,11 +135,12 @@ func (g *awaitGroup) run() {
 	var calls, open, failures, tooOld int
 	for due := true; c.closing.Err() == nil; {
 		if due && open < maxAwaitCalls {
-			blocks := g.blocksToAsk()
+			var blocks []api.Block
+			blocks, calls = g.nextCall()
 			if len(blocks) == 0 {
 				return
 			}
-			calls, open, due = calls+1, open+1, false
+			open, due = open+1, false
 			go g.ask(order[turn%len(order)], blocks, awaitReply{call: calls, turn: turn}, replies)
 			sleep(c.closing, awaitPause)
 		}
@@ -137,7 +153,7 @@ func (g *awaitGroup) run() {
 			if reply.err == nil {
 				failures, tooOld = 0, 0
 				c.awaitGroups.answerer.Store(order[reply.turn%len(order)])
-				g.tell(reply.outcomes)
+				g.tell(reply)
 				continue
 			} else if reply.turn != turn {
 				continue // That validator has been left already.
@@ -163,8 +179,9 @@ func (g *awaitGroup) ask(v *validator, blocks []api.Block, reply awaitReply, rep
 	replies <- reply
 }
 
-// blocksToAsk ends the group if there are none. Of too many, it gives the next to rise and the first to fall.
-func (g *awaitGroup) blocksToAsk() []api.Block {
+// nextCall numbers a call, and gives its blocks. It ends the group if there are none. Of too many, it gives the next to
+// rise and the first to fall.
+func (g *awaitGroup) nextCall() (_ []api.Block, call int) {
 	gs := &g.client.awaitGroups
 	gs.mu.Lock()
 	defer gs.mu.Unlock()
@@ -177,29 +194,36 @@ func (g *awaitGroup) blocksToAsk() []api.Block {
 	}
 	blocks := slices.SortedFunc(maps.Keys(g.waits), func(a, b api.Block) int { return cmp.Compare(a.Number, b.Number) })
 	if half := api.MaxAwaitedBlocks / 2; len(blocks) > 2*half {
-		return slices.Delete(blocks, half, len(blocks)-half)
+		blocks = slices.Delete(blocks, half, len(blocks)-half)
 	}
-	return blocks
+	g.asked++
+	return blocks, g.asked
 }
 
-func (g *awaitGroup) tell(outcomes []api.BlockOutcome) {
+// tell ends the waits that are older than a call. A later call has the others' blocks, or will.
+func (g *awaitGroup) tell(reply awaitReply) {
 	g.client.awaitGroups.mu.Lock()
 	defer g.client.awaitGroups.mu.Unlock()
-	for _, outcome := range outcomes {
-		if w := g.waits[outcome.Block]; w != nil {
-			w.outcome = outcome
-			close(w.ended)
-			delete(g.waits, outcome.Block)
+	isOlder := func(w *blockWait) bool { return w.afterCall < reply.call }
+	for _, outcome := range reply.outcomes {
+		for _, w := range g.waits[outcome.Block] {
+			if isOlder(w) {
+				w.outcome = outcome
+				close(w.ended)
+			}
 		}
+		g.drop(outcome.Block, isOlder)
 	}
 }
 
 func (g *awaitGroup) fail(err error) {
 	g.client.awaitGroups.mu.Lock()
 	defer g.client.awaitGroups.mu.Unlock()
-	for _, w := range g.waits {
-		w.err = err
-		close(w.ended)
+	for _, waits := range g.waits {
+		for _, w := range waits {
+			w.err = err
+			close(w.ended)
+		}
 	}
 	clear(g.waits)
 }

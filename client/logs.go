@@ -49,21 +49,21 @@ func (c *Client) FollowLogs(ctx context.Context, request LogsRequest, handle fun
 	if request.Node == nil {
 		return errors.New("belay: FollowLogs needs a Node")
 	}
-	var failingSince time.Time
+	// failingFor leaves out the time in which Belay names no block, as the node is not asked then.
+	var failingFor time.Duration
 	for {
 		var unread error
 		err := c.FollowBlocks(ctx, request.BlocksRequest, func(step api.BlockEvent) error {
-			var event LogsEvent
-			if event, unread = request.read(ctx, step); unread != nil {
+			began := time.Now()
+			event, err := request.read(ctx, step)
+			if unread = err; unread != nil {
+				failingFor += time.Since(began) + heartbeatInterval
 				return unread
 			}
-			request.After, failingSince = step.Cursor(), time.Time{}
+			request.After, failingFor = step.Cursor(), 0
 			return handle(event)
 		})
-		if failingSince.IsZero() {
-			failingSince = time.Now()
-		}
-		if unread == nil || time.Since(failingSince) > maxNodeOutage {
+		if unread == nil || failingFor > maxNodeOutage {
 			return err
 		}
 		// The node may have dropped that block for good, so Belay is asked again which comes next.

@@ -21,7 +21,8 @@ export type BlockOutcome = { block: Block; status: 'live' | 'rolled-back' | 'inv
 
 export type WaitForBlock = { chainID: bigint; block: Block; minLevel: Level; signal?: AbortSignal }
 
-type User = { resolve: (outcome: BlockOutcome) => void; reject: (error: unknown) => void }
+/** `afterCall` is the last call that was begun before the wait. That one's reply may have been untrue for all of it. */
+type User = { afterCall: number; resolve: (outcome: BlockOutcome) => void; reject: (error: unknown) => void }
 
 /** Takes a block as it may come from a receipt, from JSON or from a database. */
 export function readBlock(block: Block | undefined, advice: string): Block {
@@ -51,6 +52,7 @@ class Crowd {
   #waits = new Map<string, { block: Block; users: Set<User> }>()
   #calls = new Set<AbortController>()
   #latest?: AbortController
+  #asked = 0
   #due = false
   #sending = false
   #turn: number
@@ -75,7 +77,7 @@ class Crowd {
     const { users } = this.#waits.get(key)!
     let leave = () => {}
     return new Promise<BlockOutcome>((resolve, reject) => {
-      const user = { resolve, reject }
+      const user = { afterCall: this.#asked, resolve, reject }
       users.add(user)
       leave = () => {
         reject(signal!.reason)
@@ -107,7 +109,7 @@ class Crowd {
 
   async #call() {
     const { validators, timeoutMs } = this.cluster
-    const [call, turn] = [new AbortController(), this.#turn]
+    const [call, number, turn] = [new AbortController(), ++this.#asked, this.#turn]
     this.#calls.add((this.#latest = call))
     const blocks = [...this.#waits.values()].map(({ block }) => block).sort((a, b) => Number(a.number - b.number))
     blocks.splice(maxBlocks / 2, blocks.length - maxBlocks) // That keeps the next to rise, and the first to fall.
@@ -117,16 +119,17 @@ class Crowd {
     const failed = !Array.isArray(reply.result)
     if (!failed) {
       answeredIn.set(this.cluster, turn)
-      this.#tell(decode(reply.result))
+      this.#tell(decode(reply.result), number)
     }
     const moves = failed && turn === this.#turn
     if (moves) this.#moveOn(reply.error)
     void this.#send(moves || call === this.#latest)
   }
 
-  #tell(outcomes: BlockOutcome[]) {
+  /** Ends the waits that are older than a call. A later call has the others' blocks, or will. */
+  #tell(outcomes: BlockOutcome[], call: number) {
     this.#failures = this.#tooOld = 0
-    for (const outcome of outcomes) this.#end(keyOf(outcome.block), (user) => user.resolve({ ...outcome }))
+    for (const outcome of outcomes) this.#end(keyOf(outcome.block), (user) => user.resolve({ ...outcome }), call)
   }
 
   #moveOn(error: unknown) {
@@ -137,8 +140,9 @@ class Crowd {
     if (refused) for (const key of this.#waits.keys()) this.#end(key, (user) => user.reject(error))
   }
 
-  #end(key: string, tell: (user: User) => void) {
-    this.#waits.get(key)?.users.forEach(tell)
-    this.#forget(key)
+  #end(key: string, tell: (user: User) => void, call = Infinity) {
+    const users = this.#waits.get(key)?.users
+    for (const user of users ?? []) if (user.afterCall < call && users!.delete(user)) tell(user)
+    if (users?.size === 0) this.#forget(key)
   }
 }

@@ -37,21 +37,23 @@ export async function followLogs(cluster: Cluster, following: FollowLogs): Promi
   if (typeof following.node?.request !== 'function') throw new Error("belay: give as `node` a viem client of the chain's node")
   const signal = following.signal ?? new AbortController().signal
   let { cursor } = following
-  let failingSinceMs: number | undefined
+  // This leaves out the time in which Belay names no block, as the node is not asked then.
+  let failingForMs = 0
   for (; !signal.aborted; await pause(idleMs, signal)) {
-    let unread = false
+    let readingSinceMs: number | undefined
     async function onEvent(step: BlockEvent) {
-      unread = true
+      readingSinceMs = performance.now()
       const event = step.type === 'undo' ? step : await unlessAborted(withLogs(step, following), signal)
-      unread = false
+      readingSinceMs = undefined
       cursor = { ...step.cursor }
-      failingSinceMs = undefined
+      failingForMs = 0
       await following.onEvent(event)
     }
     // The node may have dropped a block for good, so after its failure Belay is asked again which comes next.
     await followBlocks(cluster, { ...following, cursor, onEvent }).catch((error) => {
-      failingSinceMs ??= performance.now()
-      if (!unread || performance.now() - failingSinceMs > maxNodeOutageMs) throw error
+      if (readingSinceMs === undefined) throw error
+      failingForMs += performance.now() - readingSinceMs + idleMs
+      if (failingForMs > maxNodeOutageMs) throw error
     })
   }
 }

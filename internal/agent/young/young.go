@@ -63,7 +63,8 @@ type Queue struct {
 
 	room *semaphore.Weighted
 	// kept has the hash of each transaction that waits.
-	kept sync.Map
+	kept  sync.Map
+	lines lines
 	// fullAt is when one last found no room.
 	fullAt atomic.Pointer[time.Time]
 }
@@ -100,27 +101,51 @@ type ethMethods struct{ queue *Queue }
 // SendRawTransaction gives the node's own reply for a transaction that is not kept.
 func (m ethMethods) SendRawTransaction(ctx context.Context, encoded hexutil.Bytes) (common.Hash, error) {
 	q := m.queue
-	if hash, kept := q.keepIfYoung(ctx, encoded); kept {
-		return hash, nil
+	s := q.read(encoded)
+	if q.keepIfEarly(ctx, s) {
+		return s.transaction.Hash(), nil
 	}
-	hash, refusal := q.offer(ctx, encoded)
-	if refusal == nil {
-		return hash, nil
-	}
+	hash, refusal := q.offer(ctx, s)
 	// Belay may have read the message's block only while the pool's filter held the check.
-	if hash, kept := q.keepIfYoung(ctx, encoded); kept {
-		return hash, nil
+	if refusal != nil && q.keepIfEarly(ctx, s) {
+		return s.transaction.Hash(), nil
 	}
-	return common.Hash{}, refusal
+	return hash, refusal
 }
 
-func (q *Queue) offer(ctx context.Context, encoded hexutil.Bytes) (hash common.Hash, err error) {
-	err = q.node.Call(ctx, &hash, "eth_sendRawTransaction", encoded)
+// sent is a transaction as its sender gave it. The other fields are zero if it cannot be read.
+type sent struct {
+	encoded     hexutil.Bytes
+	transaction *types.Transaction
+	claims      []message.Claim
+	turn
+}
+
+func (q *Queue) read(encoded hexutil.Bytes) sent {
+	claims, err := engine.ClaimsOf([]hexutil.Bytes{encoded})
+	transaction := new(types.Transaction)
+	if err != nil || transaction.UnmarshalBinary(encoded) != nil {
+		return sent{encoded: encoded}
+	}
+	sender, err := types.Sender(types.LatestSignerForChainID(new(big.Int).SetBytes(q.chain[:])), transaction)
+	if err != nil {
+		return sent{encoded: encoded}
+	}
+	return sent{encoded, transaction, claims, turn{sender, transaction.Nonce()}}
+}
+
+func (q *Queue) offer(ctx context.Context, s sent) (hash common.Hash, err error) {
+	if err = q.node.Call(ctx, &hash, "eth_sendRawTransaction", s.encoded); err == nil {
+		q.lines.filled(s.turn)
+	}
 	return hash, err
 }
 
 // check asks at the lowest level, so that only the route's demands hold it.
 func (q *Queue) check(ctx context.Context, claims []message.Claim, wait time.Duration) api.Answer {
+	if len(claims) == 0 {
+		return api.Answer{Verdict: api.Valid}
+	}
 	var latest uint64
 	for _, claim := range claims {
 		latest = max(latest, claim.Timestamp)
@@ -136,33 +161,30 @@ func (q *Queue) check(ctx context.Context, claims []message.Claim, wait time.Dur
 	return answer
 }
 
-func (q *Queue) keepIfYoung(ctx context.Context, encoded hexutil.Bytes) (_ common.Hash, kept bool) {
-	claims, err := engine.ClaimsOf([]hexutil.Bytes{encoded})
-	var transaction types.Transaction
-	if err != nil || len(claims) == 0 || transaction.UnmarshalBinary(encoded) != nil {
-		return common.Hash{}, false
+// keepIfEarly keeps a transaction whose message is too young, or that comes after one of its sender's that is kept.
+func (q *Queue) keepIfEarly(ctx context.Context, s sent) (kept bool) {
+	if s.transaction == nil {
+		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, q.askWithin)
 	defer cancel()
-	if q.check(ctx, claims, 0).Reason != api.ReasonTooYoung || !q.isPaidFor(ctx, &transaction) {
-		return common.Hash{}, false
-	}
-	return transaction.Hash(), q.keep(transaction.Hash(), encoded, claims)
+	answer := q.check(ctx, s.claims, 0)
+	isBehind := answer.Verdict != api.Invalid && q.lines.ahead(s.turn) != nil
+	return (answer.Reason == api.ReasonTooYoung || isBehind) && q.isPaidFor(ctx, s) && q.keep(s)
 }
 
 // isPaidFor keeps those who have no funds from using up the room. The node judges all else when it gets the transaction.
-func (q *Queue) isPaidFor(ctx context.Context, transaction *types.Transaction) bool {
-	sender, err := types.Sender(types.LatestSignerForChainID(new(big.Int).SetBytes(q.chain[:])), transaction)
+func (q *Queue) isPaidFor(ctx context.Context, s sent) bool {
 	var balance hexutil.Big
-	if err != nil || q.node.Call(ctx, &balance, "eth_getBalance", sender, "latest") != nil {
+	if q.node.Call(ctx, &balance, "eth_getBalance", s.sender, "latest") != nil {
 		return false
 	}
-	return balance.ToInt().Sign() > 0 && balance.ToInt().Cmp(transaction.Cost()) >= 0
+	return balance.ToInt().Sign() > 0 && balance.ToInt().Cmp(s.transaction.Cost()) >= 0
 }
 
 // keep reports whether there is room.
-func (q *Queue) keep(hash common.Hash, encoded hexutil.Bytes, claims []message.Claim) bool {
-	cost := int64(2*len(encoded) + overheadBytes)
+func (q *Queue) keep(s sent) bool {
+	hash, cost := s.transaction.Hash(), int64(2*len(s.encoded)+overheadBytes)
 	if !q.room.TryAcquire(cost) {
 		q.fullAt.Store(new(time.Now()))
 		return false
@@ -171,26 +193,42 @@ func (q *Queue) keep(hash common.Hash, encoded hexutil.Bytes, claims []message.C
 		q.room.Release(cost)
 		return true
 	}
+	s.transaction = nil // It is a third copy.
+	leave := q.lines.join(s.turn)
 	go func() {
 		defer q.room.Release(cost)
 		defer q.kept.Delete(hash)
-		if err := q.deliver(encoded, claims); err != nil && q.life.Err() == nil {
+		defer leave()
+		if err := q.deliver(s); err != nil && q.life.Err() == nil {
 			q.logger.Warn("a transaction that was kept for its message's age is dropped", "hash", hash, "reason", err)
 		}
 	}()
 	return true
 }
 
-// deliver offers a transaction to the node whenever its messages are valid, until the node has it.
-func (q *Queue) deliver(encoded hexutil.Bytes, claims []message.Claim) error {
+var errWaitedTooLong = errors.New("it has waited too long")
+
+// deliver offers a transaction to the node whenever it is its turn and its messages are valid, until the node has it.
+func (q *Queue) deliver(s sent) error {
 	ctx, cancel := context.WithTimeout(q.life, maxKeep)
 	defer cancel()
 	for offers := 0; ; {
-		switch answer := q.check(ctx, claims, heldFor); answer.Verdict {
+		if ahead := q.lines.ahead(s.turn); ahead != nil {
+			select {
+			case <-ahead:
+				continue
+			case <-ctx.Done():
+				return errWaitedTooLong
+			}
+		}
+		switch answer := q.check(ctx, s.claims, heldFor); answer.Verdict {
 		case api.Invalid:
 			return fmt.Errorf("a message is invalid: %s", answer.Reason)
 		case api.Valid:
-			_, err := q.offer(ctx, encoded)
+			if q.lines.ahead(s.turn) != nil { // It came while the check was held.
+				continue
+			}
+			_, err := q.offer(ctx, s)
 			if err == nil || upstream.Says(err, "already known") {
 				return nil
 			}
@@ -200,7 +238,7 @@ func (q *Queue) deliver(encoded hexutil.Bytes, claims []message.Claim) error {
 		case api.Retry:
 		}
 		if !sleep.For(ctx, q.pause) {
-			return errors.New("it has waited too long")
+			return errWaitedTooLong
 		}
 	}
 }
