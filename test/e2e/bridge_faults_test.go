@@ -35,7 +35,8 @@ func TestTheExchangeCreditsOnlyWhatStands(t *testing.T) {
 	exchange(pays.Hash(), api.CrossUnsafe).says(t, "credited")
 
 	t.Log("a notice from before a credit does not withdraw it")
-	n.reaches(api.CrossUnsafe, n.seal(n.one, send(n.two, "doomed")).messages[0])
+	doomed := n.seal(n.one, send(n.two, "doomed"))
+	n.reaches(api.CrossUnsafe, doomed.messages[0])
 	n.one.rewind(first.Block)
 	n.seal(n.one)
 	n.seal(n.one)
@@ -45,4 +46,10 @@ func TestTheExchangeCreditsOnlyWhatStands(t *testing.T) {
 	if time.Sleep(time.Second); strings.Contains(careful.output(), "withdrawn") {
 		t.Errorf("the exchange says %s", careful.output())
 	}
+
+	t.Log("a deposit that was undone is credited when it returns")
+	patient := exchange(doomed.transactions[0], api.CrossUnsafe)
+	patient.says(t, "notice 1 undid the deposit")
+	n.seal(n.one, send(n.two, "doomed"))
+	patient.says(t, "credited at cross-unsafe")
 }
