@@ -16,6 +16,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/api/admintoken"
 )
 
 // maxTokenAge is how far a token's iat may be from now, either way, as in the Engine API.
@@ -62,7 +63,7 @@ type tokenClaims struct {
 	jwt.RegisteredClaims
 	// Caller is the Engine API's optional name for the client.
 	Caller string `json:"id"`
-	// Body, if it is given, is the [api.BodyClaim] of the one request for which the token was made.
+	// Body, if it is given, is the [admintoken.BodyClaim] of the one request for which the token was made.
 	Body string `json:"body"`
 }
 
@@ -95,7 +96,7 @@ type proof struct {
 var errOtherRequest = errors.New("the token was made for another request")
 
 // covers reports whether the token was made for a request with some body.
-func (p *proof) covers(body []byte) bool { return p.body == "" || p.body == api.BodyClaim(body) }
+func (p *proof) covers(body []byte) bool { return p.body == "" || p.body == admintoken.BodyClaim(body) }
 
 // endWithCredential ends an admin's session once its credential is changed or removed. No limit binds such a session.
 func (c *session) endWithCredential() {

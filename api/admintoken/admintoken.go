@@ -1,4 +1,5 @@
-package api
+// Package admintoken has what the admin listener and its clients must agree on of a token.
+package admintoken
 
 import (
 	"crypto/sha256"
