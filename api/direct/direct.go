@@ -10,21 +10,17 @@ import (
 	"time"
 )
 
-// dialTimeout is that of [http.DefaultTransport].
 const dialTimeout = 30 * time.Second
 
-// Transport takes the place of [http.DefaultTransport].
-var Transport = newTransport()
-
-func newTransport() *http.Transport {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.Proxy = nil
-	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+// Transport takes the place of [http.DefaultTransport], and has its limits.
+var Transport = &http.Transport{
+	DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
 		return Dial(ctx, network, address)
-	}
-	return transport
+	},
+	ForceAttemptHTTP2: true, MaxIdleConns: 100, IdleConnTimeout: 90 * time.Second,
+	TLSHandshakeTimeout: 10 * time.Second, ExpectContinueTimeout: time.Second,
 }
 
 // Client returns a client that hands a redirect to its caller, like any other reply. Give it a transport with no proxy.
