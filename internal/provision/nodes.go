@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/rpc"
-
+	"github.com/meridian-network/belay/internal/base/printable"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/rpcdial"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -89,13 +89,13 @@ func Call(ctx context.Context, node string, result any, method string, params ..
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	client, err := rpc.DialContext(ctx, node)
+	client, err := rpcdial.Dial(ctx, node)
 	if err == nil {
 		defer client.Close()
 		err = client.CallContext(ctx, result, method, params...)
 	}
 	if withURL, ok := errors.AsType[*url.Error](err); ok {
-		return withURL.Err
+		err = withURL.Err
 	}
-	return err
+	return printable.Error(err)
 }

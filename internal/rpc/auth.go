@@ -16,6 +16,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/api/admintoken"
 )
 
 // maxTokenAge is how far a token's iat may be from now, either way, as in the Engine API.
@@ -62,6 +63,8 @@ type tokenClaims struct {
 	jwt.RegisteredClaims
 	// Caller is the Engine API's optional name for the client.
 	Caller string `json:"id"`
+	// Body, if it is given, is the [admintoken.BodyClaim] of the one request for which the token was made.
+	Body string `json:"body"`
 }
 
 // authenticate checks a request's JWT, and says who sent it.
@@ -76,7 +79,7 @@ func (s *Server) authenticate(r *http.Request) (sender, error) {
 		return sender{}, err
 	}
 	s.metrics.adminRequests.WithLabelValues(credential.Name).Inc()
-	proven := &proof{Credential: credential, address: r.RemoteAddr}
+	proven := &proof{Credential: credential, address: r.RemoteAddr, body: claims.Body}
 	return sender{admin: cmp.Or(claims.Caller, r.RemoteAddr, "admin"), proof: proven}, nil
 }
 
@@ -84,9 +87,16 @@ func (s *Server) authenticate(r *http.Request) (sender, error) {
 type proof struct {
 	Credential
 	address string
+	// body is the token's claim, or empty if the token is for any request.
+	body string
 	// failsafes has, by its number, when each halt that it began as the failsafe was acknowledged.
 	failsafes sync.Map
 }
+
+var errOtherRequest = errors.New("the token was made for another request")
+
+// covers reports whether the token was made for a request with some body.
+func (p *proof) covers(body []byte) bool { return p.body == "" || p.body == admintoken.BodyClaim(body) }
 
 // endWithCredential ends an admin's session once its credential is changed or removed. No limit binds such a session.
 func (c *session) endWithCredential() {

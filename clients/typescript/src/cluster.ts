@@ -81,6 +81,8 @@ export class Cluster {
   /** The preferred one comes first. */
   readonly validators: Validator[]
   readonly headers: Record<string, string>
+  /** Gives the credentials of a request. */
+  headersFor = (_body: string) => this.headers
   readonly timeoutMs: number
   readonly retries = new RetryBudget()
   #usualMs = 0
@@ -259,14 +261,15 @@ export class Cluster {
   }
 
   async #post(url: string, body: string, timeoutMs: number, signal?: AbortSignal): Promise<unknown> {
-    const headers: Record<string, string> = { 'Content-Type': 'application/json', ...this.headers }
+    const headers: Record<string, string> = { 'Content-Type': 'application/json', ...this.headersFor(body) }
     if (this.#redial.wanted && performance.now() >= this.#redial.notBeforeMs) {
       this.#redial = { wanted: false, notBeforeMs: performance.now() + redialMs }
       headers.Connection = 'close'
     }
     const late = AbortSignal.timeout(Math.ceil(timeoutMs))
     if (signal) late.addEventListener('abort', () => {}) // With no listener of its own, Node 20 may collect it before it fires.
-    const response = await fetch(url, { method: 'POST', headers, body, signal: signal ? AbortSignal.any([signal, late]) : late })
+    const ended = signal ? AbortSignal.any([signal, late]) : late
+    const response = await fetch(url, { method: 'POST', headers, body, redirect: 'manual', signal: ended })
     const { result, error } = (await response.json().catch(() => null)) ?? {}
     // An overloaded validator sends its error with status 503. With that status any other code is a gateway's own.
     if (error && (response.ok || (response.status === 503 && error.code === codes.retry))) throw new RpcRequestError({ body: JSON.parse(body), error, url })

@@ -26,6 +26,7 @@ import (
 	jsonv1 "github.com/go-json-experiment/json/v1" // It does as encoding/json does, in half the time.
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/api/direct"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/agent/engine"
 	"github.com/meridian-network/belay/internal/agent/upstream"
@@ -65,6 +66,8 @@ type Guard struct {
 	receipts *upstream.Client
 	// evict makes the pool drop its cross-chain transactions, or else the next block would have them again.
 	evict func(why string)
+	// canEvict is set if the pool heeds that.
+	canEvict bool
 	// forward passes the sequencer's own token on, so only those whom the node lets in get anything done.
 	forward httputil.ReverseProxy
 
@@ -113,7 +116,9 @@ func New(
 		logger:    logger,
 		receipts:  upstream.New(cfg.Node),
 		evict:     evict,
+		canEvict:  cfg.Filter != nil && !cfg.Engine.PlainGeth,
 		forward: httputil.ReverseProxy{
+			Transport: direct.Transport,
 			Rewrite: func(r *httputil.ProxyRequest) {
 				r.Out.URL, r.Out.Host = new(*target), ""
 				r.Out.Header.Set("Accept-Encoding", "identity")
