@@ -71,11 +71,14 @@ func (c *chain) rivalsIn(batches []*postedBatch) []api.Block {
 
 // findRivals also returns the index of the batch that begins with the second. Of several pairs it takes the lowest, and of those the earliest.
 func (c *chain) findRivals(batches []*postedBatch) (rivals []api.Block, index int) {
-	settled := []api.Block{c.at(c.final()).Block}
+	settled, last := []api.Block{c.at(c.final()).Block}, c.FinalBatch
 	fell := func(b api.Block) bool { return c.isInvalid(b) || slices.Contains(c.voided, b.Hash) }
 	for place, batch := range batches[:lastOverlap(batches)+1] {
 		below := batch.First - 1 - c.final()
 		if batch.First <= c.final() || below >= uint64(len(settled)) || settled[below].Hash != batch.Parent {
+			continue
+		}
+		if !batch.mayFollow(last) {
 			continue
 		}
 		extends := below == uint64(len(settled)-1)
@@ -89,7 +92,7 @@ func (c *chain) findRivals(batches []*postedBatch) (rivals []api.Block, index in
 				}
 				break
 			}
-			settled = append(settled, b)
+			settled, last = append(settled, b), batch.name()
 		}
 	}
 	return rivals, index
