@@ -1,7 +1,10 @@
 package ethrpc
 
 import (
+	"context"
+	"errors"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 )
@@ -12,6 +15,9 @@ import (
 //
 //   - Over HTTP, the server's own clock, in the Date header, has run no further than the validator's.
 //   - Without that header, both heads came on one connection, which a restart would have closed.
+//
+// A restart may also be too quick for any clock to show. So a head on a new connection is after a break if any call
+// since the last head has found its connection cut, or refused.
 //
 // See journal/doubts.md.
 
@@ -29,6 +35,24 @@ type headReply struct {
 	asked, answered time.Time
 	// date is the Date header, or zero. The server's clock came to it after datedAfter, by the validator's.
 	date, datedAfter time.Time
+	// cuts is its pool's count when it came.
+	cuts uint64
+}
+
+// isCut reports whether a call has failed as it does while a node restarts. A slow node only causes a timeout.
+func isCut(err error) bool {
+	if refused, ok := errors.AsType[*refusal](err); ok {
+		return refused.status >= http.StatusBadGateway
+	}
+	timedOut := errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded)
+	return mayBeDead(err) && !timedOut && !errors.Is(err, context.Canceled) && !errors.Is(err, ErrThrottled)
+}
+
+// countCut notes how a call or a dial has ended.
+func (p *pool) countCut(err error) {
+	if isCut(err) {
+		p.cuts.Add(1)
+	}
 }
 
 func (c *conn) headReply(header Header, asked time.Time) headReply {
@@ -44,7 +68,8 @@ func (r headReply) follows(last headReply) bool {
 	if r.date.IsZero() || last.date.IsZero() {
 		return r.conn == last.conn
 	}
-	return r.date.Sub(last.date) <= r.answered.Sub(last.datedAfter)+dateJitter
+	uncut := r.conn == last.conn || r.cuts == last.cuts
+	return uncut && r.date.Sub(last.date) <= r.answered.Sub(last.datedAfter)+dateJitter
 }
 
 // headReplies keeps a node's last reply, and counts the breaks between its replies.

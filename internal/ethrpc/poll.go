@@ -70,7 +70,9 @@ func (p *poll) send() (reply headReply, err error) {
 
 func (p *poll) read(c *conn) (headReply, error) {
 	header, err := p.node.readHead(c)
-	return c.headReply(header, p.asked), err
+	reply := c.headReply(header, p.asked)
+	reply.cuts = p.node.heads.cuts.Load()
+	return reply, err
 }
 
 func (p poll) sendOnAny() (headReply, error) {

@@ -39,6 +39,8 @@ type pool struct {
 	unanswered atomic.Pointer[time.Time]
 	// took has the times that the last two small calls took.
 	took [2]atomic.Int64
+	// cuts counts the calls and dials that have failed as they do while the node restarts. See breaks.go.
+	cuts atomic.Uint64
 }
 
 func newPool(life context.Context, d dialer, r rations, memory *budget.Group) *pool {
@@ -126,9 +128,11 @@ func (p *pool) run(ctx context.Context, c *conn, calls func(*conn) error) error 
 	loan := p.memory.Borrow()
 	defer loan.Repay()
 	c.memory, c.ration, c.requests = holding{loan: loan}, p.rationFor(ctx), 0
-	return c.during(ctx, func() error {
+	err := c.during(ctx, func() error {
 		return p.throttle.pass(func() error { return c.withoutKeys(calls(c)) })
 	})
+	p.countCut(err)
+	return err
 }
 
 // await dials, or takes a connection that comes free first. The dial outlives
@@ -141,6 +145,7 @@ func (p *pool) await(ctx context.Context, idle <-chan *conn) (*conn, error) {
 		defer func() { <-p.dials }()
 		c, err := p.dial(p.onMachine(p.life, ctx))
 		if err != nil {
+			p.countCut(err)
 			failed <- err
 			return
 		}

@@ -45,7 +45,6 @@ func TestLowHead_ANodeThatStaysBelowItsOldHeadHasRolledBack(t *testing.T) {
 
 	n.A.Move(a1)
 	n.A.Forget(a2)
-	v.endpoints[n.A].Restart(n.A)
 	v.told("rollback A2: A1 B1")
 	v.says(a2.Message(0), "invalid rolled-back")
 	v.shows("cross-unsafe", b1, n.A.Add(hello))
