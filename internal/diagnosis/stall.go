@@ -22,6 +22,8 @@ const (
 type look struct {
 	at time.Time
 	*Hold
+	// head is the chain's local-unsafe one, and readTo is as in [Survey].
+	head, readTo uint64
 }
 
 // looks are a chain's latest, oldest first. Copies share them, so they are never changed in place.
@@ -86,13 +88,14 @@ func noteStall(stalls []stall, id message.ChainID, cause Cause, since time.Time)
 }
 
 // addTo tells of the stall, and of its way out. If its root has another trouble, that is likely the reason, and they go together.
-func (s stall) addTo(all []api.Trouble, status api.Status, blind, busy, derived bool) []api.Trouble {
+func (s stall) addTo(all []api.Trouble, status api.Status, h *Timeline) []api.Trouble {
 	text, first, command := s.words(status)
+	needsAbandon := s.Void == api.ChainBlock{}
 	switch {
-	case blind, derived && s.Void == api.ChainBlock{}:
+	case h.short():
+		first, command = shortageAdvice, ""
+	case h.blind(status), needsAbandon && slices.Contains(h.derived, s.Root), h.passes(s, status):
 		command = ""
-	case busy && s.Lacks == Receipts:
-		first, command = "This validator is overloaded, so the wait may be its own. Ask another.", ""
 	}
 	quoted := "`" + command + "`"
 	wayOut := quoted + " ends the wait of " + s.whoWaits(status)
@@ -118,7 +121,7 @@ func (s stall) whoWaits(status api.Status) string {
 	return fmt.Sprintf("%s and %d more", first, len(s.waiting)-1)
 }
 
-// words says what is wrong, what to try first, and the command that is sure to end the wait. None ends a wait for settlement.
+// words says what is wrong, what to try first, and the command that ends the wait. None ends a wait for settlement.
 func (s stall) words(status api.Status) (text, first, command string) {
 	name := namesIn(status)
 	switch s.Lacks {

@@ -26,8 +26,10 @@ type Survey struct {
 	Self api.Node
 	// Restoring is set while a restored cluster may have yet to finalize all that it had.
 	Restoring bool
-	// Busy is set while the validator is offered more than it can do, and so may be slow to read blocks.
+	// Busy is set while the validator has more checks or hashing than it can do, and so may be slow to read blocks.
 	Busy bool
+	// ReadTo has, for each chain, the highest live block up to which all have been read.
+	ReadTo []uint64
 	// CommitsSlowly is set while the validator's records take seconds to be agreed.
 	CommitsSlowly bool
 	// WaitsFor says what keeps the head of the chain with an index from rising at a level, if anything.
@@ -51,7 +53,6 @@ type Survey struct {
 type Timeline struct {
 	self       api.Node
 	restoring  bool
-	busy       bool
 	settlement settlementRead
 	chains     []progress
 	derived    []message.ChainID
@@ -64,6 +65,8 @@ type Timeline struct {
 	slowSince map[string]time.Time
 	// slowSurveys counts the last surveys in a row that found commits slow.
 	slowSurveys int
+	// busyFor counts the surveys for which the validator is still taken to be busy.
+	busyFor int
 }
 
 // progress follows one chain.
@@ -85,9 +88,10 @@ func keyOf(t api.Trouble) troubleKey { return troubleKey{t.Kind, t.ChainID, t.Na
 
 // ObserveValidators is [Timeline.Observe] for a survey with no status, by a validator that has no agreed state yet.
 func (h *Timeline) ObserveValidators(now time.Time, s Survey) *Timeline {
-	next := &Timeline{self: s.Self, restoring: s.Restoring, busy: s.Busy, reported: s.Reported, since: map[troubleKey]time.Time{}}
+	next := &Timeline{self: s.Self, restoring: s.Restoring, reported: s.Reported, since: map[troubleKey]time.Time{}}
 	next.noteSlow(now, h)
 	next.noteCommits(s, h)
+	next.noteBusy(s, h)
 	for _, t := range next.ofValidators(s.Present) {
 		next.since[keyOf(t)] = h.began(t, now)
 	}
@@ -124,7 +128,11 @@ func (h *Timeline) Observe(now time.Time, s Survey) *Timeline {
 	next.finality = h.finality.observe(now, settlement.Finalized.Number, min(settlement.Head.Number, settlement.Finalized.Number+1))
 	for i, hold := range s.Holds() {
 		c, p := s.Status.Chains[i], &next.chains[i]
-		p.looks = p.looks.observe(look{now, hold}, func(b api.Block) bool { return s.Fell(i, b) })
+		seen := look{at: now, Hold: hold, head: c.Heads.LocalUnsafe.Number, readTo: c.Heads.LocalUnsafe.Number}
+		if i < len(s.ReadTo) {
+			seen.readTo = s.ReadTo[i]
+		}
+		p.looks = p.looks.observe(seen, func(b api.Block) bool { return s.Fell(i, b) })
 		p.posted = p.posted.observe(now, c.Posted.Number, c.Heads.LocalUnsafe.Number) // An abandoned chain has nothing unposted.
 		p.waitsFor = next.noteHold(c.ChainID, p.looks, s.Status)
 	}
@@ -192,7 +200,7 @@ func (h *Timeline) findOverdue(now time.Time, s Survey) {
 	}
 	// An abandon is of use only to a chain that waits, and has posted its own blocks in time.
 	for k, t := range h.overdue {
-		if slices.Contains(h.derived, t.ChainID) {
+		if slices.Contains(h.derived, t.ChainID) || h.short() {
 			continue
 		}
 		for i, c := range status.Chains {

@@ -26,10 +26,11 @@ func (h *Timeline) troubles(status api.Status, present []api.Trouble) (all []api
 	for _, halt := range status.Halts {
 		all = append(all, halted(name, halt))
 	}
-	blind := h.blind(status)
-	all = append(all, sourceTroubles(name, status.Settlement.ChainID, status.Settlement.Source, blind, false)...)
+	blind, short := h.blind(status), h.short()
+	all = append(all, sourceTroubles(name, status.Settlement.ChainID, status.Settlement.Source, outlook{blind: blind})...)
 	for _, c := range status.Chains {
 		derived := slices.Contains(h.derived, c.ChainID)
+		o := outlook{blind: blind, short: short, derived: derived}
 		switch {
 		case c.Retired && !derived:
 		case c.Abandoned || c.Retired:
@@ -38,18 +39,18 @@ func (h *Timeline) troubles(status api.Status, present []api.Trouble) (all []api
 			}
 			for _, problem := range c.Problems {
 				if problem.Block != nil { // It is posted, so the abandon leaves it.
-					all = append(all, cannotFollow(name, c.ChainID, c.Source, problem, blind, derived))
+					all = append(all, cannotFollow(name, c.ChainID, c.Source, problem, o))
 				}
 			}
 		default:
-			all = append(all, sourceTroubles(name, c.ChainID, c.Source, blind, derived)...)
+			all = append(all, sourceTroubles(name, c.ChainID, c.Source, o)...)
 		}
 		if c.Rebuild != nil && !c.Retired {
 			all = append(all, rebuildOwed(name, c))
 		}
 	}
 	for _, s := range h.stalls {
-		all = s.addTo(all, status, blind, h.busy, slices.Contains(h.derived, s.Root))
+		all = s.addTo(all, status, h)
 	}
 	for _, t := range h.overdue {
 		if !blind || t.Kind != api.TroubleNotPosting { // The status may be a second newer than the last survey.
@@ -176,10 +177,13 @@ var problemAdvice = map[api.ProblemKind]string{
 	api.ProblemBacklog:       "see that its posted blocks can be read, and that settlement finalizes",
 }
 
+// outlook is what decides whether undoing a chain's blocks is advised: [Timeline.blind], [Timeline.short], and its kind.
+type outlook struct{ blind, short, derived bool }
+
 // sourceTroubles lists what keeps Belay from following a chain, and then its nodes that are unwell.
-func sourceTroubles(name names, id message.ChainID, source api.Source, blind, derived bool) (all []api.Trouble) {
+func sourceTroubles(name names, id message.ChainID, source api.Source, o outlook) (all []api.Trouble) {
 	for _, problem := range source.Problems {
-		all = append(all, cannotFollow(name, id, source, problem, blind, derived))
+		all = append(all, cannotFollow(name, id, source, problem, o))
 	}
 	for _, node := range source.Nodes {
 		// A silent chain's own trouble names its nodes, but a liar among them needs its own entry.
@@ -190,7 +194,7 @@ func sourceTroubles(name names, id message.ChainID, source api.Source, blind, de
 	return append(all, agentTroubles(name, id, source.Agent)...)
 }
 
-func cannotFollow(name names, id message.ChainID, source api.Source, problem api.Problem, blind, derived bool) api.Trouble {
+func cannotFollow(name names, id message.ChainID, source api.Source, problem api.Problem, o outlook) api.Trouble {
 	text := sentence("Belay cannot follow %s: %s", name(id), problem.Detail)
 	advice := strings.ReplaceAll(cmp.Or(problemAdvice[problem.Kind], "see the runbook's BelayCannotFollow"), "CHAIN", id.String())
 	answers := false
@@ -205,12 +209,14 @@ func cannotFollow(name names, id message.ChainID, source api.Source, problem api
 		}
 	}
 	switch {
+	case o.short && problem.Kind == api.ProblemUnreadable:
+		advice = shortageAdvice + " Otherwise, " + advice
 	case problem.Kind == api.ProblemAwaitsSettlement && problem.Block != nil:
 		advice += fmt.Sprintf(". Only if you know that it is not, and never will be, `%s` ends the wait", voidCommand(id, *problem.Block))
-	case problem.Kind == api.ProblemAwaitsNextBlock && !derived:
+	case problem.Kind == api.ProblemAwaitsNextBlock && !o.derived:
 		advice += fmt.Sprintf(". If the chain will build none, `%s` frees the other chains", abandonCommand(id, true))
-	case name(id) == "settlement" || blind || answers:
-	case problem.Kind == api.ProblemSilent && derived:
+	case name(id) == "settlement" || o.blind || answers:
+	case problem.Kind == api.ProblemSilent && o.derived:
 		advice += fmt.Sprintf(". If the chain itself is dead, `belay chains retire %v --reason TEXT` "+
 			"once its blocks are finalized or voided", id)
 	case problem.Kind == api.ProblemSilent:

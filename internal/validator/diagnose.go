@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/bulk"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/diagnosis"
@@ -87,6 +88,7 @@ func (v *Validator) surveyOf(state *safety.State) (survey diagnosis.Survey) {
 	for i := range chains {
 		c := state.Chain(i)
 		survey.Restoring = survey.Restoring || (c.Behind() && !c.Retired())
+		survey.ReadTo = append(survey.ReadTo, c.ReadTo())
 		if c.Derived() {
 			survey.Derived = append(survey.Derived, c.ID())
 		}
@@ -98,7 +100,7 @@ func (v *Validator) surveyOf(state *safety.State) (survey diagnosis.Survey) {
 			Abandoned: c.Abandoned(), Retired: c.Retired(), Forced: c.Forced() && !c.Retired(),
 		})
 	}
-	survey.Self, survey.Busy = v.Node(), v.health.Overloaded != nil && v.health.Overloaded()
+	survey.Self, survey.Busy = v.Node(), bulk.Backlogged() || (v.health.Overloaded != nil && v.health.Overloaded())
 	survey.CommitsSlowly = v.replica.CommitsSlowly()
 	f.describeSources(state, &status, v.logStandsStill(status) || !survey.Self.Ready)
 	v.nameChains(&status)
