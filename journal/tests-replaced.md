@@ -23,6 +23,14 @@ With no archive, [a list that could be a restored cluster's is waited for](bugs/
 | `TestAReadersCredentialStaysRevokedOnceTheVotersAreReplaced`, gone with the ledger of revocations | `TestAccess_AReadersCredentialStaysRevokedOnceTheVotersAreReplaced` | Both assertions, on whole validators: the revoked credential is refused, and the reader's own works. It adds an applied removal, a reader that was wiped, and a restart. |
 | `TestSettings_ALoneVoterKeepsNoSkipOfACredentialThatOthersKnowRevoked` | The same, with a second case | Stricter. |
 
+### A quick restart onto a lower head
+
+[A cut connection is now a sign of a restart](bugs/quick-restart-was-a-rollback.md) over HTTP too. *Not yet checked.*
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestLowHead_ANodeThatStaysBelowItsOldHeadHasRolledBack`, whose node restarted as it came down | The same with no restart; and `TestLowHead_AQuickRestartOntoALowerHeadIsOnlyADoubt` | The first has the same assertions. The second has the restart. **It demands retry and no notice,** and then the old assertions within 10 s of a rival's child, or both blocks valid again if the node gets its block back. |
+
 ### The manual's folders
 
 `TestTheListOfPromisesIsFrozen` has a new checksum for the table of changes, since the list moved beside `meridian/strict` and one link's target changed with it.
