@@ -73,3 +73,12 @@ func TestAValidatorThatIsBusyInWavesAdvisesNothingUndoneUntilTheyEnd(t *testing.
 		t.Error(w.advice())
 	}
 }
+
+func TestNoVoidIsAdvisedOfABlockThatOnlyAwaitsItsSecondHashing(t *testing.T) {
+	w := newWorld(t)
+	w.Status.Chains[0].Problems = []api.Problem{{Kind: api.ProblemAwaitsHashing, Block: &api.Block{Number: 1}}}
+	w.run(time.Minute)
+	if advice := w.advice(); !strings.Contains(advice, "serves the block's receipts") || strings.Contains(advice, "void") {
+		t.Error(advice)
+	}
+}

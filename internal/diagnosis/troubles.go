@@ -209,8 +209,9 @@ func cannotFollow(name names, id message.ChainID, source api.Source, problem api
 		}
 	}
 	switch {
-	case o.short && problem.Kind == api.ProblemUnreadable:
+	case o.short && (problem.Kind == api.ProblemUnreadable || problem.Kind == api.ProblemAwaitsHashing):
 		advice = shortageAdvice + " Otherwise, " + advice
+	case problem.Kind == api.ProblemAwaitsHashing: // The block is cross-safe, and its batch is final.
 	case problem.Kind == api.ProblemAwaitsSettlement && problem.Block != nil:
 		advice += fmt.Sprintf(". Only if you know that it is not, and never will be, `%s` ends the wait", voidCommand(id, *problem.Block))
 	case problem.Kind == api.ProblemAwaitsNextBlock && !o.derived:
@@ -224,7 +225,7 @@ func cannotFollow(name names, id message.ChainID, source api.Source, problem api
 	case problem.Kind == api.ProblemUnreadRival && problem.Block != nil:
 		advice += fmt.Sprintf(". If the chain has that block at no height, `%s` skips it. If it has posted many such, `%s` frees the other chains",
 			voidCommand(id, *problem.Block), abandonCommand(id, true))
-	case problem.Block != nil:
+	case problem.Block != nil && !o.short:
 		advice += fmt.Sprintf(". Failing that, `%s` makes the block invalid, so that the chain can rebuild", voidCommand(id, *problem.Block))
 	}
 	return api.Trouble{Kind: api.TroubleKind(problem.Kind), ChainID: id, Text: text, Advice: sentence("%s", advice)}
