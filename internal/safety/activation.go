@@ -20,6 +20,8 @@ type SetFork struct {
 	Chain uint32
 	// Old is the chain's [Chain.Fork] as the nodes were asked.
 	Old, New Fork
+
+	ReadUnder `rlp:"optional"`
 }
 
 func (r *SetFork) apply(t *step) error {

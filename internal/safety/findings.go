@@ -3,7 +3,7 @@ package safety
 func (f *Findings) apply(t *step) error {
 	refusal := ErrNoNews
 	try := func(finding Record) {
-		if finding.apply(t) == nil {
+		if t.applyIfInForce(finding) == nil {
 			refusal = nil
 		}
 	}
@@ -25,7 +25,7 @@ func (s *State) Sift(findings []Record) (news *Findings, refusals []error) {
 	for _, finding := range findings {
 		refusal := errUnconfirmed
 		if !s.unconfirmed {
-			refusal = finding.apply(t)
+			refusal = t.applyIfInForce(finding)
 		}
 		if refusals = append(refusals, refusal); refusal != nil {
 			continue
