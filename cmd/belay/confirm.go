@@ -26,14 +26,15 @@ lists them and refuses. It says how to keep them, and how to give them up.
 It likewise lists the keys in force, as any may have been revoked since the saved log.
 
 The voters that were given up must have stopped. Post the takeover that "belay restore" or
-"belay recover" printed, or give --voters-stopped if you know that none of them still runs.
-A takeover counts only once it is final. The cluster stays halted until "belay resume".`,
+"belay recover" printed. It counts once it is final, or at once with --voters-stopped, if
+you know that none of them still runs. After a restore on one of their machines, that flag
+needs no takeover. The cluster stays halted until "belay resume".`,
 		Example: "  belay chains confirm --config belay.yaml",
 	}
 	abandoned := cmd.Flags().StringSlice("still-abandoned", nil, "a `CHAIN` that is abandoned in the backup, and has not come back since")
-	// --voters-stopped saves a transaction on settlement, and the wait after it. It is off by default, as voters that still
+	// --voters-stopped saves the wait for the takeover to be final. It is off by default, as voters that still
 	// run would say valid after a halt. Give it if you have seen them stop. See journal/takeover.md.
-	stopped := cmd.Flags().Bool("voters-stopped", false, "vouch that every voter that was given up has stopped, in place of a takeover")
+	stopped := cmd.Flags().Bool("voters-stopped", false, "vouch that every voter that was given up has stopped, and do not wait for the takeover to be final")
 	giveUp := cmd.Flags().StringSlice("give-up", nil, "accept the loss that a refusal has listed with this `CODE`")
 	return decreeing(cmd, func(_ context.Context, d decree, _ []string) error {
 		if !d.status.AwaitsConfirmation && !d.status.AwaitsTakeover && !*stopped {

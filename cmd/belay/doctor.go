@@ -275,7 +275,8 @@ func probeWritable(dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Close(), os.Remove(file.Name()))
+	_, err = file.Write(make([]byte, 64<<10)) // A full disk still takes an empty file.
+	return errors.Join(err, file.Sync(), file.Close(), os.Remove(file.Name()))
 }
 
 func probeCertificate(cfg *config.Config) (string, error) {

@@ -39,6 +39,8 @@ type HealthOptions struct {
 	Overloaded func() bool
 	// CutOff, unless nil, says whether this validator has no quorum.
 	CutOff func() bool
+	// DiskFails, unless nil, says whether this validator cannot write the agreed log.
+	DiskFails func() bool
 	// Caught, unless nil, returns the lies that this validator has lately caught nodes in.
 	Caught func() []Lie
 }
@@ -62,6 +64,7 @@ type standing struct {
 	place, workers                        int
 	peers, cutOffPeers, slowPeers         []string
 	disputed, resting, overloaded, cutOff bool
+	diskFails                             bool
 	lies                                  []Lie
 }
 
@@ -149,6 +152,7 @@ func (p *Health) survey() {
 	}
 	s.overloaded = p.Overloaded != nil && p.Overloaded()
 	s.cutOff = p.CutOff != nil && p.CutOff()
+	s.diskFails = p.DiskFails != nil && p.DiskFails()
 	// Only a minority may give up its share, or a flood could push all the work onto a few.
 	mayRest := 2*unburdened > len(s.peers)+1
 	burdened := s.overloaded || p.slow.Load()
@@ -186,6 +190,16 @@ func (p *Health) Peers() []string { return p.standing.Load().peers }
 // PeerIsCutOff reports whether one of them says that it has no quorum.
 func (p *Health) PeerIsCutOff(addr string) bool {
 	return slices.Contains(p.standing.Load().cutOffPeers, addr)
+}
+
+// PeersWithFailingDisks names those that are alive, and say that they cannot write the agreed log.
+func (p *Health) PeersWithFailingDisks() (names []string) {
+	for _, l := range *p.links.Load() {
+		if heard := l.heard.Load(); heard.alive() && heard.DiskFails {
+			names = append(names, l.name)
+		}
+	}
+	return names
 }
 
 // Describe says how a member looks from here.

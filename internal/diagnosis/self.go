@@ -41,6 +41,15 @@ func Unready(kind api.TroubleKind, problem string) api.Trouble {
 	}
 }
 
+// FailingDisk is the trouble of another voter, which says that it cannot write the agreed log.
+func FailingDisk(name string) api.Trouble {
+	return api.Trouble{
+		Kind: api.TroubleDiskFull, Name: name,
+		Text:   sentence("voter %s has a full or frozen disk, so it counts toward no quorum", name),
+		Advice: "Free space there, or mend that disk. Stop no other voter meanwhile.",
+	}
+}
+
 // Certificate lists the trouble with a certificate that expires soon. The expiry is zero without TLS.
 func Certificate(now, expiry time.Time) []api.Trouble {
 	if expiry.IsZero() || expiry.Sub(now) > certificateWarning {

@@ -231,7 +231,8 @@ func (h *Timeline) Explain(now time.Time, status *api.Status, present ...api.Tro
 		t := &troubles[i]
 		t.Since = h.began(*t, now).UTC().Truncate(time.Second)
 		if h.restoring && strings.Contains(t.Advice, "`belay void ") {
-			t.Advice += " Take care: that block may have been finalized before the restore."
+			t.Advice += " Take care: that block may have been finalized before the restore. " +
+				"If its chain is dead, abandon that first: the blocks that an index shows as finalized then come back."
 		}
 		if !t.Warning && t.Kind != api.TroubleHalted && t.Kind != api.TroubleIgnoresHalt {
 			t.HoldsUp, waiting[t.ChainID] = waiting[t.ChainID], nil // A chain's first trouble is its likeliest cause.

@@ -6,6 +6,7 @@
 //	notices/FROM-LATEST               empty; the notices after FROM have reached LATEST
 //	chains/KEY/CHAIN                  empty; the chain may have been added
 //	skips/HISTORY                     empty; a later history may have begun without one of the voters
+//	given-up/KEY/RESTORE              a confirmation has given that cluster up
 //	KEY/RESTORE/HISTORY/0-LAST        the whole log, up to the entry LAST
 //	KEY/RESTORE/HISTORY/AFTER-LAST    a tail: the entries after AFTER, up to LAST
 //	KEY/RESTORE/replaces              where the other copies ended when that restore took over

@@ -64,11 +64,17 @@ func (w *Writer) replaceOthers(ctx context.Context, approve func(context.Context
 	if err != nil {
 		return err
 	}
+	if givenUp, err := w.store.IsGivenUp(ctx, owner.Key, owner.Restore); err != nil || givenUp {
+		return cmp.Or(err, errGivenUp)
+	}
 	others, _, err := f.standing(ctx, now.without(owner.Restore), nil)
 	if err != nil {
 		return err
 	}
 	if err := approve(ctx, others); err != nil {
+		return err
+	}
+	if err := w.store.giveUp(ctx, owner.Key, now, owner.Restore); err != nil {
 		return err
 	}
 	return f.replaceOthers(ctx, now, owner.Restore)

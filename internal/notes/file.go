@@ -35,6 +35,9 @@ func (f File) Bytes() ([]byte, error) {
 	return io.ReadAll(file)
 }
 
+// MayExist is false only if the note is known not to be there.
+func (f File) MayExist() bool { return !isMissing(string(f)) }
+
 // Recall returns what a note holds, or the zero value if it is missing or damaged.
 func Recall[T any](f File) (note T) {
 	if f.Read(&note) != nil {
@@ -45,6 +48,14 @@ func Recall[T any](f File) (note T) {
 
 // Replace writes the note in one step. Once it returns, the note outlasts a loss of power.
 func (f File) Replace(note any) error { return encode(note, f.replace) }
+
+// Create writes a note that holds nothing, and its folder.
+func (f File) Create() error {
+	if err := f.folder().Make(); err != nil {
+		return err
+	}
+	return f.Replace(struct{}{})
+}
 
 // ReplaceBytes is Replace, for what is encoded already.
 func (f File) ReplaceBytes(data []byte) error { return f.replace(data) }

@@ -8,14 +8,17 @@
 //	belay.yaml.memory.chains     the chains that were added, with their anchors
 //	belay.yaml.memory.settings   the agreed settings, with their secrets encrypted
 //	data/settings                the same again
+//	belay.yaml.memory.takeover   there while the validator's cluster is a restored one that owes its takeover
 //	belay.yaml.memory.origin     when that file itself was made, which tells a copy from its original
 //	data/log/origin              the same for the log
 //	belay.yaml.memory.archive/   the digests of the archive's objects
 //	data/index/archive/          the same again
 //	data/displaced/              backups of logs that were replaced, and may hold what the cluster lacks
+//	data/passed-over/            backups of logs in whose place `belay recover` took one of the archive's copies
 //	data/moves                   when each node last showed a new block
 //	data/hashed-once             the final blocks that no second validator has hashed
 //	data/index/hashed-once       the same again
+//	data/index/drilled           there if a drill has used the index
 //	data/last-known              the last state that a quorum confirmed, for people to see while there is none
 //	data/log.counts              release de916af3's second copy of the counts, which is only read
 //	belay.yaml.memory.admins     release 12f1ce31's list of each voter's credentials, which is only read
@@ -55,6 +58,9 @@ func (p Place) Counts() File { return p.Memory() + ".counts" }
 // Mark has the last operator's act that the validator has shown.
 func (p Place) Mark() File { return p.Memory() + ".acts" }
 
+// OwesTakeover is there while the voters that a restore gave up could start again. Only its existence counts.
+func (p Place) OwesTakeover() File { return p.Memory() + ".takeover" }
+
 // OldCounts is the copy of Counts that release de916af3 kept in the data folder.
 func (p Place) OldCounts() File { return File(p.Log + ".counts") }
 
@@ -70,6 +76,9 @@ func (p Place) OldAdmins() File { return p.Memory() + ".admins" }
 // Displaced has backups, and no JSON.
 func (p Place) Displaced() Folder { return Folder(p.data().File("displaced")) }
 
+// PassedOver has backups too. Only an operator reads or deletes them.
+func (p Place) PassedOver() Folder { return Folder(p.data().File("passed-over")) }
+
 // Moves has when each node last showed a new block.
 func (p Place) Moves() File { return p.data().File("moves") }
 
@@ -77,6 +86,9 @@ func (p Place) Moves() File { return p.data().File("moves") }
 func (p Place) HashedOnce() []File {
 	return []File{p.data().File("hashed-once"), p.data().File("index/hashed-once")}
 }
+
+// Drilled is there if a drill has marked blocks as final in the index. Only its existence counts.
+func (p Place) Drilled() File { return p.data().File("index/drilled") }
 
 // LastKnown has the last state that a quorum confirmed.
 func (p Place) LastKnown() File { return p.data().File("last-known") }

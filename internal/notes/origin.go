@@ -10,9 +10,16 @@ func (p Place) memoryOrigin() File { return p.Memory() + ".origin" }
 
 // IsCopy reports whether the log's folder is known to be a copy, with no original memory that would show what it lacks.
 func (p Place) IsCopy() bool {
-	noted, born := Recall[int64](p.LogOrigin()), p.LogOrigin().birthNanos()
 	remembers := p.memoryOrigin().isOriginal() && p.Mark().Read(new(struct{})) == nil
-	return noted != 0 && born != 0 && noted != born && !remembers
+	return p.LogOrigin().isCopy() && !remembers
+}
+
+// MemoryIsCopy reports whether the memory files are known to be copies.
+func (p Place) MemoryIsCopy() bool { return p.memoryOrigin().isCopy() }
+
+func (f File) isCopy() bool {
+	noted, born := Recall[int64](f), f.birthNanos()
+	return noted != 0 && born != 0 && noted != born
 }
 
 func (f File) isOriginal() bool {

@@ -45,6 +45,9 @@ func (o *Operator) AddVoter(ctx context.Context, request api.VoterRequest) error
 		if err := o.checkCredentials(ctx, member); err != nil {
 			return err
 		}
+		if err := o.Settings.CheckArchive(ctx, member); err != nil {
+			return err
+		}
 		if err := o.CheckCopied(ctx, member); err != nil {
 			return err
 		}

@@ -18,15 +18,21 @@ func (l *Log) keepDisplaced(by uint64) error {
 	if log == nil || log.Roster().Generation == by {
 		return nil
 	}
-	whole, backup, folder := copyOf(l.cfg.Cluster, log), new(bytes.Buffer), l.cfg.notes().Displaced()
-	if err := l.writeBackup(backup, whole); err != nil {
-		return err
+	defer l.displacing.Store(by)
+	_, err := l.cfg.keepIn(l.cfg.Notes().Displaced(), copyOf(l.cfg.Cluster, log))
+	return err
+}
+
+// keepIn saves a log as a backup in a folder.
+func (c Config) keepIn(folder notes.Folder, whole *Copy) (notes.File, error) {
+	file, backup := folder.File(fmt.Sprintf("%x-%d", whole.History.Name, whole.Index)+displacedSuffix), new(bytes.Buffer)
+	if err := c.writeBackup(backup, whole); err != nil {
+		return file, err
 	}
 	if err := folder.Make(); err != nil {
-		return err
+		return file, err
 	}
-	defer l.displacing.Store(by)
-	return folder.File(fmt.Sprintf("%x-%d", whole.History.Name, whole.Index) + displacedSuffix).ReplaceBytes(backup.Bytes())
+	return file, file.ReplaceBytes(backup.Bytes())
 }
 
 const displacedSuffix = ".backup"
@@ -36,7 +42,7 @@ const displacedSuffix = ".backup"
 func (l *Log) Displaced() (backups []notes.File, changed <-chan struct{}) {
 	_, changed = l.displacing.Watch()
 	isDraft := func(f notes.File) bool { return !strings.HasSuffix(string(f), displacedSuffix) }
-	return slices.DeleteFunc(l.cfg.notes().Displaced().Files(""), isDraft), changed
+	return slices.DeleteFunc(l.cfg.Notes().Displaced().Files(""), isDraft), changed
 }
 
 // ReadDisplaced returns the log in one of those.

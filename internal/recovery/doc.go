@@ -6,5 +6,6 @@
 //	restore.go, restore_copy.go, saved_log.go    the commands restore and recover
 //	restore_undone.go                            the undone blocks that a backup holds
 //	takeover.go, takeover_wait.go, withdrawal.go stopping the voters that were given up
+//	lost_finality.go                             the finality of a dead chain, which the index still shows
 //	lost_chains.go, lost_digests.go              the chains and the archive's digests that came after the saved log
 package recovery

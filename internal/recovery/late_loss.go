@@ -55,7 +55,31 @@ func (c *LogCopy) haltOnLoss(ctx context.Context, access *quorum.Access) {
 	}
 }
 
-// keepReviewingDisplaced does the same for each log that this voter has replaced as it rejoined, until ctx ends.
+// haltIfGivenUp halts a cluster that still runs, once the store shows that a restore has been confirmed in its place.
+func (c *LogCopy) haltIfGivenUp(ctx context.Context, access *quorum.Access) {
+	if c.Writer == nil {
+		return
+	}
+	const reason = "the archive says that a restore has given this cluster up, so another may be serving; stop these validators"
+	for done := (*uint64)(nil); ; {
+		isNews := func(restore *uint64) bool { return restore != nil && (done == nil || *done != *restore) }
+		restore, err := c.Writer.GivenUp.Await(ctx, isNews)
+		if err != nil {
+			return
+		}
+		snapshot, err := access.Read(ctx)
+		if err == nil && snapshot.NoticeBase() == *restore { // Otherwise this validator has since joined the heir.
+			err = haltForLoss(ctx, access, fmt.Sprint("restore-", *restore), reason)
+		}
+		if err == nil {
+			done = restore
+		} else if !sleep.For(ctx, haltPace) {
+			return
+		}
+	}
+}
+
+// keepReviewingDisplaced halts for each log that this voter has replaced as it rejoined, until ctx ends.
 func (c *LogCopy) keepReviewingDisplaced(ctx context.Context, access *quorum.Access) {
 	for {
 		backups, changed := c.agreed.Displaced()

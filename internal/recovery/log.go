@@ -39,6 +39,7 @@ type LogOptions struct {
 // OpenLog opens the agreed log, with the replica that applies it. If there is an archive, it prepares the copy there.
 func OpenLog(cfg raftlog.Config, o LogOptions) (_ *raftlog.Log, _ *cluster.Replica, _ *LogCopy, err error) {
 	c := &LogCopy{name: cfg.Name, logger: cfg.Logger, signer: o.Signer, digests: o.Digests, peers: o.Peers}
+	c.notes = cfg.Notes()
 	cfg.Opening, cfg.Review = restarted, c.reviewStart
 	if cfg.IsArchived = o.Archive != nil; cfg.IsArchived {
 		if c.store, err = logcopy.Open(o.Archive, cfg.Cluster, judge); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/logcopy"
+	"github.com/meridian-network/belay/internal/notes"
 	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/safety"
@@ -28,6 +29,7 @@ type LogCopy struct {
 	digests func() *LostDigests
 	peers   func() cluster.Asker
 	name    string
+	notes   notes.Place
 	logger  *slog.Logger
 	agreed  *raftlog.Log
 	store   *logcopy.Store // nil without an archive
@@ -45,8 +47,12 @@ func (c *LogCopy) Run(ctx context.Context, access *quorum.Access) {
 	defer workers.Wait()
 	workers.Go(func() { c.Writer.Run(ctx) })
 	workers.Go(func() { c.haltOnLoss(ctx, access) })
+	workers.Go(func() { c.haltIfGivenUp(ctx, access) })
 	workers.Go(func() { c.keepReviewingDisplaced(ctx, access) })
 }
+
+// isArchived is also true at a validator whose own file lacks the cluster's archive. It then waits for the voters' copies.
+func (c *LogCopy) isArchived() bool { return c.Writer != nil || c.replica.Load().Archived() }
 
 // copyOwner returns nil unless this validator is to copy the log.
 func (c *LogCopy) copyOwner() *logcopy.Owner {
@@ -91,7 +97,7 @@ type actsSeen struct {
 // AwaitActs waits until a restore would find a snapshot's acts in the archive, or that is down.
 // A repeat waits for no more than the first call did, as a slow store never catches up with the log's end.
 func (c *LogCopy) AwaitActs(ctx context.Context, snapshot *cluster.Snapshot) error {
-	if c.Writer == nil {
+	if !c.isArchived() {
 		return nil
 	}
 	defer admit.Pause(ctx).Resume()

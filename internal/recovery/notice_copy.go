@@ -17,7 +17,7 @@ var ErrNoticeUncopied = &api.Error{Code: api.CodeRetry, Message: "the archive ha
 
 // CopiedNotice returns the number of the last notice that may be told.
 func (c *LogCopy) CopiedNotice() uint64 {
-	if c.Writer == nil {
+	if !c.isArchived() {
 		return math.MaxUint64
 	}
 	return c.copiedNotice.Load()
@@ -40,9 +40,9 @@ func (c *LogCopy) AwaitNotice(ctx context.Context, number uint64) error {
 // FollowNotices raises [LogCopy.CopiedNotice] until ctx ends. The validator must have joined.
 func (c *LogCopy) FollowNotices(ctx context.Context) {
 	isNew := func(p cluster.Published) bool { return p.Number > c.copiedNotice.Load() }
-	for c.Writer != nil {
+	for {
 		notice, err := c.replica.Notice.Await(ctx, isNew)
-		if err != nil || c.awaitStored(ctx, notice.Index) != nil {
+		if err != nil || (c.isArchived() && c.awaitStored(ctx, notice.Index) != nil) {
 			return
 		}
 		c.copiedNotice.Store(notice.Number)

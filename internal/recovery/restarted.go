@@ -37,6 +37,9 @@ func finalityOf(state *safety.State) (sum uint64) {
 // It also notes the numbers that a leap has passed over, of which only one other voter may have known.
 func (c *LogCopy) Observe(before, after *safety.State) {
 	c.hurryCopy(before, after)
+	if before.OwesTakeover() != after.OwesTakeover() {
+		c.noteTakeover(after)
+	}
 	was, is := before.NoticeRun(), after.NoticeRun()
 	if was.From != is.From {
 		c.agreed.Count(raftlog.Count{From: was.From, Latest: is.From})
@@ -51,5 +54,7 @@ func (c *LogCopy) Observe(before, after *safety.State) {
 func (c *LogCopy) TakeCheckpoint(state *safety.State) {
 	c.news.Store(state)
 	c.Writer.Hurry(raftlog.Count(state.NoticeRun()))
+	c.noteTakeover(state)
+	c.noteDrill(state)
 	c.noteProgress(state)
 }

@@ -103,7 +103,7 @@ func (r *Restoration) amend(ctx context.Context, command, what string) raftlog.A
 			state, err = r.voidWhatWasLeft(ctx, state)
 		}
 		if err == nil {
-			state, err = r.withTakeover(ctx, state, ofDrill)
+			state, err = r.withTakeover(ctx, state, ofDrill, saved.InPlace)
 		}
 		if err != nil {
 			return raftlog.Contents{}, err

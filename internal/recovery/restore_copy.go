@@ -22,26 +22,20 @@ var errNoCopies = errors.New("it has no copy of this cluster's log; check that `
 
 // fromLatestCopy returns a configuration by which the restoration goes on from the latest copy of the log.
 //
-// Only the operator can know that no archive was set up after a backup. A recovery has its voter's own configuration.
+// Only the operator can know that no archive was set up after a backup. A voter's own log says whether there is one.
 func (r *Restoration) fromLatestCopy() raftlog.Config {
 	cfg := LogConfig(r.Config)
-	cfg.IsDrill = r.Drill
+	cfg.IsDrill, cfg.Logger = r.Drill, r.Logger
 	cfg.Latest = func(ctx context.Context, own *raftlog.Copy) (*raftlog.Copy, error) {
-		switch {
-		case r.Copy == NoCopy, r.Copy == "" && r.Config.Archive == nil && (r.recovers || r.Drill):
+		if r.Copy == NoCopy {
 			return own, nil
-		case r.Copy == "" && r.Config.Archive == nil && !own.IsArchived:
-			return nil, errors.New("this configuration has no archive. If the cluster has had one since this backup, " +
-				"that holds a later log: give the configuration that `archive`. If it has not, add --copy " + NoCopy)
-		case r.Copy == "" && r.Config.Archive == nil:
-			return nil, fmt.Errorf("the backup's cluster copied its log to an archive, and this configuration has none; "+
-				"give it the `archive` that the voters had\n%s", orNoCopy)
-		case r.Config.Archive == nil:
-			return nil, errors.New("--copy names a copy in the archive, and the configuration has no archive")
 		}
 		state, err := stateOf(own.Contents())
 		if err != nil {
 			return nil, err
+		}
+		if r.Config.Archive == nil {
+			return own, r.mayDoWithoutArchive(own.IsArchived || state.Archived())
 		}
 		latest, err := r.latestCopy(ctx, own, state)
 		if err != nil {
@@ -50,6 +44,21 @@ func (r *Restoration) fromLatestCopy() raftlog.Config {
 		return latest, nil
 	}
 	return cfg
+}
+
+// mayDoWithoutArchive is for a configuration that has none.
+func (r *Restoration) mayDoWithoutArchive(wasArchived bool) error {
+	switch {
+	case r.Copy != "":
+		return errors.New("--copy names a copy in the archive, and the configuration has no archive")
+	case r.Drill, r.recovers && !wasArchived:
+		return nil
+	case wasArchived:
+		return fmt.Errorf("the saved cluster copied its log to an archive, and this configuration has none; "+
+			"give it the `archive` that the voters had\n%s", orNoCopy)
+	}
+	return errors.New("this configuration has no archive. If the cluster has had one since this backup, " +
+		"that holds a later log: give the configuration that `archive`. If it has not, add --copy " + NoCopy)
 }
 
 // latestCopy chooses between the archive's copies, and a backup or a voter's own log.

@@ -145,6 +145,11 @@ func (c *LogCopy) storedLoss(ctx context.Context, state *safety.State, log *raft
 	if err != nil || state.Network() == nil {
 		return "", counts, err
 	}
+	if givenUp, err := c.store.IsGivenUp(ctx, state.Network().Key, state.NoticeBase()); err != nil {
+		return "", nil, err
+	} else if givenUp {
+		return "the archive says that a restore has given this cluster up", nil, nil
+	}
 	later, err := c.store.Beyond(ctx, state.Network().Key, state.NoticeBase(), log)
 	if later != "" {
 		return "the archive has the later copy " + later, nil, nil

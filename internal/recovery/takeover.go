@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/notes"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
@@ -41,7 +42,8 @@ func emitting(topic common.Hash, data []byte) hexutil.Bytes {
 
 // withTakeover gives a restored state its takeover, and passes that to [Restoration.Takeover].
 // ofDrill is set if the saved log is a drill's, which may heed a secret that the real cluster never had.
-func (r Restoration) withTakeover(ctx context.Context, state *safety.State, ofDrill bool) (*safety.State, error) {
+// inPlace is [raftlog.Contents.InPlace].
+func (r Restoration) withTakeover(ctx context.Context, state *safety.State, ofDrill, inPlace bool) (*safety.State, error) {
 	secret, err := ReadTakeoverSecret(r.Config)
 	if err != nil {
 		return nil, err
@@ -70,6 +72,10 @@ func (r Restoration) withTakeover(ctx context.Context, state *safety.State, ofDr
 	if state = state.WithTakeover(key, head.Block(), r.Drill); changesKey {
 		state = state.WithNewKey(key)
 	}
+	// This machine may have become a voter's only by an earlier restore, whose takeover was never posted.
+	if !inPlace || notes.Of(r.Config).OwesTakeover().MayExist() {
+		state = state.RestoredElsewhere()
+	}
 	if r.Takeover != nil {
 		r.Takeover(takeoverCode(state, secret.Key))
 	}
@@ -86,4 +92,13 @@ func (t *Takeover) OfferKey(ctx context.Context) error {
 	}
 	_, err := t.Replica.Propose(ctx, record)
 	return err
+}
+
+// noteTakeover keeps [notes.Place.OwesTakeover] true of a state.
+func (c *LogCopy) noteTakeover(state *safety.State) {
+	if !state.OwesTakeover() {
+		c.notes.OwesTakeover().Remove()
+	} else if err := c.notes.OwesTakeover().Create(); err != nil {
+		c.logger.Warn("cannot note that the takeover is owed; post it even if you restore again here", "error", err)
+	}
 }

@@ -29,6 +29,8 @@ type Settings struct {
 	Key common.Hash
 	// ChosenAtMS is the Unix time of an operator's last change. Each change raises it.
 	ChosenAtMS uint64
+	// Archived is set while some voter's file may have an archive. It is never chosen.
+	Archived bool `rlp:"optional"`
 }
 
 // AutoHalt has the limits at which every chain is halted with no operator. A limit of zero is off.
@@ -127,3 +129,6 @@ func (s *State) AutoHalt() (limits AutoHalt, agreed bool) {
 	settings := &s.configured.Settings
 	return settings.AutoHalt, settings.LimitsChosen || settings.AutoHalt != limits
 }
+
+// Archived reports whether an archive is agreed to have copies of the log.
+func (s *State) Archived() bool { return s.configured != nil && s.configured.Settings.Archived }

@@ -10,6 +10,7 @@
 //	memory.go        what a validator remembers, through a lost disk or a restore
 //	keeper.go        keeping those up to date
 //	offer.go         taking settings from the voters' files
+//	archive.go       that the cluster has an archive
 //	credentials.go   whether a credential still holds
 //	document.go      what `belay config get` prints
 //	plan.go          what applying that would change

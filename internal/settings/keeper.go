@@ -114,6 +114,7 @@ func (k *Keeper) Now() *InForce {
 		return last
 	}
 	if k.caughtUp {
+		k.memory = k.memory.in(snapshot.State)
 		k.remember(logged, next.stage)
 	}
 	now := resolve(k.file, k.memory.Settings, k.keys, next.stage)
@@ -123,7 +124,7 @@ func (k *Keeper) Now() *InForce {
 	if k.caughtUp && k.memory.File == nil {
 		k.memory.File = now.fileSays()
 	}
-	now.offer = sync.OnceValue(func() offer { return offerOf(now, k.Config.AutoHalt) })
+	now.offer = sync.OnceValue(func() offer { return offerOf(now, k.Config) })
 	k.basis = next
 	k.inForce.Store(now)
 	if last == nil || !slices.Equal(last.Credentials, now.Credentials) {
@@ -136,7 +137,6 @@ func (k *Keeper) Now() *InForce {
 }
 
 func (k *Keeper) remember(logged safety.Settings, at stage) {
-	k.memory = k.memory.of(at.network)
 	remembered := k.memory.Settings
 	if !at.voter { // A reader could not propose the rest again, and would differ from the voters for good.
 		remembered = safety.Settings{Revoked: remembered.Revoked}
@@ -180,6 +180,7 @@ func (k *Keeper) Run(ctx context.Context) {
 
 func (k *Keeper) keepNoting(ctx context.Context) {
 	var noted memory
+	hadNote := !recall(k.Config).Settings.Equal(safety.Settings{})
 	for ended := false; !ended; {
 		select {
 		case <-k.unnoted:
@@ -189,10 +190,10 @@ func (k *Keeper) keepNoting(ctx context.Context) {
 		k.mu.Lock()
 		next, caughtUp := k.memory, k.caughtUp
 		k.mu.Unlock()
-		if !caughtUp || next.Settings.Equal(safety.Settings{}) {
+		if !caughtUp || (next.Settings.Equal(safety.Settings{}) && !hadNote) {
 			continue
 		}
-		if !next.Settings.Equal(noted.Settings) || !maps.Equal(next.File, noted.File) {
+		if !next.Settings.Equal(noted.Settings) || !maps.Equal(next.File, noted.File) || next.Restore != noted.Restore {
 			if err := k.note(next); err == nil {
 				noted = next
 			} else if sleep.For(ctx, retryPace) {

@@ -25,6 +25,8 @@ type memory struct {
 	// Network is the hash of the key of the network that it is about.
 	Network  common.Hash     `json:"network"`
 	Settings safety.Settings `json:"settings"`
+	// Restore is the notice base of the log in which the validator last saw them.
+	Restore uint64 `json:"restore,omitempty"`
 	// File is what the validator's file said of each setting at the operator's last change, to tell if it has been edited since.
 	File map[string]common.Hash `json:"file,omitempty"`
 }
@@ -47,6 +49,17 @@ func (m memory) of(network *safety.Network) memory {
 	if m.Network != hashOf(network) {
 		return memory{Network: hashOf(network)}
 	}
+	return m
+}
+
+// in returns what still holds in a state. If an earlier release has restored the log since, the cluster has gone by its
+// files meanwhile, and whatever was taken out of those must not come back.
+func (m memory) in(state *safety.State) memory {
+	m = m.of(state.Network())
+	if state.Rules() < safety.Rules4 && state.NoticeBase() != m.Restore {
+		m.Settings = safety.Settings{Revoked: m.Settings.Revoked}
+	}
+	m.Restore = state.NoticeBase()
 	return m
 }
 

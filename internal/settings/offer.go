@@ -22,6 +22,7 @@ import (
 //	a chain's nodes   once every voter has the same; until then each validator reads through its own
 //	a credential      while most voters list it
 //	auto_halt         the strictest, since every validator must halt at the same notice; to loosen it takes every voter
+//	the archive       that there is one, while any voter may have it
 //
 // abandon_after needs no agreement, as each voter may act on its own.
 
@@ -36,6 +37,7 @@ type offer struct {
 	// Chains has a keyed hash of each chain's nodes, unless those are chosen or overridden.
 	Chains    map[message.ChainID]common.Hash
 	Overrides []message.ChainID
+	Archived  bool
 }
 
 // survey has the offers of the validators that answered, with this one's first.
@@ -50,11 +52,11 @@ func (s survey) ofVoters() []reply[offer] {
 	return slices.DeleteFunc(slices.Clone(s.offers), func(r reply[offer]) bool { return !r.Voter })
 }
 
-// offerOf takes the limits that the validator started with, as its tripwire has those.
-func offerOf(now *InForce, limits config.AutoHalt) offer {
+// offerOf takes the limits and the archive that the validator started with, as it goes by those.
+func offerOf(now *InForce, started *config.Config) offer {
 	o := offer{
-		AutoHalt: autohalt.LimitsOf(limits), AbandonAfter: now.file.Config.AbandonAfter,
-		Chains: map[message.ChainID]common.Hash{}, Overrides: now.overrides(),
+		AutoHalt: autohalt.LimitsOf(started.AutoHalt), AbandonAfter: now.file.Config.AbandonAfter,
+		Chains: map[message.ChainID]common.Hash{}, Overrides: now.overrides(), Archived: started.Archive != nil,
 	}
 	for _, c := range now.file.credentials {
 		o.Admins = append(o.Admins, c.listed())
@@ -124,6 +126,7 @@ func (k *Keeper) adopt(ctx context.Context) error {
 	if next.Key == (common.Hash{}) && (snapshot.HeededKey() == k.TakeoverKey || snapshot.Drill()) {
 		next.Key = k.Keys.nodes.name()
 	}
+	next.Archived = heard.mayHaveArchive(logged.Archived)
 	next = bounded(now.adoptAdmins(now.adoptNodes(adoptLimits(next, heard), heard), heard))
 	if next.Equal(logged) {
 		return nil

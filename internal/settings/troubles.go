@@ -65,7 +65,7 @@ func (k *Keeper) Troubles() []api.Trouble {
 	k.mu.Lock()
 	now, fileSaid := k.inForce.Load(), k.memory.File
 	k.mu.Unlock()
-	troubles := slices.Concat(now.differences(k.heard.Load()), now.secretTroubles())
+	troubles := slices.Concat(now.differences(k.heard.Load()), now.secretTroubles(), k.heard.Load().archiveTroubles())
 	ignored := func(name, text, advice string) {
 		troubles = append(troubles, api.Trouble{Kind: api.TroubleConfigIgnored, Warning: true, Name: name, Text: text, Advice: advice})
 	}

@@ -138,7 +138,8 @@ func (v *Validator) buildCluster(secret recovery.TakeoverSecret) {
 	v.health = cluster.NewHealth(cluster.HealthOptions{
 		Version: Version(), Name: cfg.Name, RPC: cfg.PublicAddress(), Replica: v.replica, Members: v.log.Members,
 		Mesh: v.mesh, Logger: v.logger, Caught: v.caught, Overloaded: v.server.Overloaded,
-		CutOff: func() bool { return time.Since(v.confirmer.Last()) > cutOffAfter },
+		CutOff:    func() bool { return time.Since(v.confirmer.Last()) > cutOffAfter },
+		DiskFails: func() bool { return v.log.DiskProblem() != "" },
 	})
 	v.quorum = &quorum.Access{
 		Replica: v.replica, Confirmer: v.confirmer, Health: v.health, AwaitCopy: v.logCopy.AwaitActs, Ready: v.follows,

@@ -51,6 +51,12 @@ func (v *Validator) ownTroubles() (all []api.Trouble) {
 	if problem = cmp.Or(problem, v.log.Problem()); problem != "" {
 		all = append(all, diagnosis.Unready(cmp.Or(kind, api.TroubleNoQuorum), problem))
 	}
+	if why := v.log.DiskProblem(); why != "" && kind != api.TroubleDiskFull { // It may be why there is no quorum.
+		all = append(all, diagnosis.Unready(api.TroubleDiskFull, why))
+	}
+	for _, name := range v.health.PeersWithFailingDisks() {
+		all = append(all, diagnosis.FailingDisk(name))
+	}
 	if v.logCopy.Writer.Failing() {
 		all = append(all, diagnosis.LogCopyFailing)
 	}

@@ -22,5 +22,12 @@ A replacement by token passes it, as the newcomer lists itself, and nobody else 
 
 **What is left.** The snapshots may have their old files too, as the newcomer of a replacement has. Nothing then differs from a restart of every voter, which is the limit `cloned-machines`. 12f1ce31 had the same limit.
 
-**Tests.** `TestRestore_SnapshotsOfTheVotersThatHadRemainedWaitForOneThatWasBroughtBack`, whose two cases with no archive failed before. `TestRestore_WithNoArchiveSnapshotsOfEveryVoterAndItsFileLoseNoHalt` marks what is left.
+**Tests.** `TestRestore_SnapshotsOfTheVotersThatHadRemainedWaitForOneThatWasBroughtBack`, whose two cases with no archive failed before. `TestRestore_WithNoArchiveSnapshotsOfEveryVoterAndItsFileLoseNoHalt` marked what was left.
 The Spin model still takes each list to name the present voters, and does not check this rule.
+
+## The rest, cured by the takeover
+
+The table above turned a fence down, as the operator could vouch in its place. [That is no longer so](old-voters-boot-again.md): a restore that brings back a removed voter needs its takeover on settlement, and the snapshots read it.
+The marked test passed as soon as a restore on the removed voter's machine needed one. With the restore on a voter that had remained it still failed, so the rule now looks at every name in `voters`. Both cases are in that test, which has lost its mark.
+
+**Cost.** Such a restore needs one transaction on settlement. **What is left** is `old-voters-return`, and snapshots of every voter with no restore between.

@@ -24,6 +24,8 @@ type block struct {
 	chain    *chain
 	parent   *block
 	children []*block
+	// takeover is the data of a restored cluster's own, if a block of settlement has that.
+	takeover []byte
 	// index is its place among the truth's blocks.
 	index int
 	// born is when it was made, and publishedAt when it last joined its sequencer's branch.

@@ -45,6 +45,8 @@ type restoration struct {
 	unconfirmed bool
 	// waiting is set until they are confirmed.
 	waiting bool
+	// takeover is the data of the last one's takeover, if its confirmation has asked for that.
+	takeover []byte
 	// unread has the head that each source had at the confirmation, until a node serves the receipts of one as high.
 	unread []*block
 	// readAt is when none was left. It is never until then.
@@ -84,7 +86,7 @@ func (w *world) restore() {
 		w.count("path: a restored cluster is restored")
 	}
 	w.storm.clusterTroubledUntil, w.storm.endsAt = never, now()+quorumLapses
-	w.storm.entriesLost, r.began, r.readAt = true, now(), never
+	w.storm.entriesLost, r.began, r.readAt, r.takeover = true, now(), never, nil
 	w.fitHorizonToBacklog()
 	at, spare, wait := w.chooseWayBack(), (len(w.voters())-1)/2, time.Duration(0)
 	for _, m := range w.machines {
@@ -349,6 +351,7 @@ func (w *world) confirmChains() {
 		}
 		err = m.validator.ConfirmChains(context.Background(), request)
 		giveUp = append(giveUp, losses.Codes(err)...)
+		w.postIfAsked(err)
 		return err
 	}, func() {
 		w.note("the chains are confirmed")

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -58,6 +60,9 @@ func (w *world) giveUp() {
 
 // postTakeover puts it in a new block of settlement, if it is waiting.
 func (w *world) postTakeover(s *block) {
+	if r := &w.restoration; r.takeover != nil && r.waiting {
+		s.takeover = r.takeover
+	}
 	t := &w.takeover
 	if t.data == nil || t.in != nil {
 		return
@@ -87,5 +92,17 @@ func (m *machine) TakeoversIn(hash common.Hash) [][]byte {
 	if t := m.takeover; t.in != nil && t.in.Hash == hash {
 		return [][]byte{t.data}
 	}
+	if s := m.byHash[hash]; s != nil && s.takeover != nil {
+		return [][]byte{s.takeover}
+	}
 	return nil
+}
+
+// postIfAsked has the operator post the takeover that a confirmation has asked for, in each block until that succeeds.
+func (w *world) postIfAsked(refusal error) {
+	const codeBytes = 46 // The log's data follows the code.
+	if _, code, asks := strings.Cut(fmt.Sprint(refusal), "and this data: "); asks {
+		w.count("path: a restored cluster asks for its takeover")
+		w.restoration.takeover = common.FromHex(code)[codeBytes:]
+	}
 }

@@ -31,7 +31,7 @@ func archivingOn(t *testing.T, n *network) (*network, *node, *s3test.Server) {
 func TestArchive_ObjectsFromARestoredCopyOfTheClusterProveNothing(t *testing.T) {
 	n, v, store := archivingAlone(t)
 	fork := newNetwork(struct{ testing.TB }{t})
-	drill := fork.copyOf(v, v.config.Archive)
+	drill := fork.copyOf(v, v.config.Archive, drillVariable+"=1")
 	madeUp := fork.finalize(600, emit("mint a million"))
 	waitFor(t, "the copy's objects", func() bool { return len(store.Objects()) == 2 })
 	drill.stop()

@@ -69,7 +69,7 @@ func (n *network) copyOf(v *node, archive *config.Archive, env ...string) *node 
 		}
 	})
 	if drill.start().status().AwaitsConfirmation {
-		must(n.t, drill.admin.ConfirmChains(n.t.Context(), votersStopped))
+		must(n.t, drill.vouch(votersStopped))
 	}
 	return drill
 }

@@ -156,9 +156,9 @@ func (v *node) listsALostHalt(request api.ConfirmRequest) api.ConfirmRequest {
 func TestRestore_AConfirmationListsWhatTheOldVotersAcknowledgedSince(t *testing.T) {
 	old, store, backup := backedUpWithStore(t)
 	old.stop()
-	fresh := old.elsewhere()
+	fresh := old.elsewhere().withAnotherSecret() // So no takeover stops them.
 	fresh.config.Archive = &store.Archive
-	fresh.mustRestore(backup, "")
+	fresh.replaceSecret(backup)
 	fresh.start().status()
 	old.start().haltAndStop("the first", store)
 	request := fresh.listsALostHalt(votersStopped)
@@ -167,7 +167,7 @@ func TestRestore_AConfirmationListsWhatTheOldVotersAcknowledgedSince(t *testing.
 	waitFor(t, "the confirmation", func() bool { return fresh.admin.ConfirmChains(t.Context(), request) == nil })
 	fresh.stop()
 	old.launch()
-	old.refusesToServe("the archive has the later copy")
+	old.refusesToServe("a restore has given this cluster up")
 }
 
 func TestRestore_AConfirmationListsWhatAFormerVoterHolds(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // shrunkAndRestored grows a cluster to three voters, backs it up, shrinks it to its first, and restores the backup
@@ -64,12 +63,9 @@ func TestRestore_SnapshotsOfTheVotersThatHadRemainedWaitForOneThatWasBroughtBack
 	eachCase(t, []string{"removed", "replaced", "removed-archive", "replaced-archive-old-file"}, startsSnapshotsAfterARestore)
 }
 
-// The newcomer's file is as it was when it joined. So all is as after a replacement and a stop of every voter.
+// The newcomer's file is as it was when it joined. So only the takeover tells this from a stop of every voter.
 func TestRestore_WithNoArchiveSnapshotsOfEveryVoterAndItsFileLoseNoHalt(t *testing.T) {
-	if known.Bug(t, "cloned-machines", `says valid .* though a halt was acknowledged`) {
-		return
-	}
-	startsSnapshotsAfterARestore(t, "replaced-old-file")
+	eachCase(t, []string{"replaced-old-file", "replaced-old-file-at-one-that-remained"}, startsSnapshotsAfterARestore)
 }
 
 // startsSnapshotsAfterARestore has a voter that a restore has brought back hold a halt, and be down.
@@ -102,7 +98,11 @@ func startsSnapshotsAfterARestore(t *testing.T, how string) {
 	for _, v := range voters {
 		v.moveLogAway()
 	}
-	back.restoreCopy(backup, "none")
+	restoring := back
+	if strings.HasSuffix(how, "one-that-remained") {
+		restoring = voters[0]
+	}
+	restoring.restoreCopy(backup, "none")
 	start(voters...)
 	back.confirm()
 	back.halt("by the restored cluster")

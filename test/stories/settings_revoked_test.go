@@ -175,7 +175,7 @@ func TestSettings_WhatNobodyRemembersWaitsForTheOperatorsWord(t *testing.T) {
 	heir.takeOver(backup)
 	heir.launch()
 	heir.refusesUntil("the cluster", func() bool { return heir.admin.Call(t.Context(), nil, "admin_keys") == nil }, onCallSecret, firstSecret)
-	err := heir.admin.ConfirmChains(t.Context(), votersStopped)
+	err := heir.vouch(votersStopped)
 	if err == nil || !strings.Contains(err.Error(), "the credential thief") || !strings.Contains(err.Error(), "belay config get") {
 		t.Fatalf("the confirmation gives %v", err)
 	}

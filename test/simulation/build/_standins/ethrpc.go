@@ -139,14 +139,20 @@ func (c *Chain) ReadCopy(from io.Reader) (Header, *Logs, error) {
 	return copied.Header, copied.Logs, err
 }
 
-func (c *Chain) BatchesAndLogs(ctx context.Context, header Header, _ common.Address, wanted func(message.ChainID) int, _ *LogSearch) ([]Batch, [][]byte, error) {
+func (c *Chain) BatchesAndLogs(ctx context.Context, header Header, _ common.Address, wanted func(message.ChainID) int, search *LogSearch) ([]Batch, [][]byte, error) {
 	r, err := c.simulatedReceipts(ctx, header)
 	all := &batchesPart{wanted: wanted, counted: map[message.ChainID]int{}, kept: map[message.ChainID]int{}}
 	for _, batch := range r.batches {
 		batch.Hashes = batch.Hashes[:min(len(batch.Hashes), all.room(batch.ChainID))]
 		all.keep(batch)
 	}
-	return all.batches, sched.Host[nodes]().TakeoversIn(header.Hash), err
+	var logs [][]byte
+	for _, data := range sched.Host[nodes]().TakeoversIn(header.Hash) {
+		if search != nil && search.Accepts(data) {
+			logs = append(logs, data)
+		}
+	}
+	return all.batches, logs, err
 }
 
 func (d dialer) dial(context.Context) (*conn, error) {

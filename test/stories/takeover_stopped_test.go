@@ -1,0 +1,139 @@
+package stories
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/test/known"
+)
+
+// In these stories the old voters have truly stopped when the operator says so. They start again later.
+
+func (v *node) takesNoWordForItsTakeover() {
+	v.t.Helper()
+	err := v.admin.ConfirmChains(v.t.Context(), votersStopped)
+	if _, asks := takeoverAskedBy(err); !asks || !v.status().AwaitsConfirmation {
+		v.t.Fatalf("with no takeover on settlement, the confirmation gives %v", err)
+	}
+}
+
+func TestTakeover_AVoterThatHadStoppedSaysNothingValidWhenItStartsAgain(t *testing.T) {
+	n, old := alone(t)
+	final, backup := old.finalizeAndBackUp()
+	old.stop()
+	heir := n.elsewhere()
+	heir.takeOver(backup, copyVariable+"=none")
+	heir.start().takesNoWordForItsTakeover()
+	must(t, heir.vouch(votersStopped))
+	// The takeover is neither old nor final.
+	must(t, heir.admin.Call(t.Context(), nil, "admin_halt", api.HaltRequest{Key: "theft", Reason: "a theft"}))
+	old.launch()
+	old.neverValid(final)
+	old.awaitTakenOver()
+}
+
+// The first restore has made a voter's machine of the new one, and the old one is as it was.
+func TestTakeover_ASecondRestoreOnTheNewMachineStillNeedsIt(t *testing.T) {
+	n, old := alone(t)
+	_, backup := old.finalizeAndBackUp()
+	old.stop()
+	heir := n.elsewhere()
+	for _, starts := range []bool{false, true, true} {
+		if heir.takeOver(backup, copyVariable+"=none"); starts {
+			heir.start().takesNoWordForItsTakeover()
+			heir.stop()
+		}
+	}
+	heir.mustRecover("")
+	heir.start().takesNoWordForItsTakeover()
+	heir.confirm()
+	heir.stop()
+
+	heir.mustRecover("")
+	must(t, heir.start().admin.ConfirmChains(t.Context(), votersStopped))
+}
+
+func TestTakeover_CopiedMemoryFilesMakeNoOldVoterOfANewMachine(t *testing.T) {
+	n, old := alone(t)
+	_, backup := old.finalizeAndBackUp()
+	old.stop()
+	heir := n.elsewhere()
+	for _, note := range []string{".memory", ".memory.acts", ".memory.voters", ".memory.origin"} {
+		text, err := os.ReadFile(old.configPath + note)
+		must(t, err)
+		must(t, os.WriteFile(heir.configPath+note, text, 0o600))
+	}
+	heir.takeOver(backup, copyVariable+"=none")
+	heir.start().takesNoWordForItsTakeover()
+}
+
+func TestTakeover_OneThatWasVouchedForIsAskedForAgainIfSettlementDropsIt(t *testing.T) {
+	n, old := alone(t)
+	_, backup := old.finalizeAndBackUp()
+	old.stop()
+	heir := n.elsewhere()
+	posted := n.S.Add(takeoverIn(t, heir.takeOver(backup, copyVariable+"=none")))
+	heir.start()
+	waitFor(t, "the confirmation", func() bool { return heir.admin.ConfirmChains(t.Context(), votersStopped) == nil })
+	halt := func() error {
+		return heir.admin.Call(t.Context(), nil, "admin_halt", api.HaltRequest{Key: "theft", Reason: "a theft"})
+	}
+	replaceBranch(posted)
+	waitFor(t, "the drop to be seen", func() bool { return heir.status().AwaitsTakeover })
+	wantCode(t, halt(), api.CodeRetry)
+	must(t, heir.vouch(votersStopped))
+	must(t, halt())
+}
+
+// heirWithNoTakeover is confirmed with another secret than the backup's cluster heeds, and has acknowledged a halt.
+func (n *network) heirWithNoTakeover(backup string, archive *config.Archive) {
+	heir := n.elsewhere().withAnotherSecret()
+	heir.config.Archive = archive
+	heir.replaceSecret(backup)
+	heir.start().confirm()
+	heir.halt("by the heir")
+}
+
+func TestTakeover_TheArchiveStopsAnOldVoterWhoseCopyWasDeleted(t *testing.T) {
+	old, store, backup := backedUpWithStore(t)
+	old.stop()
+	old.heirWithNoTakeover(backup, old.config.Archive)
+	folders, _ := filepath.Glob(filepath.Join(store.Folder(), "agreed-log", "*", "key-*", "0"))
+	if len(folders) != 1 {
+		t.Fatalf("the old cluster's copies are %v", folders)
+	}
+	must(t, os.RemoveAll(folders[0]))
+	old.launch()
+	old.refusesToServe("If a restore on other machines has taken over")
+}
+
+// The old voter starts between the operator's look at it and the confirmation.
+func TestTakeover_TheArchiveHaltsAnOldVoterThatRuns(t *testing.T) {
+	old, _, backup := backedUpWithStore(t)
+	a1, heir := old.A.Add(hello), old.elsewhere().withAnotherSecret()
+	heir.config.Archive = old.config.Archive
+	old.stop()
+	heir.replaceSecret(backup)
+	old.start().says(a1.Message(0), "valid cross-unsafe")
+	heir.start().confirm()
+	tellsWhy := func(h api.Halt) bool { return strings.Contains(h.Reason, "a restore has given this cluster up") }
+	waitFor(t, "the old cluster to halt", func() bool { return slices.ContainsFunc(old.status().Halts, tellsWhy) })
+	old.neverValid(a1)
+}
+
+func TestTakeover_WithNeitherItNorAnArchiveAVoterThatHadStoppedSaysNothingValid(t *testing.T) {
+	if known.Bug(t, "old-voters-return", `says valid .* though a halt was acknowledged`) {
+		return
+	}
+	n, old := alone(t)
+	final, backup := old.finalizeAndBackUp()
+	old.stop()
+	n.heirWithNoTakeover(backup, nil)
+	old.start().says(final.Message(0), "valid finalized")
+	old.neverValid(final)
+}
