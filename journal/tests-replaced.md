@@ -794,6 +794,6 @@ The three allowances above are narrowed, and a page has its bound again. [The au
 | The whole-cluster simulation (new) excused a rollback of blocks that Belay knew only from a batch, once settlement had dropped it and while the chain's nodes trailed. | *Tightened:* that is a violation. Belay was mended, and 4,500 seeds at fcb686e do not fail this way. | The chain never rolled those blocks back, and their consumers fall for ever. |
 | `TestNoChangeToAPeersAnswerGivesAnotherPage` took its sound answer from a filler with no chain. | The filler has the chain. Every assertion is the same. | [No page is given](bugs/served-before-its-witness.md) of a chain that has yet to be added. |
 | The stories' `confirm` gave `votersStopped`, and posted nothing. So did the simulation's operator, and `TestSettings_WhatNobodyRemembersWaitsForTheOperatorsWord`. | They post the takeover if the refusal asks for it. Every demand is the same. | [Stopped voters could boot again](bugs/old-voters-boot-again.md). |
-| `TestRestore_AConfirmationListsWhatTheOldVotersAcknowledgedSince` confirmed with no takeover, and the old voter then named the later copy. | The heir has another secret, so it can post none, and the old voter still acknowledges both halts. That voter then says that a restore has given it up. | The same. |
+| Six stories confirmed an heir with no takeover, and went on with the old voter, or with a rival: `TestRestore_AConfirmationListsWhatTheOldVotersAcknowledgedSince`, `…NamingACopyLosesNothingOfALaterBackupOfItsCluster`, `…ADrillSpoilsNothingOfTheRealClustersCopy`, `…ADrillsCopyIsNotTakenInPlaceOfALaterBackup`, `…AClusterThatWasTakenOverIsNoRivalThoughItWroteLast` and `TestTakeoverStopsAClusterThoughItsRestoreWasBehindOnSettlement`. | The heir's machine is a clone of the old voter's, so it is still confirmed with none. The demands are the same, except that in the first the old voter now says that a restore has given it up. | The same. |
 | `TestArchive_ObjectsFromARestoredCopyOfTheClusterProveNothing` restored its copy without `--drill`. | With it. The copy writes the same objects, and every demand is the same. | A confirmation without it now gives up the cluster that shares its bucket. |
 | `TestRestore_WithNoArchiveSnapshotsOfEveryVoterAndItsFileLoseNoHalt` was marked as a known bug. | *Tightened:* it must pass, and also with the restore on a voter that had remained. | [It is cured](bugs/snapshots-after-a-restore.md). |

@@ -76,6 +76,14 @@ func (l *Log) Tail(after uint64) *Copy {
 	return c
 }
 
+// TermInHistory is Term, or 0 if the log ends in a bootstrap that was not finished. That one's term outranks what it may lack.
+func (c *Copy) TermInHistory() uint64 {
+	if len(c.Histories) == 0 || c.Histories[0] != c.History.Name {
+		return 0
+	}
+	return c.Term
+}
+
 // After returns the index that a tail follows.
 func (c *Copy) After() uint64 { return c.Index - uint64(len(c.Records)) }
 

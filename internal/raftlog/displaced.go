@@ -3,6 +3,7 @@ package raftlog
 import (
 	"bytes"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -25,7 +26,8 @@ func (l *Log) keepDisplaced(by uint64) error {
 
 // keepIn saves a log as a backup in a folder.
 func (c Config) keepIn(folder notes.Folder, whole *Copy) (notes.File, error) {
-	file, backup := folder.File(fmt.Sprintf("%x-%d", whole.History.Name, whole.Index)+displacedSuffix), new(bytes.Buffer)
+	name := fmt.Sprintf(displacedName, whole.History.Name, whole.Index, whole.TermInHistory())
+	file, backup := folder.File(name), new(bytes.Buffer)
 	if err := c.writeBackup(backup, whole); err != nil {
 		return file, err
 	}
@@ -35,7 +37,8 @@ func (c Config) keepIn(folder notes.Folder, whole *Copy) (notes.File, error) {
 	return file, file.ReplaceBytes(backup.Bytes())
 }
 
-const displacedSuffix = ".backup"
+// A backup holds no term, so its name does, after its history and its index.
+const displacedSuffix, displacedName = ".backup", "%x-%d-%d.backup"
 
 // Displaced lists the backups of logs that this voter has replaced though no review had seen them.
 // The caller removes those that hold nothing more than the cluster does. The channel is closed once there may be another.
@@ -52,5 +55,6 @@ func (l *Log) ReadDisplaced(backup notes.File) (*Copy, error) {
 		return nil, err
 	}
 	whole, err := readBackup(bytes.NewReader(data), l.cfg.Cluster)
+	_, _ = fmt.Sscanf(filepath.Base(string(backup)), displacedName, new(uint64), new(uint64), &whole.Term) // 12f1ce31 gave none.
 	return &whole, err
 }

@@ -84,12 +84,12 @@ func (c *LogCopy) keepReviewingDisplaced(ctx context.Context, access *quorum.Acc
 	for {
 		backups, changed := c.agreed.Displaced()
 		for _, backup := range backups {
-			theirs, err := c.stateIn(backup)
+			theirs, end, err := c.stateIn(backup)
 			if err != nil {
 				c.logger.Warn("cannot compare a log that this voter once had with the cluster's", "file", backup, "error", err)
 				continue
 			}
-			for c.reviewDisplaced(ctx, access, backup, theirs) != nil {
+			for c.reviewDisplaced(ctx, access, backup, theirs, end) != nil {
 				if !sleep.For(ctx, haltPace) {
 					return
 				}
@@ -103,24 +103,25 @@ func (c *LogCopy) keepReviewingDisplaced(ctx context.Context, access *quorum.Acc
 	}
 }
 
-func (c *LogCopy) stateIn(backup notes.File) (*safety.State, error) {
+func (c *LogCopy) stateIn(backup notes.File) (*safety.State, safety.LogEnd, error) {
 	log, err := c.agreed.ReadDisplaced(backup)
 	if err != nil {
-		return nil, err
+		return nil, safety.LogEnd{}, err
 	}
-	return replay(log.Contents())
+	state, err := replay(log.Contents())
+	return state, endOf(log), err
 }
 
-// reviewDisplaced removes a backup, given its state, unless that shows a loss.
+// reviewDisplaced removes a backup, given its state and its end, unless that shows a loss.
 func (c *LogCopy) reviewDisplaced(
-	ctx context.Context, access *quorum.Access, backup notes.File, theirs *safety.State,
+	ctx context.Context, access *quorum.Access, backup notes.File, theirs *safety.State, end safety.LogEnd,
 ) error {
 	ours, err := access.Read(ctx)
 	if err != nil {
 		return err
 	}
 	lost := lacks(ours.State, theirs)
-	if len(lost) == 0 || hasGivenUp(ours.State, theirs) {
+	if len(lost) == 0 || ours.WentOnFromLater(end) || hasGivenUp(ours.State, theirs) {
 		backup.Remove()
 		return nil
 	}

@@ -40,7 +40,7 @@ type LogOptions struct {
 func OpenLog(cfg raftlog.Config, o LogOptions) (_ *raftlog.Log, _ *cluster.Replica, _ *LogCopy, err error) {
 	c := &LogCopy{name: cfg.Name, logger: cfg.Logger, signer: o.Signer, digests: o.Digests, peers: o.Peers}
 	c.notes = cfg.Notes()
-	cfg.Opening, cfg.Review = restarted, c.reviewStart
+	cfg.Opening, cfg.Review = c.restarted, c.reviewStart
 	if cfg.IsArchived = o.Archive != nil; cfg.IsArchived {
 		if c.store, err = logcopy.Open(o.Archive, cfg.Cluster, judge); err != nil {
 			return nil, nil, nil, err

@@ -35,6 +35,8 @@ type LogCopy struct {
 	store   *logcopy.Store // nil without an archive
 	// news is the state that was last hurried to the store, which is before the replica shows it.
 	news latest.Value[*safety.State]
+	// skipsFrom is [safety.Restarted.From], as of the last review of a start.
+	skipsFrom latest.Value[safety.LogEnd]
 	// awaited is for [LogCopy.AwaitActs].
 	awaited latest.Value[actsAt]
 	// copiedNotice is the last notice that may be told.

@@ -9,12 +9,22 @@ import (
 )
 
 // restarted returns the first record of a cluster, and the first after every voter has stopped.
-func restarted(counts []raftlog.Count) []byte {
+func (c *LogCopy) restarted(counts []raftlog.Count) []byte {
 	var seen []safety.NoticeRun
 	for _, count := range counts {
 		seen = append(seen, safety.NoticeRun(count))
 	}
-	return safety.Encode(safety.NewRestarted(rand.Uint64(), seen))
+	record := safety.NewRestarted(rand.Uint64(), seen)
+	record.From = c.skipsFrom.Load()
+	return safety.Encode(record)
+}
+
+// endOf is zero for a log whose last term is not known.
+func endOf(log *raftlog.Copy) safety.LogEnd {
+	if log == nil || log.TermInHistory() == 0 {
+		return safety.LogEnd{}
+	}
+	return safety.LogEnd{History: log.History.Name, Term: log.Term}
 }
 
 // noteProgress notes the latest notice, act and finality outside the data folder, before anyone can be told of them.

@@ -26,6 +26,9 @@ func (c *LogCopy) reviewStart(ctx context.Context, start raftlog.Start) raftlog.
 	if start.IsReturn {
 		return c.reviewReturn(ctx, state, *start.Log)
 	}
+	if c.skipsFrom.Store(safety.LogEnd{}); start.Skips && state.Rules() >= safety.Rules4 {
+		c.skipsFrom.Store(endOf(start.Log))
+	}
 	if obstacle := c.wouldErase(state, start.Erased); obstacle != "" {
 		return raftlog.Verdict{Obstacle: obstacle}
 	}

@@ -157,9 +157,9 @@ func (v *node) listsALostHalt(request api.ConfirmRequest) api.ConfirmRequest {
 func TestRestore_AConfirmationListsWhatTheOldVotersAcknowledgedSince(t *testing.T) {
 	old, store, backup := backedUpWithStore(t)
 	old.stop()
-	fresh := old.elsewhere().withAnotherSecret() // So no takeover stops them.
+	fresh := old.elsewhere().clonedFrom(old)
 	fresh.config.Archive = &store.Archive
-	fresh.replaceSecret(backup)
+	fresh.mustRestore(backup, "")
 	fresh.start().status()
 	old.start().haltAndStop("the first", store)
 	request := fresh.listsALostHalt(votersStopped)

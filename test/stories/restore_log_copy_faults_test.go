@@ -95,7 +95,7 @@ func TestRestoreOffersTheCopyBeforeOneThatCannotBeRead(t *testing.T) {
 func TestRestore_NamingACopyLosesNothingOfALaterBackupOfItsCluster(t *testing.T) {
 	v, store, backup := backedUpWithStore(t)
 	waitFor(t, "a whole log", func() bool { return len(wholeLogs(store)) > 0 })
-	earlier, drill := wholeLogs(store), v.configure("validator-0")
+	earlier, drill := wholeLogs(store), v.configure("validator-0").clonedFrom(v)
 	drill.config.Archive = &store.Archive
 	drill.takeOverUnseen(backup, v)
 	v.halt("before the drill")

@@ -101,7 +101,7 @@ func TestRestore_OnlyAStartAndAConfirmationWaitForAnArchiveThatIsDown(t *testing
 // The operator has not said that it is a drill, and it has the real cluster's prefix.
 func TestRestore_ADrillSpoilsNothingOfTheRealClustersCopy(t *testing.T) {
 	v, store, backup := backedUpWithStore(t)
-	drill := v.configure("validator-0")
+	drill := v.configure("validator-0").clonedFrom(v)
 	drill.config.Archive = &store.Archive
 	drill.takeOverUnseen(backup, v)
 	drill.start().confirm()
@@ -130,7 +130,7 @@ func TestRestore_ADrillsCopyIsNotTakenInPlaceOfALaterBackup(t *testing.T) {
 	n, v := alone(t)
 	drill, backup := n.configure("validator-0"), filepath.Join(t.TempDir(), "backup")
 	v.saveBackup(backup)
-	store := shareStore(drill)
+	store := shareStore(drill.clonedFrom(v))
 	whileDown([]*node{v}, func() { drill.mustRestore(backup, recovery.NoCopy) })
 	v.config.Archive = &store.Archive
 	drill.start().confirm()
@@ -157,7 +157,7 @@ func TestRestore_ADrillThatSaysSoWritesNoCopy(t *testing.T) {
 
 func TestRestore_AClusterThatWasTakenOverIsNoRivalThoughItWroteLast(t *testing.T) {
 	old, store, backup := backedUpWithStore(t)
-	fresh := old.elsewhere()
+	fresh := old.elsewhere().clonedFrom(old)
 	fresh.config.Archive = &store.Archive
 	takeover := takeoverIn(t, fresh.takeOverUnseen(backup, old))
 	fresh.start().confirm()

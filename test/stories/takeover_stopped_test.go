@@ -58,20 +58,6 @@ func TestTakeover_ASecondRestoreOnTheNewMachineStillNeedsIt(t *testing.T) {
 	must(t, heir.start().admin.ConfirmChains(t.Context(), votersStopped))
 }
 
-func TestTakeover_CopiedMemoryFilesMakeNoOldVoterOfANewMachine(t *testing.T) {
-	n, old := alone(t)
-	_, backup := old.finalizeAndBackUp()
-	old.stop()
-	heir := n.elsewhere()
-	for _, note := range []string{".memory", ".memory.acts", ".memory.voters", ".memory.origin"} {
-		text, err := os.ReadFile(old.configPath + note)
-		must(t, err)
-		must(t, os.WriteFile(heir.configPath+note, text, 0o600))
-	}
-	heir.takeOver(backup, copyVariable+"=none")
-	heir.start().takesNoWordForItsTakeover()
-}
-
 func TestTakeover_OneThatWasVouchedForIsAskedForAgainIfSettlementDropsIt(t *testing.T) {
 	n, old := alone(t)
 	_, backup := old.finalizeAndBackUp()
