@@ -55,17 +55,41 @@ func (c *LogCopy) haltOnLoss(ctx context.Context, access *quorum.Access) {
 	}
 }
 
-// keepReviewingDisplaced does the same for each log that this voter has replaced as it rejoined, until ctx ends.
+// haltIfGivenUp halts a cluster that still runs, once the store shows that a restore has been confirmed in its place.
+func (c *LogCopy) haltIfGivenUp(ctx context.Context, access *quorum.Access) {
+	if c.Writer == nil {
+		return
+	}
+	const reason = "the archive says that a restore has given this cluster up, so another may be serving; stop these validators"
+	for done := (*uint64)(nil); ; {
+		isNews := func(restore *uint64) bool { return restore != nil && (done == nil || *done != *restore) }
+		restore, err := c.Writer.GivenUp.Await(ctx, isNews)
+		if err != nil {
+			return
+		}
+		snapshot, err := access.Read(ctx)
+		if err == nil && snapshot.NoticeBase() == *restore { // Otherwise this validator has since joined the heir.
+			err = haltForLoss(ctx, access, fmt.Sprint("restore-", *restore), reason)
+		}
+		if err == nil {
+			done = restore
+		} else if !sleep.For(ctx, haltPace) {
+			return
+		}
+	}
+}
+
+// keepReviewingDisplaced halts for each log that this voter has replaced as it rejoined, until ctx ends.
 func (c *LogCopy) keepReviewingDisplaced(ctx context.Context, access *quorum.Access) {
 	for {
 		backups, changed := c.agreed.Displaced()
 		for _, backup := range backups {
-			theirs, err := c.stateIn(backup)
+			theirs, end, err := c.stateIn(backup)
 			if err != nil {
 				c.logger.Warn("cannot compare a log that this voter once had with the cluster's", "file", backup, "error", err)
 				continue
 			}
-			for c.reviewDisplaced(ctx, access, backup, theirs) != nil {
+			for c.reviewDisplaced(ctx, access, backup, theirs, end) != nil {
 				if !sleep.For(ctx, haltPace) {
 					return
 				}
@@ -79,24 +103,25 @@ func (c *LogCopy) keepReviewingDisplaced(ctx context.Context, access *quorum.Acc
 	}
 }
 
-func (c *LogCopy) stateIn(backup notes.File) (*safety.State, error) {
+func (c *LogCopy) stateIn(backup notes.File) (*safety.State, safety.LogEnd, error) {
 	log, err := c.agreed.ReadDisplaced(backup)
 	if err != nil {
-		return nil, err
+		return nil, safety.LogEnd{}, err
 	}
-	return replay(log.Contents())
+	state, err := replay(log.Contents())
+	return state, endOf(log), err
 }
 
-// reviewDisplaced removes a backup, given its state, unless that shows a loss.
+// reviewDisplaced removes a backup, given its state and its end, unless that shows a loss.
 func (c *LogCopy) reviewDisplaced(
-	ctx context.Context, access *quorum.Access, backup notes.File, theirs *safety.State,
+	ctx context.Context, access *quorum.Access, backup notes.File, theirs *safety.State, end safety.LogEnd,
 ) error {
 	ours, err := access.Read(ctx)
 	if err != nil {
 		return err
 	}
 	lost := lacks(ours.State, theirs)
-	if len(lost) == 0 || hasGivenUp(ours.State, theirs) {
+	if len(lost) == 0 || ours.WentOnFromLater(end) || hasGivenUp(ours.State, theirs) {
 		backup.Remove()
 		return nil
 	}

@@ -157,7 +157,7 @@ func (v *node) listsALostHalt(request api.ConfirmRequest) api.ConfirmRequest {
 func TestRestore_AConfirmationListsWhatTheOldVotersAcknowledgedSince(t *testing.T) {
 	old, store, backup := backedUpWithStore(t)
 	old.stop()
-	fresh := old.elsewhere()
+	fresh := old.elsewhere().clonedFrom(old)
 	fresh.config.Archive = &store.Archive
 	fresh.mustRestore(backup, "")
 	fresh.start().status()
@@ -168,7 +168,7 @@ func TestRestore_AConfirmationListsWhatTheOldVotersAcknowledgedSince(t *testing.
 	succeeds(t, "the confirmation", func() error { return fresh.admin.ConfirmChains(t.Context(), request) })
 	fresh.stop()
 	old.launch()
-	old.refusesToServe("the archive has the later copy")
+	old.refusesToServe("a restore has given this cluster up")
 }
 
 func TestRestore_AConfirmationListsWhatAFormerVoterHolds(t *testing.T) {
