@@ -55,6 +55,8 @@
 
 At first each disk's size was drawn alone, and some disk nearly always had room for everything. So in every other seed none has.
 
+Its first run under the race detector crashed, in [a bug of Go's](https://go.dev/issue/78156) that the stories already avoid. So it too runs on one processor.
+
 It has no archive, no power cut and no error in the middle of a file. Its goroutines are not ordered by the seed. `-seeds N` plays more than CI's eight, at 1 to 2 s of a core each.
 
 ## What is left

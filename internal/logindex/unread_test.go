@@ -9,6 +9,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/logindex/indextest"
+	"github.com/meridian-network/belay/test/fakeclock"
 )
 
 // nextTick lets the writer of a running index do its regular work, in a bubble.
@@ -25,7 +26,7 @@ func TestWhatCouldNotBeOpenedIsReadOnceItCanBe(t *testing.T) {
 		"whole folder":   func(x *logindex.Index) string { return x.Disk.Root() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			fakeclock.Test(t, func(t *testing.T) {
 				dir, block := t.TempDir(), newSample(chainA, 5, 0, 3)
 				path := pathIn(indextest.FinalizeIn(t, dir, block))
 				place := indextest.Hide(t, path)
@@ -77,7 +78,7 @@ func TestAnUnreadSegmentExpiresOnlyWithAFinalBlockAboveIt(t *testing.T) {
 }
 
 func TestACorrectionReachesASegmentThatCouldNotBeRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
 		dir, block := t.TempDir(), newSample(chainA, 5, 0, 3)
 		first := manual(t, dir, logindex.Options{})
 		indextest.Put(first, block.Block, block.Misread())

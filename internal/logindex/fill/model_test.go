@@ -28,6 +28,7 @@ import (
 	"github.com/meridian-network/belay/internal/logindex/indextest"
 	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/fakeclock"
 )
 
 // The model runs whole indexes and fillers on a fake clock, with real files. No node serves a block twice, and there
@@ -75,7 +76,7 @@ type modelVoter struct {
 func TestNoFaultLosesAnUnexpiredLog(t *testing.T) {
 	for seed := range *modelSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			fakeclock.Test(t, func(t *testing.T) {
 				m := newModel(t, seed)
 				defer m.stopAll()
 				for range modelSteps {

@@ -14,6 +14,7 @@ import (
 	"github.com/meridian-network/belay/internal/logindex/indextest"
 	"github.com/meridian-network/belay/internal/logindex/pace"
 	"github.com/meridian-network/belay/internal/peer"
+	"github.com/meridian-network/belay/test/fakeclock"
 )
 
 // directLink gives each request to a handler.
@@ -62,8 +63,7 @@ func TestADiskDeniesNoBlockOfASegmentThatItCannotRead(t *testing.T) {
 
 // The voter that ranks first has just been a reader, and has yet to hear that it votes. Both disks are low.
 func TestTwoValidatorsNeverEvictASegmentOnEachOthersWord(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
 		blocks, voters := slowPast(1), among(2, -1)
 		voters[0].Peer, voters[1].Peer = "peer", "peer"
 		logindex.NewFormat([32]byte{}).RankFor(blocks[0].ID().Segment(), voters)
@@ -96,8 +96,7 @@ func TestTwoValidatorsNeverEvictASegmentOnEachOthersWord(t *testing.T) {
 
 // The disk has room, but its writes fail while the blocks become final. The nodes may prune them later.
 func TestFinalBlocksThatTheDiskFailedToWriteAreWrittenOnceItCan(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
 		dir, blocks := t.TempDir(), run(chainA, 0, 10, 1)
 		path := segmentPath(finalizeIn(t, dir, blocks[0])) + logindex.RecordsSuffix
 		x, _ := open(t, dir, logindex.Options{})
