@@ -75,6 +75,16 @@ Neither explains the entry point that ended in `TestChaos/4`. That has a group o
 | Tests | Runs | Failures |
 |---|---|---|
 | The agent's 196, 12 times each | 2,352 | 0 |
+| The 299 of `cmd/belay` and of Meridian's packages, about 7 times each | 2,042 | 0 |
+| `TestRealNodes` | 34 | 0 |
+| The other 37 of `test/e2e`, about once each. The programs that they build get no rests. | 37 | 1 |
+| The two stories with standing chains, and the new test of a stock caller, 40 times each | 120 | 0 |
+| `TestUpgradeRestoresAReleasesBackupAndReadsItsArchive` | 17 | 0 |
+
+These ran on six cores, without the race detector. Meridian's whole runs and the audit were not shaken.
+
+The one failure was **`TestREADME`,** and the manual was wrong too. The demo's rollbacks go on while the test types its commands. If a chain posts a consumer before the notice comes, `belay init` rightly asks whether to void it, and nobody answered.
+A slow notice makes that likelier, and the question then stays for over a minute. The page now says to type `yes`, and the test does. With the demo's validators paused across a rollback, the question came, and the test passed.
 
 ## Not cured
 

@@ -401,6 +401,7 @@ The rest of the change to `meridian/strict` is in the rows for its scenes, and i
 | `TestDerived_NodesThatHaveStoppedDerivingPostAndFinalizeNothing` | A and settlement build while A1 becomes cross-unsafe. | The stall, the reorganization and the demands come after that, as before. |
 | `TestTakeoverOutwaitsAClusterWhoseSettlementNodeHasFrozen` | Settlement builds until its node freezes. | The old voter's last block is no older at the freeze. The test still notices the guard "frozen nodes get no time". |
 | `TestConcurrentChecksTravelTogetherAndGetTheirOwnAnswers` | Its client has a sequencer's key. | Each check must still get its own answer, in as few requests. The client gathers checks alike with a key and without. |
+| `TestREADME` | It types `yes` if `belay init` asks whether to void blocks, as the page now says. | The cluster must still be made, pass `doctor`, and become ready. |
 | `TestChangesOfMembersAndARollingRestartKeepEveryPromise` | It signals a validator by a handle, and fails if there is none. | The signal and the moment are the same. |
 
 ## Since de916af3

@@ -27,6 +27,9 @@ func TestREADME(t *testing.T) {
 	shell := func(line string) *exec.Cmd {
 		cmd := exec.Command("bash", "-euc", sourced+line)
 		cmd.Dir = dir
+		if strings.HasPrefix(line, "bin/belay init ") {
+			cmd.Stdin = strings.NewReader("yes\n") // as the page says, if it asks whether to void blocks
+		}
 		return cmd
 	}
 	// By its first notice, the demo has blocks that can be rolled back.
