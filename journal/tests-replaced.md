@@ -23,6 +23,14 @@ With no archive, [a list that could be a restored cluster's is waited for](bugs/
 | `TestAReadersCredentialStaysRevokedOnceTheVotersAreReplaced`, gone with the ledger of revocations | `TestAccess_AReadersCredentialStaysRevokedOnceTheVotersAreReplaced` | Both assertions, on whole validators: the revoked credential is refused, and the reader's own works. It adds an applied removal, a reader that was wiped, and a restart. |
 | `TestSettings_ALoneVoterKeepsNoSkipOfACredentialThatOthersKnowRevoked` | The same, with a second case | Stricter. |
 
+### A quick restart onto a lower head
+
+[A cut connection is now a sign of a restart](bugs/quick-restart-was-a-rollback.md) over HTTP too. *Not yet checked.*
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestLowHead_ANodeThatStaysBelowItsOldHeadHasRolledBack`, whose node restarted as it came down | The same with no restart; and `TestLowHead_AQuickRestartOntoALowerHeadIsOnlyADoubt` | The first has the same assertions. The second has the restart. **It demands retry and no notice,** and then the old assertions within 10 s of a rival's child, or both blocks valid again if the node gets its block back. |
+
 ### The manual's folders
 
 `TestTheListOfPromisesIsFrozen` has a new checksum for the table of changes, since the list moved beside `meridian/strict` and one link's target changed with it.
@@ -811,3 +819,7 @@ The three allowances above are narrowed, and a page has its bound again. [The au
 | The rewind by way of a sibling, on real geth (new), judges only rewinds that it timed under 50 ms. | It needs five of them. *Tightened:* each must give exactly one notice. | A rival that stands for longer is a rollback. |
 | The whole-cluster simulation (new) excused a rollback of blocks that Belay knew only from a batch, once settlement had dropped it and while the chain's nodes trailed. | *Tightened:* that is a violation. Belay was mended, and 4,500 seeds at fcb686e do not fail this way. | The chain never rolled those blocks back, and their consumers fall for ever. |
 | `TestNoChangeToAPeersAnswerGivesAnotherPage` took its sound answer from a filler with no chain. | The filler has the chain. Every assertion is the same. | [No page is given](bugs/served-before-its-witness.md) of a chain that has yet to be added. |
+| The stories' `confirm` gave `votersStopped`, and posted nothing. So did the simulation's operator, and `TestSettings_WhatNobodyRemembersWaitsForTheOperatorsWord`. | They post the takeover if the refusal asks for it. Every demand is the same. | [Stopped voters could boot again](bugs/old-voters-boot-again.md). |
+| Six stories confirmed an heir with no takeover, and went on with the old voter, or with a rival: `TestRestore_AConfirmationListsWhatTheOldVotersAcknowledgedSince`, `…NamingACopyLosesNothingOfALaterBackupOfItsCluster`, `…ADrillSpoilsNothingOfTheRealClustersCopy`, `…ADrillsCopyIsNotTakenInPlaceOfALaterBackup`, `…AClusterThatWasTakenOverIsNoRivalThoughItWroteLast` and `TestTakeoverStopsAClusterThoughItsRestoreWasBehindOnSettlement`. | The heir's machine is a clone of the old voter's, so it is still confirmed with none. The demands are the same, except that in the first the old voter now says that a restore has given it up. | The same. |
+| `TestArchive_ObjectsFromARestoredCopyOfTheClusterProveNothing` restored its copy without `--drill`. | With it. The copy writes the same objects, and every demand is the same. | A confirmation without it now gives up the cluster that shares its bucket. |
+| `TestRestore_WithNoArchiveSnapshotsOfEveryVoterAndItsFileLoseNoHalt` was marked as a known bug. | *Tightened:* it must pass, and also with the restore on a voter that had remained. | [It is cured](bugs/snapshots-after-a-restore.md). |

@@ -26,6 +26,9 @@ func (c *LogCopy) reviewStart(ctx context.Context, start raftlog.Start) raftlog.
 	if start.IsReturn {
 		return c.reviewReturn(ctx, state, *start.Log)
 	}
+	if c.skipsFrom.Store(safety.LogEnd{}); start.Skips && state.Rules() >= safety.Rules4 {
+		c.skipsFrom.Store(endOf(start.Log))
+	}
 	if obstacle := c.wouldErase(state, start.Erased); obstacle != "" {
 		return raftlog.Verdict{Obstacle: obstacle}
 	}
@@ -144,6 +147,11 @@ func (c *LogCopy) storedLoss(ctx context.Context, state *safety.State, log *raft
 	counts, err := c.store.Counts(ctx)
 	if err != nil || state.Network() == nil {
 		return "", counts, err
+	}
+	if givenUp, err := c.store.IsGivenUp(ctx, state.Network().Key, state.NoticeBase()); err != nil {
+		return "", nil, err
+	} else if givenUp {
+		return "the archive says that a restore has given this cluster up", nil, nil
 	}
 	later, err := c.store.Beyond(ctx, state.Network().Key, state.NoticeBase(), log)
 	if later != "" {
