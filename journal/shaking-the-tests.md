@@ -77,7 +77,7 @@ Neither explains the entry point that ended in `TestChaos/4`. That has a group o
 | The agent's 196, 12 times each | 2,352 | 0 |
 | The 299 of `cmd/belay` and of Meridian's packages, about 7 times each | 2,042 | 0 |
 | `TestRealNodes` | 34 | 0 |
-| The other 37 of `test/e2e`, about once each. The programs that they build get no rests. | 37 | 1 |
+| 36 of the other 37 of `test/e2e`, about once each. The programs that they build get no rests. | 37 | 1 |
 | The two stories with standing chains, and the new test of a stock caller, 40 times each | 120 | 0 |
 | `TestUpgradeRestoresAReleasesBackupAndReadsItsArchive` | 17 | 0 |
 
