@@ -30,3 +30,9 @@ Nor is all memory guarded: a request with a flipped bit is the very request of a
 
 `TestDigest_ABlockIsNotFinalizedUntilItHasBeenHashedTwice` and `TestArchive_ABlockThatWasArchivedWithOneHashingRefutesNothing` show that finality and the archive wait.
 `TestCheck_AForgeryOfAPrunedBlockIsInvalidThroughRestartsAndOnANewValidator` shows that the cure does not make a forgery wait for ever.
+
+## A claim with the misread timestamp (open)
+
+`TestCheck_AClaimWithTheTimestampThatWasMisreadIsNotValid` still fails. Only the faulty voter can read the old block's receipts, and a sound one copies its timestamp.
+
+[A trial](../experiments/refuse-misdated-copies.patch) has the sound voter read the header of each block that was hashed once, and refuse a copy with another timestamp. Its backfill then stopped at that block, and never ended: the copy is the only one. The faulty voter's own answer is not cured either.

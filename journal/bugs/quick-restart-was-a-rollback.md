@@ -1,0 +1,24 @@
+# A quick restart onto a lower head was a rollback
+
+**Who found it.** A model that was listing the known bugs, from [an earlier page](b9-just-frozen.md).
+
+**How it showed.** The marked sequencer's node, read over HTTP, restarted in 20 ms without its last block. It stayed there for 14 s, and then got the block back. A notice had come after 10 s, and a sound consumer stayed invalid.
+
+**The cause.** Over HTTP only the `Date` header told of a restart, and it cannot show one of under a second. A broken connection [was ignored on purpose](../doubts.md#a-restart-that-no-clock-saw), as a story demanded that notice.
+
+**The cure.** A call that finds its connection cut or refused, or gets a gateway's error, is counted. A head that then comes on a new connection follows a break. A timeout is no such sign, nor is a server that announces that it will close.
+
+**Tests.** `TestLowHead_AQuickRestartOntoALowerHeadIsOnlyADoubt` and `TestAHeadAfterACutHTTPConnectionFollowsABreak` fail without it. [One story was replaced](../tests-replaced.md#a-quick-restart-onto-a-lower-head). The case holds on real processes, and a rewind with no restart takes as long as before.
+
+**Cost.** A real rewind at the very moment of such a cut gets no notice until the chain builds. That was so over a WebSocket already, as `C-cut-socket`.
+
+## A node that answers all along (open)
+
+That is `low-head-returns`. Its replies are those of a rewind, until it returns. [A trial](../experiments/no-low-heads.patch) never takes a low head for a rollback. These are single runs of three voters.
+
+| The node stays low for 14 s | Today | With the trial |
+|---|---|---|
+| and returns | The consumer is invalid for ever. | It stands. |
+| as its chain has rewound, and builds nothing | A notice after 10.0 s | No notice |
+
+The trial makes every rewind that pauses miss the 10 s, with no fault at all. So it was left out. An operator gets the same by marking no sequencer.

@@ -1,0 +1,18 @@
+# A removed node finalized a block, through a validator that was cut off
+
+**Who found it.** A model that was testing the core, at d86e8271. It came with the agreed settings, and no release had it.
+
+**How it showed.** A voter or a reader was cut off from its peers. The operator replaced settlement's node, or added two more. Only then did the old node call its head final. Within a second of the heal, every validator said `finalized` of a block whose batch was not. A reorganization then halted every chain.
+
+**The cause.** The validator went on reading the old node, and its record was forwarded before it had applied the change. No record said which nodes it rested on.
+
+**The cure.** Under rules 4 the gate's records carry the count of settings by which their nodes were read, and the core refuses an earlier count. Those are `Settlement`, `Head`, `SendBack`, `Fall`, `Unpost`, `Safe`, `StillSafe` and `SetFork`.
+The count is that of the watchers' nodes, and not of the validator's state, which is a moment ahead.
+
+Raising the revisions at a change would have needed no new field. But two of those records name no revision, a revision restarts digests, and it would leave that moment open.
+
+**Tests.** `TestSettings_ARemovedNodeFinalizesNothingThroughAVoterThatWasCutOff` and `TestARecordIsRefusedIfTheSettingsHaveChangedSinceItsNodesWereRead` fail without it. The case holds on real processes with a voter, with a reader, and with a node that is only outvoted.
+
+**Cost.** A byte or so in each such record. Any change of the settings has those that are on their way made again.
+
+**Not looked at.** A refutation, an announced rollback, an automatic abandon and a block that is judged afresh carry no count. Nor is a wait that had begun by the old nodes begun again. A reader that lacks the key to the new nodes keeps its own.
