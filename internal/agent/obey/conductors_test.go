@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"testing"
 
 	"github.com/meridian-network/belay/test/optest"
@@ -97,7 +99,9 @@ func TestConductorsBehindOneProxyAreToldApart(t *testing.T) {
 		t.Cleanup(proxy.Close)
 		for i, conductor := range r.conductors {
 			path := fmt.Sprint("/", i)
-			paths.Handle(path, http.RedirectHandler(conductor.URL, http.StatusTemporaryRedirect))
+			target, err := url.Parse(conductor.URL)
+			must(t, err)
+			paths.Handle(path, http.StripPrefix(path, httputil.NewSingleHostReverseProxy(target)))
 			r.config.Obey.Conductors[i] = proxy.URL + path
 		}
 	})
