@@ -411,6 +411,16 @@ The rest of the change to `meridian/strict` is in the rows for its scenes, and i
 | `TestConcurrentChecksTravelTogetherAndGetTheirOwnAnswers` | Its client has a sequencer's key. | Each check must still get its own answer, in as few requests. The client gathers checks alike with a key and without. |
 | `TestREADME` | It types `yes` if `belay init` asks whether to void blocks, as the page now says. | The cluster must still be made, pass `doctor`, and become ready. |
 | `TestChangesOfMembersAndARollingRestartKeepEveryPromise` | It signals a validator by a handle, and fails if there is none. | The signal and the moment are the same. |
+| `TestRestore_ARecoveryThatWasOvertakenLosesNoLaterHalt` | The old cluster takes a first halt before the recovered voter starts. | The later halt, the faults and the demands stay, and both halts must last. Of three planted defects, the old and the new story each noticed the same one. A recovery beside a cluster that has acknowledged nothing is in the protocol's `parted_test.go`. |
+| Five tests of `internal/raftlog` that add a voter | They first wait until the leader hears the reader. | Any other refusal fails them, as before. |
+| `TestClosingHalfOfAConnectionGetsNobodyMoreSlots` | A request that was shed with 503 counts as having come. | Exactly one may be at work, as before. |
+| `TestAnAuditOfOnePageDoesNotCountForTheWholeBlock` | It calls the audit's step itself, and does not wait out the rest that follows. | The suspects' queue, the list of audited blocks and the repair are the same. |
+| `TestALostValidatorIsLeftAndItsLoadShared` | Each try makes 100 checks, and not one. | The shares that it demands, and its time, are the same. |
+
+### The simulation names a stale list
+
+Seed 52 came to remove a voter, and stop every voter before the operator had edited the files. The cluster then waits, which is the known issue `A8-stale-list`. [With no archive, two histories look alike there.](bugs/snapshots-after-a-restore.md)
+**The judge is wider:** such a run is counted under that issue, and is not clean. A validator must say that it waits for just that voter, and that its disk has removed it. The operator then edits the files as it says, and the cluster must recover in time.
 
 ## Since de916af3
 

@@ -30,6 +30,7 @@ const (
 	bugOldBranch      listedBug = "C-old-branch"
 	bugSoleVoter      listedBug = "sole-voter"
 	bugRestoredRivals listedBug = "A-reprieve-waits"
+	bugStaleList      listedBug = "A8-stale-list"
 	bugDeadDerived    listedBug = "restored-derived-chain"
 )
 
