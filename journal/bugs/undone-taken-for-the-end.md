@@ -8,7 +8,7 @@
 
 **The cure.** `waitForLevel` takes `onUndone`, and Go has `AwaitTransactionLive`. Both go on until the transaction has its level, and the guide's programs use them. `belay tx`, the console, the prompts and the runbook say to send again only with the same nonce.
 
-The guide's relayer needed more. The delivery of the undone message stays in the destination's pool, so it now takes that nonce at a higher fee. It also looks at the source every 30 s, as such a delivery may never be included. The programs in `examples/viem` follow streams of blocks, and needed no change. On real processes, with go-ethereum and agents, the deposit was credited and the transfer delivered once.
+The guide's relayer needed more. The delivery of the undone message stays in the destination's pool, so it now takes that nonce at a higher fee. It also looks at the source every minute, as such a delivery may never be included. The programs in `examples/viem` follow streams of blocks, and needed no change. On real processes, with go-ethereum and agents, the deposit was credited and the transfer delivered once.
 
 **Tests.** `TestReport_AWaitCanOutlastAnUndo`, `TestTheExchangeCreditsOnlyWhatStands`, `TestNoCommandCallsAnUndoneTransactionGoneForGood`, and the TypeScript client's `with onUndone, a wait outlasts an undo`. No test has the guide's relayer deliver a transfer that has returned.
 
