@@ -6,7 +6,7 @@
 
 **The cause.** Only tables and the log escaped text. Empty input was read as an empty list, which a validator calls malformed.
 
-**The cure.** A node's words become one escaped line where they enter, in `ethrpc` and `provision`. The command also escapes whatever error it prints, but for its line breaks, which Belay's own errors use. A list with no message is a mistake in the command.
+**The cure.** A node's words become one escaped line where they enter, in `ethrpc` and `provision`. The command also escapes whatever error it prints, but for its line breaks and tabs, which Belay's own errors use. A list with no message is a mistake in the command.
 
 **Tests.** `TestANodesErrorCannotSteerTheTerminal`, `TestACheckOfNoMessageIsAMistakeAndNoVerdict`.
 

@@ -16,14 +16,10 @@ func Line(text string) string {
 	return unprintable.ReplaceAllStringFunc(valid, func(c string) string { return strings.Trim(strconv.Quote(c), `"`) })
 }
 
-// Lines is [Line] for each line of a text.
-func Lines(text string) string {
-	lines := strings.Split(text, "\n")
-	for k := range lines {
-		lines[k] = Line(lines[k])
-	}
-	return strings.Join(lines, "\n")
-}
+var betweenBreaks = regexp.MustCompile(`[^\n\t]+`)
+
+// Lines is [Line], but keeps line breaks and tabs.
+func Lines(text string) string { return betweenBreaks.ReplaceAllStringFunc(text, Line) }
 
 // Error returns an error that wraps err, and whose text is one [Line]. It returns nil for nil.
 func Error(err error) error {
