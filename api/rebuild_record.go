@@ -12,7 +12,8 @@ import (
 )
 
 // RebuildRecord is what a chain's agents have agreed about its latest rebuild. While it is open, each of them keeps
-// the chain's programs as it says. Belay only stores it: no answer rests on it, and no agent takes an order from it.
+// the chain's programs as it says. No verdict rests on it, and no agent takes an order from it. Belay learns from it
+// only that the chain stands still on purpose.
 type RebuildRecord struct {
 	// Version rises with each change. It is zero if the chain has never had a record.
 	Version hexutil.Uint64 `json:"version"`
@@ -95,6 +96,11 @@ const (
 
 // Open reports whether agents enforce the record.
 func (r RebuildRecord) Open() bool { return r.Stage != "" && r.Stage != StageClosed }
+
+// Holding reports whether the chain and its batcher are kept stopped, as the block may yet be replaced.
+func (r RebuildRecord) Holding() bool {
+	return (r.Stage == StageStopping || r.Stage == StageReplacing) && r.Kept == ""
+}
 
 // AwaitsPosting reports whether the chain stands still until its first new block is posted.
 func (r RebuildRecord) AwaitsPosting() bool { return r.Open() && r.Unposted && r.Kept == "" }

@@ -58,13 +58,14 @@ const attempts = new Map()
 // The nonce and the deliveries are both as of the cursor. So a message gets the same nonce after a restart, or if the cursor trails.
 async function deliverAll() {
   const done = new Set(delivered.entries.map(({ message }) => idOf(message)))
-  const due = sent.entries.filter(({ message }) => !done.has(idOf(message)))
+  const due = sent.entries.filter(({ message, expired }) => !expired && !done.has(idOf(message)))
   if (due.length === 0) return attempts.clear()
   const first = Number(await destination.request({ method: 'eth_getTransactionCount', params: [account.address, { blockHash: delivered.cursor.hash }] }))
   const spent = await destination.getTransactionCount({ address: account.address })
   for (const nonce of attempts.keys()) if (nonce < spent) attempts.delete(nonce)
   for (const [k, entry] of due.slice(0, 64).entries()) {
     if (first + k >= spent) await deliver(entry, first + k)
+    if (entry.expired) return // The next message takes its nonce.
   }
 }
 
@@ -75,6 +76,7 @@ async function deliver(entry, nonce) {
   // A stream knows nothing of halts and routes.
   const executing = { chainID: to, timestamp: BigInt(Math.max(Math.floor(Date.now() / 1000), Number(entry.message.identifier.timestamp))) }
   const answer = await belay.check({ messages: [entry.message], minLevel: 'cross-unsafe', executing })
+  if (answer.reason === 'expired') return giveUp(entry)
   if (answer.verdict !== 'valid') throw new Error(`${nameOf(entry)} is ${answer.verdict}: ${answer.reason ?? answer.error.message}`)
   const fees = await destination.estimateFeesPerGas()
   // The pool may hold the delivery of a message that has fallen, and gives up its nonce only for a higher fee.
@@ -90,6 +92,13 @@ async function deliver(entry, nonce) {
     attempts.set(nonce, { id: idOf(entry.message), hash })
     return console.log(`delivering ${nameOf(entry)} in ${hash}`)
   }
+}
+
+/** The message stays in the ledger, as its sender may be owed a refund. */
+function giveUp(entry) {
+  entry.expired = true
+  save()
+  console.log(`${nameOf(entry)} has expired, and can no longer be delivered`)
 }
 
 const awaited = new WeakSet()

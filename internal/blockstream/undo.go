@@ -75,10 +75,21 @@ func withUndo(events []api.BlockEvent, next api.BlockEvent) []api.BlockEvent {
 	return append(events, next)
 }
 
+// maxLeadBlocks is how far a client's node may be ahead of all that Belay has seen. A chain that is vouched for has moved
+// within seconds, so a sound cursor is well within this, and a wrong one is refused once the chain has its height.
+const maxLeadBlocks = 256
+
+// mayCome reports whether a block may be one that Belay has yet to agree, or even to see.
+func (v *View) mayCome(b api.Block) bool {
+	head := v.height(api.LocalUnsafe)
+	seen := max(head, v.NodesReach)
+	return b.Number > head && (b.Number <= seen || b.Number-seen <= maxLeadBlocks)
+}
+
 // checkFinal fails unless a block that the core does not hold, which is a cursor or its ancestor, is a final one.
 func (v *View) checkFinal(b, after api.Block) error {
 	switch {
-	case b.Number > v.height(api.LocalUnsafe) && b.Number <= v.NodesReach:
+	case v.mayCome(b):
 		return retry("the cursor %v is above the blocks that are agreed so far", after)
 	case b.Number < v.height(api.Finalized):
 		if final, found := v.blockAt(b.Number); !found {

@@ -228,7 +228,7 @@ func TestStream_ABadCursorGetsAClearError(t *testing.T) {
 		{Number: finals[0].Number, Hash: finals[1].Hash},
 		{Number: finals[2].Number, Hash: common.Hash{1}},
 		{Number: unposted.Number, Hash: common.Hash{1}},
-		{Number: unposted.Number + 1, Hash: unposted.Hash},
+		{Number: unposted.Number + 300, Hash: unposted.Hash},
 		{Number: 1<<64 - 1, Hash: common.Hash{1}},
 		n.B.Head().Block,
 	} {

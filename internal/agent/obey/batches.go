@@ -27,7 +27,7 @@ type batchWait struct {
 // holdBatcher returns nil if the record wants no batcher stopped, or has just seen that it is.
 // It looks in every pass, as a batcher runs again once its process restarts.
 func (o *Obeyer) holdBatcher(ctx context.Context) error {
-	if o.batcher == nil || !holding(o.plan.Record) {
+	if o.batcher == nil || !o.plan.Record.Holding() {
 		return nil
 	}
 	// Only the first of all the agents' stops can show that an operator had stopped it. If that reply is lost, or
@@ -83,7 +83,7 @@ func (o *Obeyer) recordStop(ctx context.Context, sure bool) error {
 func (o *Obeyer) releaseBatcher(ctx context.Context, settled bool) error {
 	r := o.plan.Record
 	inRecord := r.Open() && r.Batcher != ""
-	if o.batcher == nil || holding(r) || (!inRecord && !o.stoppedBatcher) {
+	if o.batcher == nil || r.Holding() || (!inRecord && !o.stoppedBatcher) {
 		return nil
 	}
 	if o.stoppedBatcher || r.Batcher != api.BatcherWasStopped {
@@ -109,7 +109,7 @@ func (o *Obeyer) startBatcher(ctx context.Context) error {
 // unstopped is what [Obeyer.holdBatcher] returned. No time-out gives up, as the invalid block would then be posted.
 func (o *Obeyer) review(ctx context.Context, unstopped error) error {
 	r := o.plan.Record
-	if !holding(r) || !o.takesPart() {
+	if !r.Holding() || !o.takesPart() {
 		return nil
 	}
 	if errors.Is(unstopped, errMuteBatcher) {

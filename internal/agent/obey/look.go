@@ -61,7 +61,7 @@ func (o *Obeyer) mayAdopt(built api.Block) engine.Reason {
 			return from, goneOnWith(agreed.Block.Hash)
 		}
 		// After a restore Belay may not know until this very node has come to the others' branch.
-		if r := o.plan.Record; hasReplacement(r) && r.Replacement == built && !holding(r) {
+		if r := o.plan.Record; hasReplacement(r) && r.Replacement == built && !r.Holding() {
 			return from, nil
 		}
 		return from, err

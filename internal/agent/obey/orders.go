@@ -61,7 +61,7 @@ func (o *orders) current(ctx context.Context, record api.RebuildRecord) (*order,
 	o.gate = gate
 	if owed := gate.Rebuild; owed != nil {
 		applies, err := o.node.OnBranch(ctx, owed.FirstReplaced)
-		underWay := holding(record) && owed.FirstReplaced.Number <= record.FirstReplaced.Number
+		underWay := record.Holding() && owed.FirstReplaced.Number <= record.FirstReplaced.Number
 		if err == nil && !applies && underWay {
 			var head api.Block
 			head, err = o.node.Head(ctx)

@@ -119,7 +119,7 @@ func (o *Obeyer) withholdFor(t *task, unknown error) {
 		o.withhold(t.FirstReplaced.Number)
 	case o.orderIsLeft && errors.Is(o.leftFor, errGoneOn):
 		o.withhold(o.left.FirstReplaced.Number)
-	case holding(r):
+	case r.Holding():
 		o.withhold(min(r.FirstReplaced.Number, cmp.Or(o.plan.Withheld, r.FirstReplaced.Number)))
 	case unknown == nil && o.plan.Built == (api.Block{}) && o.plan.Inherited == nil:
 		o.withhold(0)

@@ -47,7 +47,7 @@ func (o *Obeyer) inherit(ctx context.Context, t *task) error {
 		owed = t.order
 	}
 	err := o.write(ctx, func(r *api.RebuildRecord) {
-		if !holding(*r) {
+		if !r.Holding() {
 			o.reopen(r, owed)
 		}
 		if r.FirstReplaced == (api.Block{}) {

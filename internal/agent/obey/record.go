@@ -29,11 +29,6 @@ const changeTimeout = 3 * time.Second
 
 var errNoKey = errors.New("a rebuild beside a sequencer needs the chain's key in belay.key")
 
-// holding reports whether a record keeps the batcher stopped, as the block may yet be replaced.
-func holding(r api.RebuildRecord) bool {
-	return (r.Stage == api.StageStopping || r.Stage == api.StageReplacing) && r.Kept == ""
-}
-
 // inCharge reports whether a record says which sequencer runs, and keeps the conductors paused.
 func inCharge(r api.RebuildRecord) bool { return r.Open() && r.Stage != api.StageResuming }
 
@@ -152,7 +147,7 @@ func (o *Obeyer) mustBegin(t *task) bool {
 		return false
 	case !t.isOf(r) && !t.missed:
 		return true
-	case holding(r) || (t.isOf(r) && r.Kept == api.KeptByOperator):
+	case r.Holding() || (t.isOf(r) && r.Kept == api.KeptByOperator):
 		return false
 	}
 	// The chain has dealt with this order. A standby can then catch up by itself, but the batcher reads from this node.

@@ -60,7 +60,7 @@ func (o *Obeyer) cutShortTask(ctx context.Context) (*task, error) {
 		return nil, err
 	case head == on:
 		return &task{order: o.plan.Order, recipe: o.plan.Recipe, cutShort: true}, nil
-	case head.Number < on.Number && (holding(o.plan.Record) || !o.usesRecord()):
+	case head.Number < on.Number && (o.plan.Record.Holding() || !o.usesRecord()):
 		return nil, fmt.Errorf("waiting for the node to catch up with %v", on)
 	}
 	o.forgetRecipe()
@@ -182,7 +182,7 @@ func (o *Obeyer) moveHead(ctx context.Context, t *task) error {
 	if t.Agreed != (common.Hash{}) && payload.Block.Hash != t.Agreed {
 		return goneOnWith(t.Agreed)
 	}
-	if r := o.plan.Record; t.isOf(r) && holding(r) && o.takesPart() {
+	if r := o.plan.Record; t.isOf(r) && r.Holding() && o.takesPart() {
 		err := o.write(ctx, func(r *api.RebuildRecord) { r.Replacement = cmp.Or(r.Replacement, payload.Block) })
 		if err != nil {
 			return err

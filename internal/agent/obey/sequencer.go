@@ -175,7 +175,7 @@ func (o *Obeyer) startSequencer(ctx context.Context, elected bool) error {
 	if o.startedToReset = 0; err != nil {
 		return err
 	}
-	if o.stoppedBatcher && holding(o.plan.Record) {
+	if o.stoppedBatcher && o.plan.Record.Holding() {
 		return errors.New("the batcher has run again, and the record has yet to say so")
 	}
 	if !elected {
