@@ -43,7 +43,8 @@ func mixed(n int) (checks []api.Check, answers []api.Answer) {
 
 func TestConcurrentChecksTravelTogetherAndGetTheirOwnAnswers(t *testing.T) {
 	cluster := startCluster(t, 1)
-	belay := cluster.connect(t, client.Options{})
+	// If the pause is long, the validator rightly calls any client but a sequencer overloaded.
+	belay := cluster.connect(t, client.Options{Key: rpctest.SequencerKey})
 	checks, want := mixed(2000)
 	checks[7].MinLevel = 0
 	resume := cluster.validators[0].pause(t)
@@ -102,7 +103,9 @@ func TestALostValidatorIsLeftAndItsLoadShared(t *testing.T) {
 			}
 			// A survivor that stumbles is passed over for a while, so only the long run is fair.
 			eventually.Holds(t, "both survivors take a share, and the lost one little", func() bool {
-				requireValid(t, belay, 0)
+				for i := range 100 { // The tries slow down, and with one check each would make no long run.
+					requireValid(t, belay, i)
+				}
 				first, lost, last := len(cluster.validators[0].asked()), len(cluster.validators[1].asked()), len(cluster.validators[2].asked())
 				return min(first, last) > max(first, last)/2 && lost < min(first, last)/2
 			})

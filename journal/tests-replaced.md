@@ -23,6 +23,14 @@ With no archive, [a list that could be a restored cluster's is waited for](bugs/
 | `TestAReadersCredentialStaysRevokedOnceTheVotersAreReplaced`, gone with the ledger of revocations | `TestAccess_AReadersCredentialStaysRevokedOnceTheVotersAreReplaced` | Both assertions, on whole validators: the revoked credential is refused, and the reader's own works. It adds an applied removal, a reader that was wiped, and a restart. |
 | `TestSettings_ALoneVoterKeepsNoSkipOfACredentialThatOthersKnowRevoked` | The same, with a second case | Stricter. |
 
+### A quick restart onto a lower head
+
+[A cut connection is now a sign of a restart](bugs/quick-restart-was-a-rollback.md) over HTTP too. *Not yet checked.*
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestLowHead_ANodeThatStaysBelowItsOldHeadHasRolledBack`, whose node restarted as it came down | The same with no restart; and `TestLowHead_AQuickRestartOntoALowerHeadIsOnlyADoubt` | The first has the same assertions. The second has the restart. **It demands retry and no notice,** and then the old assertions within 10 s of a rival's child, or both blocks valid again if the node gets its block back. |
+
 ### The manual's folders
 
 `TestTheListOfPromisesIsFrozen` has a new checksum for the table of changes, since the list moved beside `meridian/strict` and one link's target changed with it.
@@ -385,6 +393,23 @@ Of the Go tests of 12f1ce31, 130 names are gone. The rows above account for all 
 | The strict check's operator wrote `archive` into each file | It gives `belay init` the store's flags, or `--no-archive` | The same store and demands. |
 
 The rest of the change to `meridian/strict` is in the rows for its scenes, and is as they say. Its new row for P76 is what the contract now promises.
+
+### Found by shaking
+
+[The causes](shaking-the-tests.md). No assertion, limit, workload or seed has changed. One model wrote the first five changes, and another read them, and found them as strict.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `TestTheAgentSurvivesItsCrashAtEachStep` | Each call is judged by the number that it drew, and the wait takes that step or a later one. | The agent still dies at each of 17 steps, and must reach each. No call after that step takes effect. |
+| `TestCrashWhileSavingACheckpoint`, and the other tests with that child | The child serves all its test methods at once. | Only the start differs. |
+| `TestDiagnosis_AWayOutOfBurstsOfMisplacedBatches` | It gives the command that it saw, and does not look again. | The block must still fall by that command, and the advice must end. |
+| `TestOPStack_SyncStatusDoesNotGoBackWhileANodeIsSlow` | Two more cases, in which the validator has read only A's batches. | The old cases are as they were. |
+| 38 waits for a call to succeed | `succeeds` prints the last error. | The condition and the time are the same. |
+| The scenes in `scenes.go` | Each sleep ends at a due time, and the chains build at due times. | The times are the same. A step that comes late now shortens the sleep after it, and no longer delays all the rest. |
+| `TestDerived_NodesThatHaveStoppedDerivingPostAndFinalizeNothing` | A and settlement build while A1 becomes cross-unsafe. | The stall, the reorganization and the demands come after that, as before. |
+| `TestTakeoverOutwaitsAClusterWhoseSettlementNodeHasFrozen` | Settlement builds until its node freezes. | The old voter's last block is no older at the freeze. The test still notices the guard "frozen nodes get no time". |
+| `TestConcurrentChecksTravelTogetherAndGetTheirOwnAnswers` | Its client has a sequencer's key. | Each check must still get its own answer, in as few requests. The client gathers checks alike with a key and without. |
+| `TestChangesOfMembersAndARollingRestartKeepEveryPromise` | It signals a validator by a handle, and fails if there is none. | The signal and the moment are the same. |
 
 ## Since de916af3
 
@@ -793,3 +818,8 @@ The three allowances above are narrowed, and a page has its bound again. [The au
 | The rewind by way of a sibling, on real geth (new), judges only rewinds that it timed under 50 ms. | It needs five of them. *Tightened:* each must give exactly one notice. | A rival that stands for longer is a rollback. |
 | The whole-cluster simulation (new) excused a rollback of blocks that Belay knew only from a batch, once settlement had dropped it and while the chain's nodes trailed. | *Tightened:* that is a violation. Belay was mended, and 4,500 seeds at fcb686e do not fail this way. | The chain never rolled those blocks back, and their consumers fall for ever. |
 | `TestNoChangeToAPeersAnswerGivesAnotherPage` took its sound answer from a filler with no chain. | The filler has the chain. Every assertion is the same. | [No page is given](bugs/served-before-its-witness.md) of a chain that has yet to be added. |
+| The stories' `confirm` gave `votersStopped`, and posted nothing. So did the simulation's operator, and `TestSettings_WhatNobodyRemembersWaitsForTheOperatorsWord`. | They post the takeover if the refusal asks for it. Every demand is the same. | [Stopped voters could boot again](bugs/old-voters-boot-again.md). |
+| Six stories confirmed an heir with no takeover, and went on with the old voter, or with a rival: `TestRestore_AConfirmationListsWhatTheOldVotersAcknowledgedSince`, `…NamingACopyLosesNothingOfALaterBackupOfItsCluster`, `…ADrillSpoilsNothingOfTheRealClustersCopy`, `…ADrillsCopyIsNotTakenInPlaceOfALaterBackup`, `…AClusterThatWasTakenOverIsNoRivalThoughItWroteLast` and `TestTakeoverStopsAClusterThoughItsRestoreWasBehindOnSettlement`. | The heir's machine is a clone of the old voter's, so it is still confirmed with none. The demands are the same, except that in the first the old voter now says that a restore has given it up. | The same. |
+| `TestArchive_ObjectsFromARestoredCopyOfTheClusterProveNothing` restored its copy without `--drill`. | With it. The copy writes the same objects, and every demand is the same. | A confirmation without it now gives up the cluster that shares its bucket. |
+| `TestRestore_WithNoArchiveSnapshotsOfEveryVoterAndItsFileLoseNoHalt` was marked as a known bug. | *Tightened:* it must pass, and also with the restore on a voter that had remained. | [It is cured](bugs/snapshots-after-a-restore.md). |
+| The proxy of `TestConductorsBehindOneProxyAreToldApart` redirected each call. | It passes each call on. Every demand is the same. | [No client follows a redirect](bugs/proxies-and-redirects.md). |

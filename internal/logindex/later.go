@@ -3,6 +3,7 @@ package logindex
 import (
 	"os"
 
+	"github.com/meridian-network/belay/internal/base/absent"
 	formats "github.com/meridian-network/belay/internal/base/format"
 )
 
@@ -11,11 +12,11 @@ const folderVersion = 1
 
 // CheckFormat fails if a later release has marked the index in dir.
 func CheckFormat(dir string) error {
-	entries, _ := os.ReadDir(dir) // A folder that cannot be listed counts as empty.
+	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
 		if err := formats.CheckMark("the log index in "+dir, entry.Name(), folderVersion); err != nil {
 			return err
 		}
 	}
-	return nil
+	return absent.Ignore(err)
 }

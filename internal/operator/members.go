@@ -45,6 +45,9 @@ func (o *Operator) AddVoter(ctx context.Context, request api.VoterRequest) error
 		if err := o.checkCredentials(ctx, member); err != nil {
 			return err
 		}
+		if err := o.Settings.CheckArchive(ctx, member); err != nil {
+			return err
+		}
 		if err := o.CheckCopied(ctx, member); err != nil {
 			return err
 		}
@@ -163,7 +166,10 @@ func (o *Operator) RevokeMember(ctx context.Context, name string) error {
 	if o.Log.Problem() != "" {
 		return quorum.ErrNoQuorum
 	}
-	return o.recorded(ctx, func(ctx context.Context) error { return o.Log.Revoke(ctx, name) })
+	if err := o.recorded(ctx, func(ctx context.Context) error { return o.Log.Revoke(ctx, name) }); err != nil {
+		return err
+	}
+	return o.Quorum.AwaitArchived(ctx, o.Replica.Load())
 }
 
 // SkipVoters ends the wait for some dead voters, after a crash of another.

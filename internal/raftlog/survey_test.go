@@ -45,7 +45,7 @@ func TestARestoreGivesUpNoVoterThatIsOnlyPaused(t *testing.T) {
 	nodes := startCluster(t, 3)
 	file := backUp(nodes[0])
 	stop(nodes...)
-	must(t, os.Remove(string(nodes[0].cfg.notes().Voters())))
+	must(t, os.Remove(string(nodes[0].cfg.Notes().Voters())))
 	paused := seemPaused(nodes[1])
 	wantError(t, restoreAlone(nodes[0], file), "connections are still taken for v1 at "+nodes[1].cfg.Peer)
 	must(t, paused.Close())
@@ -64,7 +64,7 @@ func TestVotersThatWereAddedSinceABackupOrAnOldDiskAreLookedFor(t *testing.T) {
 		added := newReader(t, name, nodes[:1])
 		start(added)
 		awaitServing(added)
-		must(t, first.AddVoter(deadline(t), name))
+		first.promote(name)
 		nodes = append(nodes, added)
 	}
 	wantVoters("v0 v1 v2", nodes...)

@@ -9,12 +9,22 @@ import (
 )
 
 // restarted returns the first record of a cluster, and the first after every voter has stopped.
-func restarted(counts []raftlog.Count) []byte {
+func (c *LogCopy) restarted(counts []raftlog.Count) []byte {
 	var seen []safety.NoticeRun
 	for _, count := range counts {
 		seen = append(seen, safety.NoticeRun(count))
 	}
-	return safety.Encode(safety.NewRestarted(rand.Uint64(), seen))
+	record := safety.NewRestarted(rand.Uint64(), seen)
+	record.From = c.skipsFrom.Load()
+	return safety.Encode(record)
+}
+
+// endOf is zero for a log whose last term is not known.
+func endOf(log *raftlog.Copy) safety.LogEnd {
+	if log == nil || log.TermInHistory() == 0 {
+		return safety.LogEnd{}
+	}
+	return safety.LogEnd{History: log.History.Name, Term: log.Term}
 }
 
 // noteProgress notes the latest notice, act and finality outside the data folder, before anyone can be told of them.
@@ -37,6 +47,9 @@ func finalityOf(state *safety.State) (sum uint64) {
 // It also notes the numbers that a leap has passed over, of which only one other voter may have known.
 func (c *LogCopy) Observe(before, after *safety.State) {
 	c.hurryCopy(before, after)
+	if before.OwesTakeover() != after.OwesTakeover() {
+		c.noteTakeover(after)
+	}
 	was, is := before.NoticeRun(), after.NoticeRun()
 	if was.From != is.From {
 		c.agreed.Count(raftlog.Count{From: was.From, Latest: is.From})
@@ -51,5 +64,7 @@ func (c *LogCopy) Observe(before, after *safety.State) {
 func (c *LogCopy) TakeCheckpoint(state *safety.State) {
 	c.news.Store(state)
 	c.Writer.Hurry(raftlog.Count(state.NoticeRun()))
+	c.noteTakeover(state)
+	c.noteDrill(state)
 	c.noteProgress(state)
 }

@@ -80,17 +80,18 @@ func TestRestore_ARecoveryThatWasOvertakenLosesNoLaterHalt(t *testing.T) {
 			recovered.mustRecover("")
 			survivor.wake()
 			far.wake()
-			// A status needs no leader. Until they have elected one, the recovery would rightly take their place.
 			agreed := survivor.A.Add(hello)
 			survivor.shows("cross-unsafe", agreed)
 			far.shows("cross-unsafe", agreed)
+			// Until they have acknowledged something, the recovery would rightly take their place whenever they had no leader.
+			survivor.halt("a drill")
 			recovered.launch()
 			recovered.refusesToServe("leads a cluster that lacks this voter's restore")
 			survivor.halt("an incident")
 			fault(far)
 			time.Sleep(3 * time.Second)
-			if !survivor.hasHalt("an incident") {
-				t.Error("the halt is lost")
+			if !survivor.hasHalt("a drill") || !survivor.hasHalt("an incident") {
+				t.Error("a halt is lost")
 			}
 		})
 	}
@@ -156,7 +157,7 @@ func (v *node) listsALostHalt(request api.ConfirmRequest) api.ConfirmRequest {
 func TestRestore_AConfirmationListsWhatTheOldVotersAcknowledgedSince(t *testing.T) {
 	old, store, backup := backedUpWithStore(t)
 	old.stop()
-	fresh := old.elsewhere()
+	fresh := old.elsewhere().clonedFrom(old)
 	fresh.config.Archive = &store.Archive
 	fresh.mustRestore(backup, "")
 	fresh.start().status()
@@ -167,7 +168,7 @@ func TestRestore_AConfirmationListsWhatTheOldVotersAcknowledgedSince(t *testing.
 	succeeds(t, "the confirmation", func() error { return fresh.admin.ConfirmChains(t.Context(), request) })
 	fresh.stop()
 	old.launch()
-	old.refusesToServe("the archive has the later copy")
+	old.refusesToServe("a restore has given this cluster up")
 }
 
 func TestRestore_AConfirmationListsWhatAFormerVoterHolds(t *testing.T) {

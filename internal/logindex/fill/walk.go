@@ -13,6 +13,7 @@ import (
 const (
 	backfillRetry    = time.Second
 	maxBackfillRetry = time.Minute // a node that has pruned its history never will answer
+	maxSavePause     = time.Hour
 	congestionPause  = 20 * time.Millisecond
 	// Blocks already held are paid for in lots, or each would queue behind other chains' fetches.
 	backfillLot = 100 * pace.Lookup
@@ -31,15 +32,21 @@ type walk struct {
 	objectRead *logindex.SegmentID
 	// The last run brought the blocks from ranTo to just below ranFrom. Any that the disk has not kept are fetched singly.
 	ranTo, ranFrom uint64
+	// unsavedIn is the last round in which a write failed. It last began again for that at savedAgain, and next does after savePause.
+	unsavedIn  uint64
+	savedAgain time.Time
+	savePause  time.Duration
 }
 
 func (f *Filler) fillBack(c *chainFiller) {
 	w := &walk{Filler: f, chain: c}
 	for retry := backfillRetry; f.ctx.Err() == nil; {
 		f.beginAgainIfDue()
+		round := c.backfill.rounds.Load()
 		g, at := c.backfill.newestGap()
 		switch copying := f.lacksUnserved(c) && !c.copied.Load() && len(f.peers()) > 0; {
 		case g == nil:
+			w.saveAgainIfDue(round)
 			sleep.Unless(f.ctx, maxBackfillRetry, c.backfill.wake)
 		case copying || f.index.Memory.Congested():
 			sleep.For(f.ctx, congestionPause)
@@ -50,11 +57,25 @@ func (f *Filler) fillBack(c *chainFiller) {
 			sleep.For(f.ctx, backfillRetry)
 		default:
 			w.meetHole(at)
+			w.saveAgainIfDue(round)
 			sleep.Unless(f.ctx, retry, c.backfill.wake)
 			if retry = min(2*retry, maxBackfillRetry); retry == maxBackfillRetry {
 				w.objectRead = nil
 			}
 		}
+	}
+}
+
+// saveAgainIfDue is called when a round of the walk can go no further. It begins another if this one has passed a block
+// that the disk failed to write, as the nodes may prune that. The pause doubles while the failure lasts.
+func (w *walk) saveAgainIfDue(round uint64) {
+	switch {
+	case !w.chain.unsaved.Load() || w.unsavedIn < round:
+		w.chain.unsaved.Store(false)
+		w.savePause = 0
+	case time.Since(w.savedAgain) >= w.savePause:
+		w.savedAgain, w.savePause = time.Now(), min(2*w.savePause+backfillRetry, maxSavePause)
+		w.chain.walkAgain()
 	}
 }
 
@@ -157,6 +178,7 @@ func (w *walk) passBlock(id logindex.BlockID, at gap, share *pace.Pace) (b login
 	if !w.index.Disk.Has(id) { // Memory may outlast a segment that was dropped, or a write that was refused.
 		// If there is still no room, the walk is made again once there is.
 		if errors.Is(w.index.Save(w.ctx, id), logindex.ErrWriteFailed) {
+			w.unsavedIn = w.chain.backfill.rounds.Load()
 			w.chain.unsaved.Store(true)
 		}
 	}

@@ -1,0 +1,83 @@
+# Shaking the tests
+
+## The problem
+
+CI refused four submissions in a row. Each time one test failed, another each time, on a commit that had just passed. Plain repeats find almost nothing: none of 1,026 runs of light stories failed, nor any of 600 runs of packages' tests.
+
+## The method
+
+*Shaking* builds a test with a hook before most statements, at which a goroutine may rest for 5 to 200 ms. It rests in the test's own files (`steps`), in all other code (`lines`), in `both`, or never (`none`). The four take turns.
+
+To choose it, six races were put back at 12f1ce31, and each had 20 runs under each disturbance. These are the runs that failed.
+
+| | none | 1 or 2 cores | SIGSTOP | `lines` | `steps` | `both` |
+|---|---|---|---|---|---|---|
+| Three rare races, of 60 | 0 | 1 | 2 | 7 | 10 | 10 |
+| Two common ones, of 40 | 21 | 18 | 20 | 8 | 5 | 1 |
+
+The sixth never showed. So pauses and few cores were dropped. `none` stays, as rests hide some races. A test needs about 40 runs.
+
+At 12f1ce31 a model shook 846 light stories 5,356 times, and about 900 other tests 5,469 times. It found the first five races below, and none in Belay itself.
+
+## What failed, and the cures
+
+"Before" is at 12f1ce31 for the first five, and "after" is on the later code. [The list of replaced tests](tests-replaced.md#found-by-shaking) says why each is as strict.
+
+| Test | Cause | Before | After |
+|---|---|---|---|
+| `TestTheAgentSurvivesItsCrashAtEachStep` | The agent now pauses its conductors side by side. Both calls passed the test's check, and took its counter past the step that it waited for. No other test of the agent counts so. | 40 of 350, with an agent that was changed to do that | 0 of 48 |
+| `TestDiagnosis_AWayOutOfBurstsOfMisplacedBatches` | It ended its bursts at the first advice, and then waited for advice that ends with them. | 38 of 150 | 0 of 48 |
+| `TestAccess_AReaderRefusesACredentialThatTheVotersHaveDropped` | It waited for the third voter to accept a credential that two had revoked. The later code had the cure already. | 11 of 80 | 0 of 48 |
+| `TestRoute_ALevelThatWasSetAndReplacedIsNotCalledRefused` | It assumed that a second voter shows a change of which nobody has been told. The later code had the cure already. | 14 of 60 | 0 of 48 |
+| `TestCrashWhileSavingACheckpoint` | The child served before all its handlers were there, so the one trigger got a 404. | 7 of 15 | 0 of 48 |
+| `TestConcurrentChecksTravelTogetherAndGetTheirOwnAnswers` | It pauses the validator while it submits. After 100 ms of that, the validator rightly answers `overloaded`. A sequencer is never told so. The first guess, that a slow loop makes too many batches, was wrong. | 33 of 400 | 0 of 400 |
+| `TestDerived_NodesThatHaveStoppedDerivingPostAndFinalizeNothing` | Chain A and settlement have block times, and stood still during the set-up. After one slow moment they were overdue for good. Moving only one of them was tried, each in turn, and was not enough. | 2 of 15 stalls | 0 of 15 |
+| `TestTakeoverOutwaitsAClusterWhoseSettlementNodeHasFrozen` | The same, with settlement. A stall of 11 s did not show it, and one of 16 s did. | 7 of 27 stalls | 0 of 27 |
+
+Rests are too short for the last two. So a scratch build slept for 11 or 16 s before one statement of the story in each run, or stopped one validator for as long just after its start.
+
+## The other refusals
+
+**`TestOPStack_SyncStatusDoesNotGoBackWhileANodeIsSlow`** had [two races of its own](steadier-tests.md#tests-that-failed-by-chance-after-the-agreed-settings), which were cured. It now also plays the one order that was still left to chance. None of 48 runs failed.
+
+**The spoiled fingerprints** were [Belay's bug](bugs/a-repair-stopped-the-second-hashings.md). None of 48 runs failed, of either story.
+
+**`TestRealNodes`** got HTTP 503 from the agent, "the node's head is newer than this call's token". Its forged block had just been replaced, and its late call would have brought that block back. So the refusal was right.
+Would a stock caller be harmed? go-ethereum's client signs a token for each call, in whole seconds.
+
+- A head that came through the agent is dated by its own call's token. So such a caller may undo it at once, in the same second. `TestAStockCallerMayUndoItsOwnHeadAtOnce` shows that.
+- A call that keeps the head, or adds a block to it, is never refused.
+- A head that came by another way, as after the agent's start or a rebuild, cannot be undone until a second after the first call that meets it. If the caller's clock is behind, it waits that much longer.
+  The agent cannot tell that call from one that has waited at it since before the head, and passing such a call loses sound blocks. So the rule stays. It costs the caller a second and a repeat, and the manual now says so.
+
+## The scenes
+
+**Sleeps added up.** `settlement-flaps` has 80 in a row, and its notice came after its mark's 26 s: 3 runs of 4, with its driver paused for 110 ms at a time. All the scenes in `scenes.go` now sleep until due times, and the chains build at due times.
+The cost is that a late step shortens the sleep after it. Where a step takes time of its own, or a notice is timed from it, the timetable counts from that step. An operator's scenes keep plain sleeps, as they wait for commands and keep no step with settlement.
+
+After the change 21 scenes were played once, seven at a time on six cores. Nine kept every promise, and each of the twelve that are marked showed its bug within its mark's times. The closest was 0.77 s inside.
+
+**`disks-retired-chain` fails first when cores are short,** because it needs the most. Its burst of 4,000 blocks must be read within the 20 s that are allowed for recovery, and costs about 35 core-seconds: 7 in each of four validators, and 5 in the node.
+With the scene's other load that is three cores for 20 s, where any other scene takes one. And it comes in the first seconds, when all the scenes are starting.
+A profile of a validator was flat: a quarter in system calls, a fifth in the scheduler, and a fifth in serving HTTP. So it is the price of about 2 ms for each small block, in requests to the node and to peers, and no one slow step.
+On six cores the burst is read in 8 s. It is now played before the others, beside only `long-pause`.
+
+## Signals
+
+Every signal in the tests, Meridian and the audit goes through `os.Process`, which holds a handle of the process and sends nothing once it has been reaped. There was one exception.
+`TestChangesOfMembersAndARollingRestartKeepEveryPromise` looked a validator up and signalled the number. Had it found none, it would have sent SIGTERM to 0, which is its whole process group. It now takes a handle.
+Meridian could also confine the threads of a process that had ended, by its number. It now looks first.
+
+Neither explains the entry point that ended in `TestChaos/4`. That has a group of its own, and a thread for life, so no death signal reaches it early. A signal from outside the tests is still the likely cause, and is not proved.
+
+## Sweeps of the later code
+
+| Tests | Runs | Failures |
+|---|---|---|
+| The agent's 196, 12 times each | 2,352 | 0 |
+
+## Not cured
+
+- `TestChangesOfMembersAndARollingRestartKeepEveryPromise` and `TestUpgradeRestoresAReleasesBackupAndReadsItsArchive` each failed once on starved cores. The first must offer 99% of its load in time, which is a limit, and stays. The cure is to run fewer tests at once.
+- About 60 lines of other stories give a chain a block time. A stall of several block times may fail those that play in real time. They were not searched.
+- `TestSlowCPULeavesANodeTheRestOfItsTime` has failed only at idle priority, and simulated seed 190 only with under a sixth of a core. Neither was changed.
