@@ -37,6 +37,7 @@
 
 ## Seen, and not traced
 
+- In a halt, an Engine guard that has just started refuses its node's first block if that has messages, until Belay has the block from other nodes. This was seen on mocks only. It cannot tell a standby's block from its own sequencer's, whose pass is lost. A standby whose node Belay needs would stall until the resume. `init agent --replica` writes no guard.
 - Chaos seed 600002 broke `cascade` in one of four runs, on starved cores. A forced abandon was lifted 2 s after its notice, and the chain returned with its block. Consumers from in between stood, and the judge took them to have fallen.
 - In one of 23 starts under load, a voter of a new cluster was "still copying" a chain for over 27 s.
 - One slow node of three makes some `invalid` answers take 1.6 s.
@@ -56,7 +57,7 @@
 - `awaitsSources` holds back all of a derived chain's new blocks while a source is silent.
 - A halt that was never acknowledged, on a voter that was rightly skipped, halts every chain when that voter returns.
 - Blocks that stay unlinked below a hole count against a leaving voter, and never for those that stay. Beside a low disk, that may refuse a replacement.
-- `belay_gate` may say retry for a raised order while the agent's own stop keeps the nodes frozen.
+- [A held chain](bugs/a-held-chain-lost-its-order.md) may still get retry from `belay_gate` for good, if the sibling's batch lands after its node has taken the replacement, and before Belay has agreed that.
 - `belay doctor agent` does not test `belay.key`. `belay recover` cannot list what was lost with tails that have no whole log.
 - The 256 blocks in which a withdrawal is sought may be too few on a fast settlement.
 

@@ -31,6 +31,14 @@ With no archive, [a list that could be a restored cluster's is waited for](bugs/
 |---|---|---|
 | `TestLowHead_ANodeThatStaysBelowItsOldHeadHasRolledBack`, whose node restarted as it came down | The same with no restart; and `TestLowHead_AQuickRestartOntoALowerHeadIsOnlyADoubt` | The first has the same assertions. The second has the restart. **It demands retry and no notice,** and then the old assertions within 10 s of a rival's child, or both blocks valid again if the node gets its block back. |
 
+### A cursor just above the head
+
+[Such a cursor may be sound](bugs/a-cursor-ahead-of-belays-nodes.md). *Not yet checked.*
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| In `TestStream_ABadCursorGetsAClearError`, a wrong cursor one block above the head | It is 300 above. `TestStream_ACursorJustAboveTheNodesWaitsForThem` has the old one. | **That gets retry until the chain has its height,** and must then get the same error. |
+
 ### The manual's folders
 
 `TestTheListOfPromisesIsFrozen` has a new checksum for the table of changes, since the list moved beside `meridian/strict` and one link's target changed with it.
