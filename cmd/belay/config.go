@@ -133,7 +133,8 @@ func (r *remote) editSettings(
 }
 
 // asAgreed returns a validator's configuration with the nodes that it last had in force, which its file may lack.
-func asAgreed(cfg *config.Config) *config.Config {
+// guessed is as in [settings.Recalled].
+func asAgreed(cfg *config.Config) (_ *config.Config, guessed bool) {
 	secret, _ := recovery.ReadTakeoverSecret(cfg) // `belay doctor` says if it cannot be read.
 	return settings.Recalled(cfg, settings.KeysOf(secret.Key))
 }

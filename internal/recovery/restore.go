@@ -82,7 +82,9 @@ func (r *Restoration) amend(ctx context.Context, command, what string) raftlog.A
 			err = errors.New("nothing was changed, as settlement cannot be skipped: no cluster answers without it")
 		}
 		ofDrill := err == nil && state.Drill()
+		var logged safety.Settings
 		if err == nil {
+			logged = settings.LoggedIn(state)
 			state = state.WithLatestRules(uint64(time.Now().Unix()))
 			record := restoredRecord(state, quorum.Act(r.By, what+"; later halts and notices may be lost"))
 			record.Sole = r.sole && !state.TakenOver()
@@ -94,7 +96,7 @@ func (r *Restoration) amend(ctx context.Context, command, what string) raftlog.A
 			state, err = state.WithAct(call)
 		}
 		if err == nil {
-			state, err = r.takeSettings(state)
+			state, err = r.takeSettings(state, logged)
 		}
 		if err == nil {
 			state, err = r.addLaterChains(ctx, state)
@@ -138,7 +140,7 @@ func (r Restoration) compares(state *safety.State, index int) bool {
 }
 
 // takeSettings restores the agreed settings, and goes on with the nodes that those give.
-func (r *Restoration) takeSettings(state *safety.State) (*safety.State, error) {
+func (r *Restoration) takeSettings(state *safety.State, logged safety.Settings) (*safety.State, error) {
 	secret, err := ReadTakeoverSecret(r.Config)
 	if err != nil {
 		return nil, err
@@ -146,12 +148,14 @@ func (r *Restoration) takeSettings(state *safety.State) (*safety.State, error) {
 	if err := chainspec.SameNetwork(WithoutLostChains(r.Config.Network, state), state.Network()); err != nil {
 		return nil, err
 	}
-	if state, r.settings, err = settings.Restore(r.Config, settings.KeysOf(secret.Key), state); err != nil {
+	takesKeys := r.ForgetSecrets || r.Drill || safety.PublicKeyOf(secret.Key) == state.HeededKey()
+	saved := settings.Saved{Settings: logged, TakesKeys: takesKeys}
+	if state, r.settings, err = settings.Restore(r.Config, settings.KeysOf(secret.Key), state, saved); err != nil {
 		return nil, err
 	}
 	if r.settings.Undecrypted {
-		r.Logger.Warn("the agreed nodes were encrypted under another takeover secret, so the nodes are again those in " +
-			"each validator's file; set them with `belay config apply` before you confirm")
+		r.Logger.Warn("the agreed nodes and credentials were encrypted under another takeover secret, so only those in " +
+			"the files are left; set them with `belay config apply` before you confirm")
 	}
 	r.Config = &r.settings.Config
 	noted, _ := recallChains(r.Config, state.Network()) // The confirmation says if it cannot be read.

@@ -31,6 +31,8 @@ type Settings struct {
 	ChosenAtMS uint64
 	// Archived is set while some voter's file may have an archive. It is never chosen.
 	Archived bool `rlp:"optional"`
+	// Origin is the notice base that the log had when it came to [Rules4], and so to have settings.
+	Origin uint64 `rlp:"optional"`
 }
 
 // AutoHalt has the limits at which every chain is halted with no operator. A limit of zero is off.

@@ -104,9 +104,8 @@ func (k *Keeper) Now() *InForce {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	snapshot, next := k.Replica.Load(), basis{known: true}
-	var logged safety.Settings
 	if k.caughtUp {
-		logged, next.changes = snapshot.Settings()
+		_, next.changes = snapshot.Settings()
 		next.stage = stage{snapshot.Network(), snapshot.HasVoter(k.Config.Name), snapshot.Confirmation() != nil}
 	}
 	last := k.inForce.Load()
@@ -115,7 +114,7 @@ func (k *Keeper) Now() *InForce {
 	}
 	if k.caughtUp {
 		k.memory = k.memory.in(snapshot.State)
-		k.remember(logged, next.stage)
+		k.remember(LoggedIn(snapshot.State), next.stage)
 	}
 	now := resolve(k.file, k.memory.Settings, k.keys, next.stage)
 	if !now.agreed.AdminsChosen && next.voter {
@@ -190,10 +189,10 @@ func (k *Keeper) keepNoting(ctx context.Context) {
 		k.mu.Lock()
 		next, caughtUp := k.memory, k.caughtUp
 		k.mu.Unlock()
-		if !caughtUp || (next.Settings.Equal(safety.Settings{}) && !hadNote) {
+		if !caughtUp || (next.Settings.Equal(safety.Settings{Origin: next.Settings.Origin}) && !hadNote) {
 			continue
 		}
-		if !next.Settings.Equal(noted.Settings) || !maps.Equal(next.File, noted.File) || next.Restore != noted.Restore {
+		if isNews := !next.Settings.Equal(noted.Settings) || !maps.Equal(next.File, noted.File); isNews && next.drill == 0 {
 			if err := k.note(next); err == nil {
 				noted = next
 			} else if sleep.For(ctx, retryPace) {

@@ -25,10 +25,11 @@ type memory struct {
 	// Network is the hash of the key of the network that it is about.
 	Network  common.Hash     `json:"network"`
 	Settings safety.Settings `json:"settings"`
-	// Restore is the notice base of the log in which the validator last saw them.
-	Restore uint64 `json:"restore,omitempty"`
 	// File is what the validator's file said of each setting at the operator's last change, to tell if it has been edited since.
 	File map[string]common.Hash `json:"file,omitempty"`
+	// drill is the notice base of the drill that it is about, if any. It is then never noted, as the machine may
+	// come to run the real cluster.
+	drill uint64
 }
 
 func hashOf(network *safety.Network) common.Hash { return crypto.Keccak256Hash(network.Key[:]) }
@@ -52,21 +53,33 @@ func (m memory) of(network *safety.Network) memory {
 	return m
 }
 
-// in returns what still holds in a state. If an earlier release has restored the log since, the cluster has gone by its
-// files meanwhile, and whatever was taken out of those must not come back.
+// in returns what may hold in a state. What a drill has set holds in no other cluster.
 func (m memory) in(state *safety.State) memory {
-	m = m.of(state.Network())
-	if state.Rules() < safety.Rules4 && state.NoticeBase() != m.Restore {
-		m.Settings = safety.Settings{Revoked: m.Settings.Revoked}
+	if m.drill != 0 && m.drill != state.NoticeBase() {
+		m = memory{}
 	}
-	m.Restore = state.NoticeBase()
+	if m = m.of(state.Network()); state.Drill() {
+		m.drill = state.NoticeBase()
+	}
 	return m
+}
+
+// LoggedIn returns a state's settings. Those of an earlier release's log have nothing but their origin.
+func LoggedIn(state *safety.State) safety.Settings {
+	logged, _ := state.Settings()
+	if state.Rules() < safety.Rules4 {
+		logged.Origin = state.NoticeBase()
+	}
+	return logged
 }
 
 // merge returns the log's settings, with whatever they have lost of some that are remembered.
 func merge(logged, remembered safety.Settings) safety.Settings {
 	next, other := logged, remembered
-	if logged.Key != remembered.Key && logged.Key != (common.Hash{}) { // The takeover secret has been replaced.
+	secretReplaced := logged.Key != remembered.Key && logged.Key != (common.Hash{})
+	// After a restore by an earlier release the cluster has gone by its files, and what was taken out of those must not come back.
+	wentBack := logged.Origin > remembered.Origin
+	if secretReplaced || wentBack {
 		other = safety.Settings{Revoked: remembered.Revoked}
 	}
 	if other.ChosenAtMS > next.ChosenAtMS {
@@ -75,6 +88,7 @@ func merge(logged, remembered safety.Settings) safety.Settings {
 	if next.Key == (common.Hash{}) {
 		next.Key = other.Key
 	}
+	next.Origin = max(logged.Origin, remembered.Origin)
 	for _, nodes := range other.Chains {
 		if _, has := next.NodesOf(nodes.ID); !has {
 			next = next.WithNodes(nodes)
@@ -124,42 +138,57 @@ func withMain(s safety.Settings, main safety.Admin) safety.Settings {
 }
 
 // Recalled returns a configuration with the nodes that its validator remembers to be in force. It has no named
-// credentials if those no longer follow the file.
-func Recalled(cfg *config.Config, keys Keys) *config.Config {
+// credentials if those no longer follow the file. guessed is set if settlement's nodes are the file's, for want of the key.
+func Recalled(cfg *config.Config, keys Keys) (_ *config.Config, guessed bool) {
 	remembered, recalled := recall(cfg).Settings, *cfg
 	if recalled.Network = resolve(File{Config: *cfg}, remembered, keys, stage{}).Network; remembered.AdminsChosen {
 		recalled.Admins = nil
 	}
-	// A reader keeps no key to the nodes. Its file's may be gone, so only settlement's stand in, as every test needs some.
+	// A reader keeps no key to the nodes. Its file's may be gone, so only settlement's stand in, as every command needs some.
 	recalled.Network.Chains = slices.DeleteFunc(recalled.Network.Chains, func(c config.Chain) bool { return len(c.URLs()) == 0 })
-	if len(recalled.Network.Settlement.URLs()) == 0 {
+	if guessed = len(recalled.Network.Settlement.URLs()) == 0; guessed {
 		recalled.Network.Settlement = cfg.Network.Settlement
 	}
-	return &recalled
+	return &recalled, guessed
 }
 
 // Restored is what a restore makes of the settings.
 type Restored struct {
 	// Config is the restoring voter's, with the nodes in force.
 	Config config.Config
-	// Undecrypted is set if nodes that an operator chose were lost, as this voter lacks the key to them.
+	// Undecrypted is set if settings that an operator chose were lost, as this voter lacks the key to them.
 	Undecrypted bool
 	inForce     *InForce
 }
 
+// Saved is what a restore knows of the saved log, beside the state that it has made of it.
+type Saved struct {
+	// Settings are those that [LoggedIn] gave before the restore.
+	Settings safety.Settings
+	// TakesKeys is set if the restored cluster is to have this voter's takeover secret, whichever it had.
+	TakesKeys bool
+}
+
+var errLacksSecret = errors.New("nothing was changed, as this voter lacks the cluster's takeover secret, under which the " +
+	"agreed nodes and credentials are encrypted. Give it the takeover.hex that the voters had last. If that is lost or " +
+	"stolen, give each voter a new one, add --forget-old-secrets, and set the nodes and credentials again")
+
 // Restore gives a saved state the settings that the restoring voter remembers, if those are later. The admin secret
 // becomes that voter's, as the saved one may have been rotated since, and the operator must be able to get in.
-func Restore(cfg *config.Config, keys Keys, state *safety.State) (*safety.State, Restored, error) {
-	saved, changes := state.Settings()
-	next, file := merge(saved, recall(cfg).of(state.Network()).Settings), Read(*cfg, File{})
+func Restore(cfg *config.Config, keys Keys, state *safety.State, saved Saved) (*safety.State, Restored, error) {
+	logged, changes := state.Settings()
+	next, file := merge(saved.Settings, recall(cfg).of(state.Network()).Settings), Read(*cfg, File{})
 	var restored Restored
-	if next.Key != keys.nodes.name() && next.Key != (common.Hash{}) {
-		restored.Undecrypted = len(next.Chains) > 0 && next.ChosenAtMS > 0
-		known := resolve(file, next, keys, stage{}).agreedCredentials()
+	switch was := resolve(file, next, keys, stage{}); {
+	case !was.lacksKey():
+	case saved.TakesKeys:
+		restored.Undecrypted = next.ChosenAtMS > 0
 		next.Key, next.Chains, next.Admins = keys.nodes.name(), nil, nil
-		for _, c := range known {
+		for _, c := range was.agreedCredentials() {
 			next.Admins = append(next.Admins, keys.encryptAdmin(c))
 		}
+	case was.needsKey():
+		return nil, restored, errLacksSecret
 	}
 	if main, has := file.main(); has && slices.Contains(next.Revoked, main.hash()) {
 		return nil, restored, fmt.Errorf("nothing was changed, as this voter's admin secret has been rotated out. "+
@@ -175,11 +204,16 @@ func Restore(cfg *config.Config, keys Keys, state *safety.State) (*safety.State,
 			restored.Config.Network.Chains = append(restored.Config.Network.Chains, restored.inForce.chain(chain, true))
 		}
 	}
-	if next.Equal(saved) {
+	if next.Equal(logged) {
 		return state, restored, nil
 	}
 	state, err := state.Apply(&safety.Configure{After: changes, Settings: bounded(next)})
 	return state, restored, err
+}
+
+// needsKey reports whether the file cannot stand in for what is encrypted.
+func (f *InForce) needsKey() bool {
+	return f.agreed.ChosenAtMS > 0 || slices.ContainsFunc(f.agreed.Chains, func(c safety.ChainNodes) bool { return f.inFile(c.ID) == nil })
 }
 
 // Remembered gives a chain that the saved log lacks its nodes, if the settings have them.

@@ -33,23 +33,38 @@ func stateWith(t *testing.T, rules safety.Rules, noticeBase uint64) *safety.Stat
 }
 
 func TestOnlyRevocationsAreRememberedThroughARestoreByAnEarlierRelease(t *testing.T) {
+	upgradedAt := func(base uint64) safety.Settings { return LoggedIn(stateWith(t, safety.Rules3, base)) }
 	for name, c := range map[string]struct {
-		then, now   *safety.State
+		then, now   safety.Settings
 		keepsAdmins bool
 	}{
-		"an earlier release has restored": {stateWith(t, safety.Rules4, 0), stateWith(t, safety.Rules3, 7), false},
-		"and so had this one":             {stateWith(t, safety.Rules4, 5), stateWith(t, safety.Rules3, 7), false},
-		"this release has restored":       {stateWith(t, safety.Rules4, 0), stateWith(t, safety.Rules4, 7), true},
-		"the disks are old":               {stateWith(t, safety.Rules4, 7), stateWith(t, safety.Rules3, 7), true},
+		"an earlier release has restored": {upgradedAt(0), upgradedAt(7), false},
+		"and had done so before":          {upgradedAt(5), upgradedAt(7), false},
+		"this release has restored":       {upgradedAt(0), LoggedIn(stateWith(t, safety.Rules4, 7)), true},
+		"the disks are old":               {upgradedAt(7), upgradedAt(7), true},
+		"the disks are older still":       {upgradedAt(7), upgradedAt(5), true},
 	} {
-		m := memory{}.in(c.then)
-		m.Settings = safety.Settings{
-			Admins: []safety.Admin{{Name: "bob", Hash: common.Hash{1}}}, AdminsChosen: true, ChosenAtMS: 1,
-			Revoked: []common.Hash{{2}},
+		remembered := c.then
+		remembered.Admins, remembered.Revoked = []safety.Admin{{Name: "bob", Hash: common.Hash{1}}}, []common.Hash{{2}}
+		remembered.AdminsChosen, remembered.ChosenAtMS = true, 1
+		// Another voter, which remembers nothing else, may be the first to propose settings.
+		for _, logged := range []safety.Settings{c.now, merge(safety.Settings{}, merge(c.now, safety.Settings{}))} {
+			got := merge(logged, remembered)
+			if keeps := len(got.Admins) > 0 || got.AdminsChosen; keeps != c.keepsAdmins || len(got.Revoked) != 1 {
+				t.Errorf("if %s, the settings are %+v", name, got)
+			}
 		}
-		got := merge(safety.Settings{}, m.in(c.now).Settings)
-		if keeps := len(got.Admins) > 0 || got.AdminsChosen; keeps != c.keepsAdmins || len(got.Revoked) != 1 {
-			t.Errorf("if %s, the settings are %+v", name, got)
-		}
+	}
+}
+
+func TestWhatADrillHasSetHoldsInNoOtherCluster(t *testing.T) {
+	drill := stateWith(t, safety.Rules4, 5).WithTakeover(safety.PublicKey{}, api.Block{}, true)
+	m := memory{}.in(drill)
+	m.Settings = safety.Settings{ChosenAtMS: 1, Revoked: []common.Hash{{2}}}
+	if got := m.in(drill); !got.Settings.Equal(m.Settings) {
+		t.Errorf("the drill itself has %+v", got)
+	}
+	if got := m.in(stateWith(t, safety.Rules4, 7)); !got.Settings.Equal(safety.Settings{}) || got.drill != 0 {
+		t.Errorf("the real cluster has %+v", got)
 	}
 }
