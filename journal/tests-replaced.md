@@ -822,3 +822,4 @@ The three allowances above are narrowed, and a page has its bound again. [The au
 | Six stories confirmed an heir with no takeover, and went on with the old voter, or with a rival: `TestRestore_AConfirmationListsWhatTheOldVotersAcknowledgedSince`, `…NamingACopyLosesNothingOfALaterBackupOfItsCluster`, `…ADrillSpoilsNothingOfTheRealClustersCopy`, `…ADrillsCopyIsNotTakenInPlaceOfALaterBackup`, `…AClusterThatWasTakenOverIsNoRivalThoughItWroteLast` and `TestTakeoverStopsAClusterThoughItsRestoreWasBehindOnSettlement`. | The heir's machine is a clone of the old voter's, so it is still confirmed with none. The demands are the same, except that in the first the old voter now says that a restore has given it up. | The same. |
 | `TestArchive_ObjectsFromARestoredCopyOfTheClusterProveNothing` restored its copy without `--drill`. | With it. The copy writes the same objects, and every demand is the same. | A confirmation without it now gives up the cluster that shares its bucket. |
 | `TestRestore_WithNoArchiveSnapshotsOfEveryVoterAndItsFileLoseNoHalt` was marked as a known bug. | *Tightened:* it must pass, and also with the restore on a voter that had remained. | [It is cured](bugs/snapshots-after-a-restore.md). |
+| `TestOnlyRevocationsAreRememberedThroughARestoreByAnEarlierRelease` (new) called the memory with two states. | It merges the settings of two states. Its four cases and its demands are the same, with one more case. | [The rule has moved](bugs/credential-back-at-a-second-upgrade.md) into the merge. |
