@@ -409,6 +409,7 @@ The rest of the change to `meridian/strict` is in the rows for its scenes, and i
 | `TestDerived_NodesThatHaveStoppedDerivingPostAndFinalizeNothing` | A and settlement build while A1 becomes cross-unsafe. | The stall, the reorganization and the demands come after that, as before. |
 | `TestTakeoverOutwaitsAClusterWhoseSettlementNodeHasFrozen` | Settlement builds until its node freezes. | The old voter's last block is no older at the freeze. The test still notices the guard "frozen nodes get no time". |
 | `TestConcurrentChecksTravelTogetherAndGetTheirOwnAnswers` | Its client has a sequencer's key. | Each check must still get its own answer, in as few requests. The client gathers checks alike with a key and without. |
+| `TestREADME` | It types `yes` if `belay init` asks whether to void blocks, as the page now says. | The cluster must still be made, pass `doctor`, and become ready. |
 | `TestChangesOfMembersAndARollingRestartKeepEveryPromise` | It signals a validator by a handle, and fails if there is none. | The signal and the moment are the same. |
 
 ## Since de916af3
@@ -823,3 +824,4 @@ The three allowances above are narrowed, and a page has its bound again. [The au
 | `TestArchive_ObjectsFromARestoredCopyOfTheClusterProveNothing` restored its copy without `--drill`. | With it. The copy writes the same objects, and every demand is the same. | A confirmation without it now gives up the cluster that shares its bucket. |
 | `TestRestore_WithNoArchiveSnapshotsOfEveryVoterAndItsFileLoseNoHalt` was marked as a known bug. | *Tightened:* it must pass, and also with the restore on a voter that had remained. | [It is cured](bugs/snapshots-after-a-restore.md). |
 | `TestOnlyRevocationsAreRememberedThroughARestoreByAnEarlierRelease` (new) called the memory with two states. | It merges the settings of two states. Its four cases and its demands are the same, with one more case. | [The rule has moved](bugs/credential-back-at-a-second-upgrade.md) into the merge. |
+| The proxy of `TestConductorsBehindOneProxyAreToldApart` redirected each call. | It passes each call on. Every demand is the same. | [No client follows a redirect](bugs/proxies-and-redirects.md). |
