@@ -33,6 +33,7 @@ const (
 
 var (
 	errHashingsDiffer = errors.New("two hashings of the block differ")
+	errNoFingerprints = errors.New("the validator is of a release that gives no sum of fingerprints")
 	errFallen         = errors.New("the block is no longer live")
 	errNotHeld        = errors.New("the log index lacks the block")
 )
@@ -171,7 +172,7 @@ func (d *Digester) hashUntilTwoAgree(ctx context.Context, o order, hashers []has
 	k := slices.IndexFunc(hashers, func(h hasher) bool { return h.Own.Fingerprints == o.expected })
 	if k < 0 {
 		var err error
-		k, err = d.firstToAgree(ctx, o, hashers, func(h hashing) bool { return h.Fingerprints == o.expected })
+		k, err = d.firstToAgree(ctx, o, hashers, o.compare)
 		if err != nil {
 			return err
 		}
@@ -180,19 +181,37 @@ func (d *Digester) hashUntilTwoAgree(ctx context.Context, o order, hashers []has
 	return d.secondAmong(ctx, o, slices.Delete(hashers, k, k+1), first)
 }
 
+// compare returns nil if a hashing has the fingerprints that are expected. One of 12f1ce31 says nothing of those.
+func (o order) compare(h hashing) error {
+	switch h.Fingerprints {
+	case o.expected:
+		return nil
+	case 0:
+		return errNoFingerprints
+	}
+	return errHashingsDiffer
+}
+
+func (h hashing) compare(other hashing) error {
+	if !h.alike(other) {
+		return errHashingsDiffer
+	}
+	return nil
+}
+
 // secondAmong returns nil once one of some validators has hashed a block as another has.
 // Only a cluster's one voter makes do with hashing it again itself, if none of them can: it has a quorum without any other.
 func (d *Digester) secondAmong(ctx context.Context, o order, hashers []hasher, first hashing) error {
-	_, err := d.firstToAgree(ctx, o, hashers, first.alike)
+	_, err := d.firstToAgree(ctx, o, hashers, first.compare)
 	if err != nil && !errors.Is(err, errHashingsDiffer) && d.onlyVoter() {
 		o.again = true
-		_, err = d.firstToAgree(ctx, o, []hasher{{self: true}}, first.alike)
+		_, err = d.firstToAgree(ctx, o, []hasher{{self: true}}, first.compare)
 	}
 	return err
 }
 
 // firstToAgree gives an order to one validator after another. It returns the index of one whose hashing agrees, and notes that hashing.
-func (d *Digester) firstToAgree(ctx context.Context, o order, hashers []hasher, agrees func(hashing) bool) (int, error) {
+func (d *Digester) firstToAgree(ctx context.Context, o order, hashers []hasher, compare func(hashing) error) (int, error) {
 	var differed atomic.Bool
 	patience := d.patienceFor(o.class)
 	k, err := hedge.First(ctx, len(hashers), patience, func(ctx context.Context, k int, wait func(time.Duration)) (_ int, err error) {
@@ -206,9 +225,11 @@ func (d *Digester) firstToAgree(ctx context.Context, o order, hashers []hasher, 
 			}
 			h.Own, err = d.peerHashing(ctx, o, h.addr)
 		}
-		if err == nil && !agrees(h.Own) {
+		if err != nil {
+			return k, err
+		}
+		if err = compare(h.Own); errors.Is(err, errHashingsDiffer) {
 			differed.Store(true)
-			err = errHashingsDiffer
 		}
 		return k, err
 	})

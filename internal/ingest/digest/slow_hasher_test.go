@@ -65,7 +65,7 @@ func TestInABurstAHashingIsPassedOnOnceItsValidatorSaysThatItIsSlow(t *testing.T
 		ctx, cancel := context.WithTimeout(t.Context(), slowAfter+time.Second)
 		defer cancel()
 		began, hashers := time.Now(), []hasher{{addr: "slow"}, {addr: "quick"}}
-		k, err := d.firstToAgree(ctx, order{class: bulk.Awaited}, hashers, func(hashing) bool { return true })
+		k, err := d.firstToAgree(ctx, order{class: bulk.Awaited}, hashers, func(hashing) error { return nil })
 		if took := time.Since(began); err != nil || k != 1 || took < slowAfter {
 			t.Errorf("after %v, hasher %d has answered: %v", took, k, err)
 		}
