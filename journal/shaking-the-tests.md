@@ -86,6 +86,38 @@ These ran on six cores, without the race detector. Meridian's whole runs and the
 The one failure was **`TestREADME`,** and the manual was wrong too. The demo's rollbacks go on while the test types its commands. If a chain posts a consumer before the notice comes, `belay init` rightly asks whether to void it, and nobody answered.
 A slow notice makes that likelier, and the question then stays for over a minute. The page now says to type `yes`, and the test does. With the demo's validators paused across a rollback, the question came, and the test passed.
 
+### The stories and the other packages
+
+These ran on ten cores, without the race detector, at d86e8271. The cores did not allow 40 runs of each.
+
+| Tests | Runs | Failures |
+|---|---|---|
+| The 231 light stories that need real processes, about 7 times each | 1,585 | 1 |
+| The 749 stories on the fake clock, about 5 times each | 3,661 | 0 |
+| The 1,259 tests of all other packages but the core's two, 9 or 10 times each | 11,972 | 6 |
+
+One of those was `TestCrashWhileSavingACheckpoint`, above. No failure was Belay's.
+
+| Test | Cause | Before | After |
+|---|---|---|---|
+| `TestRestore_ARecoveryThatWasOvertakenLosesNoLaterHalt` | The old voters heard no leader at the moment that the recovered one started. They had acknowledged nothing, so it rightly took their place. An earlier cure had waited for one agreed block, and a leader is a state that passes. Why they lost it for that moment was not traced: the load was 15 for each core. They now take a halt first. | 1 of 17 | see below |
+| `TestClosingHalfOfAConnectionGetsNobodyMoreSlots` | A request that had waited over 100 ms for a slot was rightly shed, and the test went on waiting for it. | 26 of 600 | 0 of 80 |
+| `TestAnAuditOfOnePageDoesNotCountForTheWholeBlock` | The auditor rests a hundred times as long as it has worked. So an audit of 0.6 s outlasted the test's minute. | 2 of 10 | 0 of 120 |
+| `TestRecoverComparesTheLogOfAVoterThatOnlyItsConfigurationNames` | A reader serves once it hears the leader, which may not yet hear it. Four other places made it a voter as early. | 1 of 10 | 0 of 80 |
+| `TestALostValidatorIsLeftAndItsLoadShared` | It wants fair shares in the long run, and made one check for each try. Tries slow down to ten a second, so a minute could not make up for 300 uneven checks. | 1 of 10 | see below |
+
+`make shake` is the project's own command for this. It places its hooks by the syntax tree.
+
+## Fewer tests at once
+
+At 12f1ce31 the stages in real time took a machine of 32 cores to a load of 52, and the scenes to over 400. With 16 scenes at once six failed, while the host took half of the cores' time. With 8 none did.
+
+- Meridian's whole runs and the audit have a stage of their own. The packages, the light stories and the commands follow each other, beside only `test/e2e`.
+- The three kinds of timed test follow each other. There is one scene for every four cores, and the two costliest come first, by themselves.
+- Each timed test starts once its cores are half idle, and under a tenth of their time is stolen. One waits at a time, which also spreads their starts. After 5 minutes of such waits in all, none waits.
+
+No test's limits, timing, workload or seed changed.
+
 ## Not cured
 
 - `TestChangesOfMembersAndARollingRestartKeepEveryPromise` and `TestUpgradeRestoresAReleasesBackupAndReadsItsArchive` each failed once on starved cores. The first must offer 99% of its load in time, which is a limit, and stays. The cure is to run fewer tests at once.
