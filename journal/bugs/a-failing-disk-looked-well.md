@@ -13,4 +13,4 @@ With a full disk, only that voter said so, and `belay doctor` passed its data fo
 
 **What is left.** `belay members` still calls such a voter alive, and the page does not name it.
 
-**Tests.** `test/stories/disk_failing_crashpoints_test.go`.
+**Tests.** `test/stories/disk_failing_crashpoints_test.go`. The finder's case of a frozen file system holds on real processes. That of two full ones was not run again, and no test has the doctor's write.

@@ -14,4 +14,4 @@ A log that ends in an unfinished start gives no term, as that term outranks entr
 
 **What is left (unagreed-tail).** The tail is of the last term that the others saw, or a later one. In one history it was never agreed. In the other it was acknowledged, and a voter that held it has gone back to an old disk. Every log is the same in both, and the second demands the halt.
 
-**Tests.** `test/stories/disk_unagreed_tail_test.go`.
+**Tests.** `test/stories/disk_unagreed_tail_test.go`. The finder's case holds on real processes, and failed before. Its second voter must now reboot, as a crashed one needs no skip.
