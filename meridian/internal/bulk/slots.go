@@ -40,6 +40,10 @@ func (p *pool) take(ctx context.Context, due time.Time) bool {
 		p.mu.Unlock()
 		return true
 	}
+	return p.queueAndUnlock(ctx, due)
+}
+
+func (p *pool) queueAndUnlock(ctx context.Context, due time.Time) bool {
 	w := &waiter{due, make(chan struct{})}
 	place := sort.Search(len(p.waiting), func(i int) bool { return p.waiting[i].due.After(due) })
 	p.waiting = slices.Insert(p.waiting, place, w)
@@ -70,6 +74,10 @@ func (p *pool) give() {
 		p.free++
 		return
 	}
+	p.grantFirst()
+}
+
+func (p *pool) grantFirst() {
 	close(p.waiting[0].granted)
 	p.waiting = slices.Delete(p.waiting, 0, 1)
 }
@@ -77,12 +85,11 @@ func (p *pool) give() {
 // yield lets any work that is due sooner go first, and reports whether the caller then has a slot again.
 func (p *pool) yield(ctx context.Context, due time.Time) bool {
 	p.mu.Lock()
-	overtaken := len(p.waiting) > 0 && p.waiting[0].due.Before(due)
-	p.mu.Unlock()
-	if !overtaken {
+	if len(p.waiting) == 0 || !p.waiting[0].due.Before(due) {
+		p.mu.Unlock()
 		runtime.Gosched() // Go would leave the goroutines that the piece woke on this thread for 10 ms.
 		return true
 	}
-	p.give()
-	return p.take(ctx, due)
+	p.grantFirst() // It queues under the same lock, or later work could pass it.
+	return p.queueAndUnlock(ctx, due)
 }
