@@ -106,7 +106,16 @@ One of those was `TestCrashWhileSavingACheckpoint`, above. No failure was Belay'
 | `TestRecoverComparesTheLogOfAVoterThatOnlyItsConfigurationNames` | A reader serves once it hears the leader, which may not yet hear it. Four other places made it a voter as early. | 1 of 10 | 0 of 80 |
 | `TestALostValidatorIsLeftAndItsLoadShared` | It wants fair shares in the long run, and made one check for each try. Tries slow down to ten a second, so a minute could not make up for 300 uneven checks. | 1 of 10 | see below |
 
-`make shake` is the project's own command for this. It places its hooks by the syntax tree.
+`make shake` is the project's own command for this. It places its hooks by the syntax tree. It failed the old test of half-closed connections in 5 runs of 200.
+
+### Under the race detector
+
+That detector can crash on the fake clock, if several threads run. So the tests in each file that uses that clock were repeated under it, on crowded cores, about 9,000 times in all. None crashed, and two failed otherwise.
+
+| Test | Cause | Before | After |
+|---|---|---|---|
+| `TestASlotGoesToTheWorkThatIsDueFirst` | **Meridian's own race.** A worker that yielded gave its slot away, and only then queued. Later work could pass it in between. It now does both under one lock. | 1 of 200 | 0 of 5,000 |
+| `TestABadNodeCostsTheOthersNothing` | Belay skipped a node's 128 MB of blanks with one call for each. Under the detector that took over 3 s of the test's 5, on an idle core. It now skips all that have come at once, which takes half as long. | 1 of 3 on crowded cores | see below |
 
 ## Fewer tests at once
 

@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -41,7 +42,10 @@ func scanStrings(reply *bufio.Reader, to *slicer) (envelope []byte, err error) {
 			break
 		}
 		switch next {
-		case ',', ' ', '\t', '\r', '\n':
+		case ',':
+		case ' ', '\t', '\r', '\n': // A node may pour these out, so all that have come go at once.
+			come, _ := reply.Peek(reply.Buffered())
+			_, err = reply.Discard(len(come) - len(bytes.TrimLeft(come, " \t\r\n")))
 		case '"':
 			err = scanString(reply, to)
 		case ']':
