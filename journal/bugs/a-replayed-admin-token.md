@@ -14,7 +14,7 @@
 
 **Not chosen.** To refuse a token that is older than the latest act: its time has whole seconds, and may be a minute off, so that would refuse a real halt. To remember spent tokens: each validator would know only its own.
 
-**What is left.**
+**What is left** is the known issue `overheard`.
 
 - A stock Engine API client makes tokens with no such claim, and they serve for any request, as documented.
 - A request that is sent only once has no guard against a late copy. So a replayed `admin_issueKey` makes a new key, if the first was revoked within that minute.
