@@ -9,12 +9,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/meridian-network/belay/test/fakeclock"
 )
 
 func TestOneTimeoutIsEnoughToLeaveConnectionsThatANATHasForgotten(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.Test(t, func(t *testing.T) {
 		var forgettings atomic.Int32
 		serve := func(conn net.Conn) {
 			defer conn.Close()

@@ -100,11 +100,11 @@ One of those was `TestCrashWhileSavingACheckpoint`, above. No failure was Belay'
 
 | Test | Cause | Before | After |
 |---|---|---|---|
-| `TestRestore_ARecoveryThatWasOvertakenLosesNoLaterHalt` | The old voters heard no leader at the moment that the recovered one started. They had acknowledged nothing, so it rightly took their place. An earlier cure had waited for one agreed block, and a leader is a state that passes. Why they lost it for that moment was not traced: the load was 15 for each core. They now take a halt first. | 1 of 17 | see below |
+| `TestRestore_ARecoveryThatWasOvertakenLosesNoLaterHalt` | The old voters heard no leader at the moment that the recovered one started. They had acknowledged nothing, so it rightly took their place. An earlier cure had waited for one agreed block, and a leader is a state that passes. Why they lost it for that moment was not traced: the load was 15 for each core. They now take a halt first. | 1 of 17 | 0 of 40 |
 | `TestClosingHalfOfAConnectionGetsNobodyMoreSlots` | A request that had waited over 100 ms for a slot was rightly shed, and the test went on waiting for it. | 26 of 600 | 0 of 80 |
 | `TestAnAuditOfOnePageDoesNotCountForTheWholeBlock` | The auditor rests a hundred times as long as it has worked. So an audit of 0.6 s outlasted the test's minute. | 2 of 10 | 0 of 120 |
 | `TestRecoverComparesTheLogOfAVoterThatOnlyItsConfigurationNames` | A reader serves once it hears the leader, which may not yet hear it. Four other places made it a voter as early. | 1 of 10 | 0 of 80 |
-| `TestALostValidatorIsLeftAndItsLoadShared` | It wants fair shares in the long run, and made one check for each try. Tries slow down to ten a second, so a minute could not make up for 300 uneven checks. | 1 of 10 | see below |
+| `TestALostValidatorIsLeftAndItsLoadShared` | It wants fair shares in the long run, and made one check for each try. Tries slow down to ten a second, so a minute could not make up for 300 uneven checks. | 1 of 10 | 0 of 40 |
 
 `make shake` is the project's own command for this. It places its hooks by the syntax tree. It failed the old test of half-closed connections in 5 runs of 200.
 
@@ -115,7 +115,7 @@ That detector can crash on the fake clock, if several threads run. So the tests 
 | Test | Cause | Before | After |
 |---|---|---|---|
 | `TestASlotGoesToTheWorkThatIsDueFirst` | **Meridian's own race.** A worker that yielded gave its slot away, and only then queued. Later work could pass it in between. It now does both under one lock. | 1 of 200 | 0 of 5,000 |
-| `TestABadNodeCostsTheOthersNothing` | Belay skipped a node's 128 MB of blanks with one call for each. Under the detector that took over 3 s of the test's 5, on an idle core. It now skips all that have come at once, which takes half as long. | 1 of 3 on crowded cores | see below |
+| `TestABadNodeCostsTheOthersNothing` | Belay skipped a node's 128 MB of blanks with one call for each. Under the detector that took over 3 s of the test's 5, on an idle core. It now skips all that have come at once, which takes half as long. | 1 of 3 on crowded cores | 0 of 2, and 0 of 40 without the detector |
 
 ## Fewer tests at once
 

@@ -4,7 +4,7 @@
 # Without that variable nothing waits.
 set -euo pipefail
 [[ -n ${BELAY_WAITED:-} ]] || exit 0
-look_seconds=0.2 most_looks=1500
+look_seconds=0.2 most_seconds=295 # The last look may end later.
 
 # One waits at a time, so that those who wait do not all start together.
 exec 9>>"$BELAY_WAITED"
@@ -15,11 +15,17 @@ ours() { awk -v list="$(taskset -pc $$ | sed 's/.*: //')" '
 	$1 in mine { idle += $5 + $6; stolen += $9; for (i = 2; i <= 9; i++) all += $i }
 	END { printf "%.0f %.0f %.0f\n", all, idle, stolen }' /proc/stat; }
 
-while (($(wc -l <"$BELAY_WAITED") < most_looks)); do
+# The file has a line for each look, which begins with the microseconds that it took.
+now() { echo "${EPOCHREALTIME/[.,]/}"; }
+waited() { awk '{ sum += $1 } END { printf "%.0f", sum / 1e6 }' "$BELAY_WAITED"; }
+began=$(now)
+while (($(waited) < most_seconds)); do
 	read -r all idle stolen < <(ours)
 	sleep $look_seconds
 	read -r all_after idle_after stolen_after < <(ours)
 	((all = all_after - all, idle = idle_after - idle, stolen = stolen_after - stolen, 1))
-	echo "$all $idle $stolen" >&9
+	ended=$(now)
+	echo "$((ended - began)) $all $idle $stolen" >&9
+	began=$ended
 	((2 * idle < all || 10 * stolen > all)) || break
 done
