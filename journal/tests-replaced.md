@@ -25,7 +25,7 @@ With no archive, [a list that could be a restored cluster's is waited for](bugs/
 
 ### A quick restart onto a lower head
 
-[A cut connection is now a sign of a restart](bugs/quick-restart-was-a-rollback.md) over HTTP too. *Not yet checked.*
+[A cut connection is now a sign of a restart](bugs/quick-restart-was-a-rollback.md) over HTTP too. Another model found the change sound, and asked that the blocks below the low head stay valid, which the story now demands.
 
 | Old | New | Why it is as strict, or where it is not |
 |---|---|---|
@@ -33,7 +33,7 @@ With no archive, [a list that could be a restored cluster's is waited for](bugs/
 
 ### A cursor just above the head
 
-[Such a cursor may be sound](bugs/a-cursor-ahead-of-belays-nodes.md). *Not yet checked.*
+[Such a cursor may be sound](bugs/a-cursor-ahead-of-belays-nodes.md). Another model found the change as strict.
 
 | Old | New | Why it is as strict, or where it is not |
 |---|---|---|
@@ -429,6 +429,7 @@ The rest of the change to `meridian/strict` is in the rows for its scenes, and i
 
 Seed 52 came to remove a voter, and stop every voter before the operator had edited the files. The cluster then waits, which is the known issue `A8-stale-list`. [With no archive, two histories look alike there.](bugs/snapshots-after-a-restore.md)
 **The judge is wider:** such a run is counted under that issue, and is not clean. A validator must say that it waits for just that voter, and that its disk has removed it. The operator then edits the files as it says, and the cluster must recover in time.
+Another model found that sound, and asked for the issue's own conditions too: no archive, and a file with every present voter. The simulation's files always have those.
 
 ## Since de916af3
 

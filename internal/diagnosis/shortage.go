@@ -9,7 +9,7 @@ import "github.com/meridian-network/belay/api"
 const lateLooks = 5
 
 const shortageAdvice = "The validators are behind, or this one is overloaded, so the wait may be its own. " +
-	"Give them more cores or bandwidth, or less load. Undoing blocks would not help."
+	"Give them more cores or bandwidth, or less load. Undoing a block helps only if no node has it."
 
 // readsLate reports whether a block that was there some surveys ago has yet to be read.
 func (l looks) readsLate() bool {

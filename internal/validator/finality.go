@@ -25,8 +25,12 @@ const (
 // Here the block that they call final is compared with the finalized block's ancestor, which hashes prove.
 func (v *Validator) keepComparingLowFinality(ctx context.Context, f *following) {
 	var line finalLine
+	var inForce safety.ReadUnder
 	for suspected := false; sleep.For(ctx, lowFinalityPace); {
 		state := v.replica.Load().State
+		if now := f.Settlement.InForce.Load(); now != inForce {
+			inForce, suspected = now, false
+		}
 		_, final, _ := state.SettlementHeads()
 		if !tooFewReach(f.Settlement.Nodes(), final.Number) {
 			line, suspected = finalLine{}, false
@@ -37,6 +41,7 @@ func (v *Validator) keepComparingLowFinality(ctx context.Context, f *following) 
 		if contradicted && suspected { // It takes two looks, so that nodes which lie in turn do not add up.
 			// A base at the finalized height that is not the finalized block is how the core is told.
 			record := &safety.Settlement{Revision: verdict.AgreedSettlement(state).Revision, Base: api.Block{Number: final.Number}}
+			record.MarkRead(inForce)
 			if _, err := state.Apply(record); err == nil {
 				_, _ = v.replica.Propose(looking, record) // If it fails, the next look proposes it again.
 			}

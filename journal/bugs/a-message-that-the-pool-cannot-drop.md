@@ -13,3 +13,8 @@
 **Cost.** While such a message is in the pool, each block is built twice, and checked up to three times. It stays until its sender replaces it, and takes room in the node's first build.
 
 **A failed try.** The first test of a halted route hung, as the guard waited an eighth of a block time for the halt to end. Each real block had paid that wait too.
+
+## Still open: a whole block of them
+
+A model that tried to break the cure left 400 undone deliveries in geth's pool, and again 400 halted ones. Twenty blocks in a row then had no transaction, and even a plain call stayed out. With 100 all was well. d86e8271 fails alike.
+The guard only subtracts from the node's first build, which the stuck ones fill. To try: refill from `txpool_content`. No cure was tried, and it has no marked test.

@@ -11,3 +11,5 @@
 **Test.** `TestTheRelayerPassesOverAMessageThatHasExpired`.
 
 **Cost.** If a delivery expires in the pool, the later ones move down by a nonce, and the last may be delivered twice. The example already demands a contract that refuses that.
+
+**Still open.** A model that tried to break the cure let a delivery expire in geth's pool, with a window of 20 s. None of 21 messages was then delivered: `deliver` returns before its check while its last delivery is in the pool. No cure was tried, and it has no marked test.

@@ -13,3 +13,15 @@
 **Cost.** The agent recovers the sender of every transaction. One sender's go one at a time, each after a check.
 
 **What is left.** If one is dropped, which is logged, its sender's later ones reach the pool behind a gap, as they would with no agent.
+
+## The rest: while Belay could not be asked
+
+**Found by** a model that tried to break the cure. After 4 s in which no validator answered, 372 of 600 acknowledged transactions were lost, and nothing was logged.
+
+**Cause.** The check used up its time, and the call for the sender's balance then ran on the same context. It failed, so the transaction went to the node, past the kept ones.
+
+**Cure.** That call has its own time. A transaction that is behind a kept one, and cannot be kept, is refused.
+
+**Tests.** `TestATransactionPassesNoKeptOneWhileBelayCannotBeAsked`, `TestATransactionThatCannotWaitBehindAKeptOneIsRefused`.
+
+**Left.** One sender's kept transactions pass one at a time, each after a check. That is 25 to 30 a second when Belay is 30 ms away.

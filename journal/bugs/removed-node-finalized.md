@@ -15,4 +15,10 @@ Raising the revisions at a change would have needed no new field. But two of tho
 
 **Cost.** A byte or so in each such record. Any change of the settings has those that are on their way made again.
 
-**Not looked at.** A refutation, an announced rollback, an automatic abandon and a block that is judged afresh carry no count. Nor is a wait that had begun by the old nodes begun again. A reader that lacks the key to the new nodes keeps its own.
+**Two more ways,** which a model found as it tried to break that cure, on real processes:
+
+- The look for a lower final block made its own `Settlement`, with no count. So a removed node halted every chain. It now has the count, and both its looks must be by the same nodes. `TestSettings_ARemovedNodeHaltsNothingThroughAVoterThatWasCutOff` fails without that.
+- A voter and a reader that were cut off together gave each other a second reading, and a removed node made a sound block invalid: 5 runs of 8. A refutation that rests on nodes now has the count, and its proof begins again when that changes. The case then held in each run.
+  `TestARefutationThatRestsOnNodesIsStaleOnceTheyHaveChanged` tests the count. Three tries at a story did not bring the cut-off pair to refute, even without the cure, so none is kept.
+
+**Not looked at.** An announced rollback, an automatic abandon, a `Retraction`, a `SafeGoal` and a block that is judged afresh carry no count. Nor is a watcher's wait that had begun by the old nodes begun again. A reader that lacks the key to the new nodes keeps its own.

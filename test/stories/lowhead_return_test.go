@@ -21,6 +21,8 @@ func TestLowHead_AQuickRestartOntoALowerHeadIsOnlyADoubt(t *testing.T) {
 		node.Restart(n.A)
 		v.outlasts(12*time.Second, b2)
 		v.withholds(a2.Message(0), b2.Message(0))
+		v.says(a1.Message(0), "valid cross-unsafe")
+		v.says(b1.Message(0), "valid cross-unsafe")
 		v.told()
 
 		if then == "it gets the block back" {

@@ -53,3 +53,28 @@ func TestAKeptTransactionThatIsReplacedHoldsUpNoLaterOne(t *testing.T) {
 	})
 	r.wantPool(replacement, later)
 }
+
+func TestATransactionPassesNoKeptOneWhileBelayCannotBeAsked(t *testing.T) {
+	r, first, second := newRig(t), numbered(0, consuming(2)), numbered(1, consuming(1))
+	r.young(2)
+	r.sends(first)
+	r.queue.askWithin = 0
+	r.sends(second)
+	r.wantPool()
+	r.young()
+	r.letsGoOfAll()
+	r.wantPool(first, second)
+}
+
+func TestATransactionThatCannotWaitBehindAKeptOneIsRefused(t *testing.T) {
+	r := newRig(t)
+	r.young(2)
+	r.sends(numbered(0, consuming(2)))
+	for size := int64(maxBytes); size > 0; size /= 2 {
+		r.queue.room.TryAcquire(size)
+	}
+	if err := r.send(numbered(1, nil)); err == nil {
+		t.Error("it is acknowledged")
+	}
+	r.wantPool()
+}

@@ -102,12 +102,15 @@ type ethMethods struct{ queue *Queue }
 func (m ethMethods) SendRawTransaction(ctx context.Context, encoded hexutil.Bytes) (common.Hash, error) {
 	q := m.queue
 	s := q.read(encoded)
-	if q.keepIfEarly(ctx, s) {
-		return s.transaction.Hash(), nil
+	if kept, err := q.keepIfEarly(ctx, s); kept || err != nil {
+		return s.transaction.Hash(), err
 	}
 	hash, refusal := q.offer(ctx, s)
+	if refusal == nil {
+		return hash, nil
+	}
 	// Belay may have read the message's block only while the pool's filter held the check.
-	if refusal != nil && q.keepIfEarly(ctx, s) {
+	if kept, _ := q.keepIfEarly(ctx, s); kept {
 		return s.transaction.Hash(), nil
 	}
 	return hash, refusal
@@ -161,25 +164,39 @@ func (q *Queue) check(ctx context.Context, claims []message.Claim, wait time.Dur
 	return answer
 }
 
+var errCannotWait = errors.New("an earlier transaction of this sender's is waiting for its message's age, " +
+	"and this one cannot wait behind it now; send it again")
+
 // keepIfEarly keeps a transaction whose message is too young, or that comes after one of its sender's that is kept.
-func (q *Queue) keepIfEarly(ctx context.Context, s sent) (kept bool) {
+// It fails if it cannot keep the second kind, which the node would acknowledge, and might then drop.
+func (q *Queue) keepIfEarly(ctx context.Context, s sent) (kept bool, _ error) {
 	if s.transaction == nil {
-		return false
+		return false, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, q.askWithin)
+	asking, cancel := context.WithTimeout(ctx, q.askWithin)
 	defer cancel()
-	answer := q.check(ctx, s.claims, 0)
+	answer := q.check(asking, s.claims, 0)
 	isBehind := answer.Verdict != api.Invalid && q.lines.ahead(s.turn) != nil
-	return (answer.Reason == api.ReasonTooYoung || isBehind) && q.isPaidFor(ctx, s) && q.keep(s)
+	if answer.Reason != api.ReasonTooYoung && !isBehind {
+		return false, nil
+	}
+	paid, err := q.isPaidFor(ctx, s)
+	if err == nil && !paid {
+		return false, nil
+	}
+	if kept = paid && q.keep(s); !kept && isBehind {
+		return false, errCannotWait
+	}
+	return kept, nil
 }
 
 // isPaidFor keeps those who have no funds from using up the room. The node judges all else when it gets the transaction.
-func (q *Queue) isPaidFor(ctx context.Context, s sent) bool {
+func (q *Queue) isPaidFor(ctx context.Context, s sent) (bool, error) {
 	var balance hexutil.Big
-	if q.node.Call(ctx, &balance, "eth_getBalance", s.sender, "latest") != nil {
-		return false
+	if err := q.node.Call(ctx, &balance, "eth_getBalance", s.sender, "latest"); err != nil {
+		return false, err
 	}
-	return balance.ToInt().Sign() > 0 && balance.ToInt().Cmp(s.transaction.Cost()) >= 0
+	return balance.ToInt().Sign() > 0 && balance.ToInt().Cmp(s.transaction.Cost()) >= 0, nil
 }
 
 // keep reports whether there is room.
