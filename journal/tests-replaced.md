@@ -840,6 +840,7 @@ The three allowances above are narrowed, and a page has its bound again. [The au
 | The stories' `confirm` gave `votersStopped`, and posted nothing. So did the simulation's operator, and `TestSettings_WhatNobodyRemembersWaitsForTheOperatorsWord`. | They post the takeover if the refusal asks for it. Every demand is the same. | [Stopped voters could boot again](bugs/old-voters-boot-again.md). |
 | Six stories confirmed an heir with no takeover, and went on with the old voter, or with a rival: `TestRestore_AConfirmationListsWhatTheOldVotersAcknowledgedSince`, `…NamingACopyLosesNothingOfALaterBackupOfItsCluster`, `…ADrillSpoilsNothingOfTheRealClustersCopy`, `…ADrillsCopyIsNotTakenInPlaceOfALaterBackup`, `…AClusterThatWasTakenOverIsNoRivalThoughItWroteLast` and `TestTakeoverStopsAClusterThoughItsRestoreWasBehindOnSettlement`. | The heir's machine is a clone of the old voter's, so it is still confirmed with none. The demands are the same, except that in the first the old voter now says that a restore has given it up. | The same. |
 | `TestArchive_ObjectsFromARestoredCopyOfTheClusterProveNothing` restored its copy without `--drill`. | With it. The copy writes the same objects, and every demand is the same. | A confirmation without it now gives up the cluster that shares its bucket. |
+| The three rows above had cost strictness. | *Tightened:* `…AConfirmationListsWhatTheOldVotersAcknowledgedSince` also deletes the mark, and demands the refusal by the later copy. `…ADrillSpoilsNothing…` demands the real cluster's halt, and has a case with no mark. `…ProveNothing` has a case without `--drill`, whose mark is dropped. `TestTakeover_ARestoreOnAnOldVotersMachineNeedsNone` confirms with no takeover. | Still narrower: those heirs are today's, and only lack the mark, as 12f1ce31's do. `…ProveNothing` has no case in which the real cluster is given up. In every other story, `confirm` still posts a takeover that is asked for needlessly. |
 | `TestRestore_WithNoArchiveSnapshotsOfEveryVoterAndItsFileLoseNoHalt` was marked as a known bug. | *Tightened:* it must pass, and also with the restore on a voter that had remained. | [It is cured](bugs/snapshots-after-a-restore.md). |
 | `TestOnlyRevocationsAreRememberedThroughARestoreByAnEarlierRelease` (new) called the memory with two states. | It merges the settings of two states. Its four cases and its demands are the same, with one more case. | [The rule has moved](bugs/credential-back-at-a-second-upgrade.md) into the merge. |
 | The proxy of `TestConductorsBehindOneProxyAreToldApart` redirected each call. | It passes each call on. Every demand is the same. | [No client follows a redirect](bugs/proxies-and-redirects.md). |

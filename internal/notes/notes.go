@@ -58,7 +58,7 @@ func (p Place) Counts() File { return p.Memory() + ".counts" }
 // Mark has the last operator's act that the validator has shown.
 func (p Place) Mark() File { return p.Memory() + ".acts" }
 
-// OwesTakeover is there while the voters that a restore gave up could start again. Only its existence counts.
+// OwesTakeover is there while the voters that a restore or a drill has left elsewhere could start again. Only its existence counts.
 func (p Place) OwesTakeover() File { return p.Memory() + ".takeover" }
 
 // OldCounts is the copy of Counts that release de916af3 kept in the data folder.

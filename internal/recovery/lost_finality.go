@@ -2,11 +2,13 @@ package recovery
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/caller"
 	"github.com/meridian-network/belay/internal/logindex"
@@ -74,14 +76,40 @@ func (c *LogCopy) KeepFinality(ctx context.Context, index *logindex.Index) {
 	}
 }
 
-// MayVoid refuses a block that only waits to get its finality back from an index.
-func (c *LogCopy) MayVoid(state *safety.State, chain int, hash common.Hash, index *logindex.Index) error {
-	isUnread := func(d safety.Digest) bool {
-		return d.Block.Hash == hash && !state.Chain(chain).At(d.Block.Number).Digested
-	}
-	if !slices.ContainsFunc(c.lostFinality(state, chain, index), isUnread) {
+// IndexShowsFinal reports whether an index shows that a block was finalized, and can give that back.
+func (c *LogCopy) IndexShowsFinal(state *safety.State, chain int, hash common.Hash, index *logindex.Index) bool {
+	return slices.ContainsFunc(c.lostFinality(state, chain, index), func(d safety.Digest) bool { return d.Block.Hash == hash })
+}
+
+// LostFinalityPath gives a voter's [LogCopy.IndexShowsFinal], for the parameters chain and hash.
+const LostFinalityPath = "/lost-finality"
+
+// MayVoid refuses a block that only waits to get its finality back from some voter's index. So each must answer.
+// index is nil until it is open.
+func (c *LogCopy) MayVoid(ctx context.Context, state *safety.State, chain int, hash common.Hash, index *logindex.Index) error {
+	view := state.Chain(chain)
+	b, found := view.Find(hash)
+	if !found || b.Number <= view.Matched() || b.Number > state.MayHaveFinalized(chain) || view.At(b.Number).Digested {
 		return nil
 	}
+	if index == nil {
+		return &api.Error{Code: api.CodeRetry, Message: "this validator has yet to open its index"}
+	}
+	wasFinal := c.IndexShowsFinal(state, chain, hash, index)
+	var unsure error
+	for _, m := range c.agreed.Members() {
+		if wasFinal || !m.Voter || m.Name == c.name {
+			continue
+		}
+		path := fmt.Sprint(LostFinalityPath, "?chain=", view.ID(), "&hash=", hash)
+		if err := c.peers().Ask(ctx, m.Peer, path, &wasFinal); err != nil {
+			unsure = &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("%s has not said whether its index shows that "+
+				"block %v was finalized before the restore: %v. Start that voter, or remove it", m.Name, hash, err)}
+		}
+	}
+	if !wasFinal {
+		return unsure
+	}
 	return caller.Refused("the index shows that block %v was finalized before the restore. Add a node that serves it or, "+
-		"if the chain is dead, run `belay chains abandon %v`. The block is then finalized again", hash, state.Chain(chain).ID())
+		"if the chain is dead, run `belay chains abandon %v`. The block is then finalized again", hash, view.ID())
 }

@@ -47,7 +47,7 @@ func finalityOf(state *safety.State) (sum uint64) {
 // It also notes the numbers that a leap has passed over, of which only one other voter may have known.
 func (c *LogCopy) Observe(before, after *safety.State) {
 	c.hurryCopy(before, after)
-	if before.OwesTakeover() != after.OwesTakeover() {
+	if before.LeftOldVoters() != after.LeftOldVoters() {
 		c.noteTakeover(after)
 	}
 	was, is := before.NoticeRun(), after.NoticeRun()

@@ -72,7 +72,7 @@ func (r Restoration) withTakeover(ctx context.Context, state *safety.State, ofDr
 	if state = state.WithTakeover(key, head.Block(), r.Drill); changesKey {
 		state = state.WithNewKey(key)
 	}
-	// This machine may have become a voter's only by an earlier restore, whose takeover was never posted.
+	// This machine may have become a voter's only by a drill, or by an earlier restore whose takeover was never posted.
 	if !inPlace || notes.Of(r.Config).OwesTakeover().MayExist() {
 		state = state.RestoredElsewhere()
 	}
@@ -96,7 +96,7 @@ func (t *Takeover) OfferKey(ctx context.Context) error {
 
 // noteTakeover keeps [notes.Place.OwesTakeover] true of a state.
 func (c *LogCopy) noteTakeover(state *safety.State) {
-	if !state.OwesTakeover() {
+	if !state.LeftOldVoters() {
 		c.notes.OwesTakeover().Remove()
 	} else if err := c.notes.OwesTakeover().Create(); err != nil {
 		c.logger.Warn("cannot note that the takeover is owed; post it even if you restore again here", "error", err)

@@ -183,5 +183,6 @@ func (v *Validator) buildOperator(secret recovery.TakeoverSecret) {
 	v.peerMux.HandleFunc("POST "+join.RenewPath, v.renewer.Serve)
 	v.peerMux.HandleFunc("GET "+recovery.StoredPath, v.logCopy.ServeStored)
 	v.peerMux.HandleFunc("GET "+recovery.ChainsPath, v.lostChains.Serve)
+	v.peerMux.HandleFunc("GET "+recovery.LostFinalityPath, v.ServeLostFinality)
 	v.peerMux.HandleFunc("POST "+operator.NodeTestPath, v.ServeNodeTest)
 }

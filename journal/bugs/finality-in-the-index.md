@@ -8,7 +8,7 @@ After the restore both got retry for good, and an abandon did not help. The stat
 **Cause.** The index has a block's logs, but not what it consumed, so the block could not be judged again. [An earlier entry](a21-dead-chain-after-a-restore.md) stopped there.
 
 **Cure.** The index also marks the blocks that were finalized, and such a block needs no second judgment. Once its chain is abandoned, a voter proposes a digest with no links for each block that its index marks, and for that block's ancestors.
-The core takes it only while the chain catches up after a restore, and only if the block is in a final batch. The consumers are then compared with the index as usual. A void of such a block is refused, and the advice names the abandon.
+The core takes it only while the chain catches up after a restore, and only if the block is in a final batch. The consumers are then compared with the index as usual. A void of such a block is refused, [by any voter's index](void-at-a-new-disk.md), and the advice names the abandon.
 
 A drill may finalize other blocks, on a fork. So it leaves a note in its index, and no mark there counts.
 
@@ -19,6 +19,6 @@ A drill may finalize other blocks, on a fork. So it leaves a note in its index, 
 
 **Cost.** One optional field of a digest, under rules 4. Such a block's timestamp comes from the index, as no header is left, and it counts no messages.
 
-**What is left.** A validator refuses the void only by its own index. A staging copy that was restored without `--drill` leaves no note, and nor did a drill of 12f1ce31. The core's naive model and the simulation's judge have no rule for these digests.
+**What is left.** A staging copy that was restored without `--drill` leaves no note, and nor did a drill of 12f1ce31. The core's naive model and the simulation's judge have no rule for these digests.
 
 **Tests.** `test/stories/restore_indexed_finality_test.go`, and `TestADigestFromTheIndexIsTakenOnlyOfABlockThatMayHaveBeenFinal`. The finder's case holds on real processes.

@@ -19,7 +19,7 @@
 2. A confirmation writes one small object under `given-up` for each cluster that it replaces. A start waits for that listing, and a running voter makes it every 10 s, and halts. An error or a damaged object is never taken for none.
 
 Voters that have all stopped start only together. So a restore on one of their own machines needs no takeover: that voter has left them. The machine must show this by its memory files, which must be no copies.
-A machine that became a voter's only by an unconfirmed restore notes that it owes the takeover, or a second restore there would be spared.
+A machine that became a voter's only by an unconfirmed restore notes that it owes the takeover, or a second restore there would be spared. [So does a drill's](drill-passed-for-an-old-voter.md).
 
 | Also considered | Why not |
 |---|---|

@@ -29,9 +29,17 @@ func archivingOn(t *testing.T, n *network) (*network, *node, *s3test.Server) {
 // Nobody means harm: a copy that was restored from a backup, and so has the cluster's secret, follows
 // a fork of the chains and writes to the same bucket. It does so before the real cluster, and again after it.
 func TestArchive_ObjectsFromARestoredCopyOfTheClusterProveNothing(t *testing.T) {
+	withAndWithout(t, "drill", archivesBesideARestoredCopy)
+}
+
+func archivesBesideARestoredCopy(t *testing.T, isDrill bool) {
 	n, v, store := archivingAlone(t)
 	fork := newNetwork(struct{ testing.TB }{t})
-	drill := fork.copyOf(v, v.config.Archive, drillVariable+"=1")
+	archive, env := v.config.Archive, []string{drillVariable + "=1"}
+	if !isDrill {
+		archive, env = givingNobodyUp(t, store), nil
+	}
+	drill := fork.copyOf(v, archive, env...)
 	madeUp := fork.finalize(600, emit("mint a million"))
 	waitFor(t, "the copy's objects", func() bool { return len(store.Objects()) == 2 })
 	drill.stop()

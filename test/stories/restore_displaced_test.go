@@ -2,6 +2,7 @@ package stories
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -169,6 +170,13 @@ func TestRestore_AConfirmationListsWhatTheOldVotersAcknowledgedSince(t *testing.
 	fresh.stop()
 	old.launch()
 	old.refusesToServe("a restore has given this cluster up")
+
+	// An heir that 12f1ce31 has confirmed leaves only its copy.
+	old.kill()
+	marks, _ := filepath.Glob(filepath.Join(store.Folder(), "agreed-log", "*", "given-up"))
+	must(t, os.RemoveAll(marks[0]))
+	old.launch()
+	old.refusesToServe("the archive has the later copy")
 }
 
 func TestRestore_AConfirmationListsWhatAFormerVoterHolds(t *testing.T) {

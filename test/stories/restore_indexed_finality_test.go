@@ -16,13 +16,17 @@ func (v *node) loseTheLogAndA(backup string) {
 	v.stop()
 	v.endpoints[v.A].Tamper(chaintest.Everything, func(string) string { return "" })
 	v.moveLogAway()
+	v.restoreSkippingA(backup)
+	v.start().confirm()
+	v.resumeEveryHalt()
+}
+
+func (v *node) restoreSkippingA(backup string) {
 	restore := exec.Command(os.Args[0], backup, v.configPath)
 	restore.Env = []string{skipVariable + "=1"}
 	if said, err := outputOf(restore); err != nil {
 		v.t.Fatalf("%v: %s", err, said)
 	}
-	v.start().confirm()
-	v.resumeEveryHalt()
 }
 
 // finalizeAPair returns A's block and its consumer, and a later block of A that is posted and not finalized.

@@ -100,11 +100,19 @@ func TestRestore_OnlyAStartAndAConfirmationWaitForAnArchiveThatIsDown(t *testing
 
 // The operator has not said that it is a drill, and it has the real cluster's prefix.
 func TestRestore_ADrillSpoilsNothingOfTheRealClustersCopy(t *testing.T) {
+	withAndWithout(t, "given-up", rehearsesBesideTheRealCopy)
+}
+
+func rehearsesBesideTheRealCopy(t *testing.T, givesUp bool) {
 	v, store, backup := backedUpWithStore(t)
 	drill := v.configure("validator-0").clonedFrom(v)
-	drill.config.Archive = &store.Archive
+	if drill.config.Archive = &store.Archive; !givesUp {
+		drill.config.Archive = givingNobodyUp(t, store)
+	}
 	drill.takeOverUnseen(backup, v)
-	drill.start().confirm()
+	if drill.start().confirm(); givesUp {
+		v.haltsAsGivenUp()
+	}
 	v.halt("real")
 	time.Sleep(copyTime)
 	v.kill()

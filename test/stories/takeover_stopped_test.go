@@ -3,8 +3,6 @@ package stories
 import (
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/meridian-network/belay/api"
@@ -107,8 +105,7 @@ func TestTakeover_TheArchiveHaltsAnOldVoterThatRuns(t *testing.T) {
 	heir.replaceSecret(backup)
 	old.start().says(a1.Message(0), "valid cross-unsafe")
 	heir.start().confirm()
-	tellsWhy := func(h api.Halt) bool { return strings.Contains(h.Reason, "a restore has given this cluster up") }
-	waitFor(t, "the old cluster to halt", func() bool { return slices.ContainsFunc(old.status().Halts, tellsWhy) })
+	old.haltsAsGivenUp()
 	old.neverValid(a1)
 }
 
