@@ -94,6 +94,12 @@ func (s *singles) add(p *logindex.Packed) {
 	}
 }
 
+func (s *singles) isHalfEmpty() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.waiting) < maxWaitingSingles/2 && s.waitingBytes < maxWaitingSingleBytes/2
+}
+
 // SinglesWaiting counts the blocks that wait to be archived singly.
 func (a *Archive) SinglesWaiting() int {
 	a.singles.mu.Lock()
@@ -174,7 +180,7 @@ func (w *Writer) seeToSingle(ctx, writing context.Context, id logindex.BlockID) 
 
 var errUnlinked = errors.New("the block may be final, and no parent link shows that yet")
 
-// writeSingle returns nil once a block is in the archive, or on some disk.
+// writeSingle returns nil once a block is in the archive, or on some disk. A disk is not enough for the tail of a dead chain.
 func (w *Writer) writeSingle(ctx context.Context, p *logindex.Packed) error {
 	a, id := w.Archive, p.ID()
 	a.singles.turns <- struct{}{}
@@ -183,7 +189,7 @@ func (w *Writer) writeSingle(ctx context.Context, p *logindex.Packed) error {
 	defer cancel()
 	old, _ := a.Blocks.Of(id.Chain, id.Block())
 	hasNone := old == common.Hash{}
-	if hasNone && (w.index.Archived(id.Segment()) || w.validator.IsOnADisk(ctx, id)) {
+	if hasNone && (w.index.Archived(id.Segment()) || (!w.isInDeadTail(id.Height) && w.validator.IsOnADisk(ctx, id))) {
 		return nil
 	}
 	digest := old

@@ -40,7 +40,7 @@ type WriterOptions struct {
 }
 
 // Writer keeps the archive full: it writes final segments (archiver.go), reads them back (readback.go), and writes the
-// blocks that no disk takes (single.go).
+// blocks that no disk takes (single.go), and a dead chain's last ones (tail.go).
 type Writer struct {
 	*Archive
 	index         *logindex.Index
@@ -90,6 +90,7 @@ func (w *Writer) RunChain(ctx context.Context, chain message.ChainID) {
 	var tasks sync.WaitGroup
 	tasks.Go(c.keepArchive)
 	tasks.Go(c.keepReadingBack)
+	tasks.Go(c.keepTail)
 	tasks.Wait()
 }
 
