@@ -12,7 +12,6 @@ import (
 
 func TestARefutationThatRestsOnNodesIsStaleOnceTheyHaveChanged(t *testing.T) {
 	w := newWorld(t, 1, 2)
-	w.apply(&safety.Activate{Rules: safety.Rules4})
 	shared, since := new(watch.Shared), time.Now()
 	m := &matching{Digester: &Digester{Options: Options{Settlement: &watch.Watcher{Shared: shared}}}}
 	refutation := func() *safety.Refutation {
