@@ -3,6 +3,24 @@
 [The known issues](../README.md#known-issues) have the bugs that a test shows. These are suspicions, and ground that no testing model has covered.
 [Another page](traced-leads.md) has those that were traced. [`recorder.patch`](experiments/recorder.patch) has a harness, and a checker that shares no code with Belay's judges.
 
+## Seen at 12f1ce31, and not yet looked at again
+
+Testing models showed these on real processes, or found them by reading. None has a marked test yet.
+
+- **Overload outlasts its cause.** On links that are half full, an outage of 20 s leaves validators behind for good. On full links the voters lose their leader, and no halt gets through. A rejoin over a thin link starts again and again.
+- One cut-off voter silences the alerts. A restart clears the alert for a chain that does not post, and the count of messages consumed in a halt can fall.
+- A renewed certificate that peers will refuse is taken silently, and an intermediate one expires with no warning.
+- One chain's hung node stops lookups on every chain. A slow reader delays a sole voter's notice.
+- One bad record may stop every voter at every restart, and a change of voters can stick.
+- A deep reorganization of settlement, or thousands of halts, make later work slow. Running out of open files can end a voter.
+
+## Left by the testers of the latest cures
+
+- The naive model of the core lacks the rule by which an index gives a dead chain its finality back.
+- A proxy that answers 500 while the sequencer's node restarts onto a lower head still causes a rollback.
+- `--forget-old-secrets` at a fresh voter, with an early backup, may drop a later `auto_halt` with no warning.
+- No second model has tried the cures of a dead chain's last segment, of a drill's machine, of a void that asks every voter, or of a removed node's refutation.
+
 ## Left by the last checks
 
 [Their page](last-checks.md#after-12f1ce31) has the runs.

@@ -125,7 +125,23 @@ At 12f1ce31 the stages in real time took a machine of 32 cores to a load of 52, 
 - The three kinds of timed test follow each other. There is one scene for every four cores, and the two costliest come first, by themselves.
 - Each timed test starts once its cores are half idle, and under a tenth of their time is stolen. One waits at a time, which also spreads their starts. After 5 minutes of such waits in all, none waits.
 
-No test's limits, timing, workload or seed changed.
+No test's limits, timing, workload or seed changed. Another model checked that. It found that counting the looks let the waits reach 350 s, so they now go by the clock.
+It also found three tests of vast batches gone, as a new test had been given their file's name. They are back.
+
+## A first whole run, with the new cures
+
+It ran at e09d664b, on 16 cores. None of its failures was by chance.
+
+| Test | Cause | Cure |
+|---|---|---|
+| `TestSimulation` | Any change draws other runs from the seeds, and seed 52 met `A8-stale-list`. | [The simulation names that issue.](tests-replaced.md#the-simulation-names-a-stale-list) |
+| `TestTheExchangeCreditsOnlyWhatStands`, `TestTheWalkThroughABridge` | The guide's new relayer did not compile. | The guide is mended. |
+| `TestConductorsBehindOneProxyAreToldApart` | Its proxy was a redirect, which no client follows now. | It passes calls on. |
+| `TestMisuseIsExplained` | The cure for terminal escapes also escaped the command's own tabs. | Those are kept. |
+| `TestTheReleaseHasItsREADMEAndNoDeadLinks` | Two files of the journal were not yet committed. | They are. |
+
+The 54 stories that those cures added or changed were then shaken 20 times each, beside their authors' own runs. 15 of the 1,080 runs failed, all within three minutes in which Go's build cache had filled the disk and was being trimmed.
+The index then rightly keeps its reserve, so a validator never becomes ready. **The tests need a few gigabytes free,** and each checkout that runs them adds about as much to that cache.
 
 ## Not cured
 

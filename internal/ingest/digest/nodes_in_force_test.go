@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ingest/watch"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
@@ -12,12 +13,13 @@ import (
 
 func TestARefutationThatRestsOnNodesIsStaleOnceTheyHaveChanged(t *testing.T) {
 	w := newWorld(t, 1, 2)
+	w.publish(0, 1)
 	shared, since := new(watch.Shared), time.Now()
 	m := &matching{Digester: &Digester{Options: Options{Settlement: &watch.Watcher{Shared: shared}}}}
 	refutation := func() *safety.Refutation {
 		shared.InForce.Store(w.state.NodesInForce())
 		m.followNodes()
-		r := &safety.Refutation{Block: blockOf(0, 1), Parent: blockOf(0, 0).Hash, Source: w.state.Chain(1).ID()}
+		r := &safety.Refutation{Block: blockOf(0, 1), Parent: blockOf(0, 0).Hash, Source: w.state.Chain(1).ID(), Reason: api.ReasonNoSuchLog}
 		m.restOn(r, new(w.state.Basis(1)))
 		return r
 	}
@@ -28,7 +30,7 @@ func TestARefutationThatRestsOnNodesIsStaleOnceTheyHaveChanged(t *testing.T) {
 	if _, err := w.state.Apply(before); !errors.Is(err, safety.ErrStale) {
 		t.Errorf("by the earlier nodes it gives %v", err)
 	}
-	if _, err := w.state.Apply(refutation()); errors.Is(err, safety.ErrStale) {
+	if _, err := w.state.Apply(refutation()); err != nil {
 		t.Errorf("by the nodes in force it gives %v", err)
 	}
 	if m.suspicion.About == blockOf(1, 1) || !m.suspicion.Since.Equal(since) {
