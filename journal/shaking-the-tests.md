@@ -143,6 +143,8 @@ It ran at e09d664b, on 16 cores. None of its failures was by chance.
 The 54 stories that those cures added or changed were then shaken 20 times each, beside their authors' own runs. 15 of the 1,080 runs failed, all within three minutes in which Go's build cache had filled the disk and was being trimmed.
 The index then rightly keeps its reserve, so a validator never becomes ready. **The tests need a few gigabytes free,** and each checkout that runs them adds about as much to that cache.
 
+With all the cures, `real-peak.yaml --agents` was a valid run with no violation, once, on 16 cores. Checks' p99 was 10.7 ms, and the slowest of seven cascades took 18 ms.
+
 ## Not cured
 
 - `TestChangesOfMembersAndARollingRestartKeepEveryPromise` and `TestUpgradeRestoresAReleasesBackupAndReadsItsArchive` each failed once on starved cores. The first must offer 99% of its load in time, which is a limit, and stays. The cure is to run fewer tests at once.
