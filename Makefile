@@ -45,11 +45,11 @@ stage-computing:
 # These judge real processes against the promises' times. Meridian's nodes would also take the cores from other tests.
 stage-whole-runs:
 	$(SIDE_BY_SIDE) whole-runs short-audit
-# The tests of e2e mostly wait, so all the rest of the stage goes on beside them.
+# The tests of e2e and of the commands mostly wait, so all the rest of the stage goes on beside them.
 stage-real-time:
-	$(SIDE_BY_SIDE) e2e beside-e2e
+	$(SIDE_BY_SIDE) e2e commands beside-e2e
 beside-e2e:
-	$(MAKE) --keep-going --jobs=1 packages other-modules light-stories commands
+	$(MAKE) --keep-going --jobs=1 packages other-modules light-stories
 stage-heavy-stories:
 	$(MAKE) stories ONLY=heavy
 

@@ -16,6 +16,7 @@ Testing models showed these on real processes, or found them by reading. None ha
 
 ## Left by the testers of the latest cures
 
+- A reader's `belay doctor` fails on a node of settlement that has since been replaced.
 - The naive model of the core lacks the rule by which an index gives a dead chain its finality back.
 - A proxy that answers 500 while the sequencer's node restarts onto a lower head still causes a rollback.
 - `--forget-old-secrets` at a fresh voter, with an early backup, may drop a later `auto_halt` with no warning.

@@ -145,6 +145,17 @@ The index then rightly keeps its reserve, so a validator never becomes ready. **
 
 With all the cures, `real-peak.yaml --agents` was a valid run with no violation, once, on 16 cores. Checks' p99 was 10.7 ms, and the slowest of seven cascades took 18 ms.
 
+## A second whole run
+
+It ran at f01006b4, on all 32 cores, and was ended in its last stage to make room for the next.
+
+| Test | Cause | Cure |
+|---|---|---|
+| `TestSettingsAreGotEditedAndAppliedAtAnyVoter` | Every time: a cure of a reader's `doctor` had stopped it testing settlement. | [That cure is undone.](bugs/a-drills-settings-won.md) |
+| `TestOldHistoryIsCheckedFromARealStore` | **By chance,** 1 run of 12. It took an old check of over 30 ms for proof that the store was read. In every run most old checks take 2 ms, so only a few meet the store. In this one a sequencer's check took 70 ms, and no counted old one over 16. That the caches had been filled by checks that are not counted there is likely, and not proved. | It asks the validators' metrics whether a page was read from the store for a check. |
+
+The commands' tests had kept the machine 90% idle for six minutes, so they now run beside the rest of their stage.
+
 ## Not cured
 
 - `TestChangesOfMembersAndARollingRestartKeepEveryPromise` and `TestUpgradeRestoresAReleasesBackupAndReadsItsArchive` each failed once on starved cores. The first must offer 99% of its load in time, which is a limit, and stays. The cure is to run fewer tests at once.

@@ -424,6 +424,7 @@ The rest of the change to `meridian/strict` is in the rows for its scenes, and i
 | `TestClosingHalfOfAConnectionGetsNobodyMoreSlots` | A request that was shed with 503 counts as having come. | Exactly one may be at work, as before. |
 | `TestAnAuditOfOnePageDoesNotCountForTheWholeBlock` | It calls the audit's step itself, and does not wait out the rest that follows. | The suspects' queue, the list of audited blocks and the repair are the same. |
 | `TestALostValidatorIsLeftAndItsLoadShared` | Each try makes 100 checks, and not one. | The shares that it demands, and its time, are the same. |
+| `TestOldHistoryIsCheckedFromARealStore` | A validator's metrics must show a page that it read from the store for a check. Before, some old check had to take 30 ms. | Any slow moment met the old demand. The new one also takes a sequencer's check, and one in the first second. *No second model has checked this.* |
 
 ### The simulation names a stale list
 

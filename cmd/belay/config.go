@@ -133,8 +133,7 @@ func (r *remote) editSettings(
 }
 
 // asAgreed returns a validator's configuration with the nodes that it last had in force, which its file may lack.
-// guessed is as in [settings.Recalled].
-func asAgreed(cfg *config.Config) (_ *config.Config, guessed bool) {
+func asAgreed(cfg *config.Config) *config.Config {
 	secret, _ := recovery.ReadTakeoverSecret(cfg) // `belay doctor` says if it cannot be read.
 	return settings.Recalled(cfg, settings.KeysOf(secret.Key))
 }

@@ -144,8 +144,7 @@ func warningProbes(warnings []string) (all []probe) {
 	return all
 }
 
-// probes tests no node against settlement if that one's are only guessed, as they may have been replaced.
-func probes(cfg *config.Config, guessed bool) (all []probe) {
+func probes(cfg *config.Config) (all []probe) {
 	add := func(subject string, run func(context.Context) (string, error)) {
 		all = append(all, probe{subject, run})
 	}
@@ -166,14 +165,7 @@ func probes(cfg *config.Config, guessed bool) (all []probe) {
 		}
 	}
 	all = append(all, agentProbes(cfg.Network.Chains)...)
-	if guessed {
-		add("nodes", func(context.Context) (string, error) {
-			return "", provision.Warnf("they are not tested, as only the takeover secret shows the agreed ones: run this at a voter")
-		})
-	} else {
-		all = append(all, networkProbes(&cfg.Network)...)
-	}
-	return append(all, historyProbes(cfg.Network.Chains, cfg.Network.ExpiryWindow)...)
+	return slices.Concat(all, networkProbes(&cfg.Network), historyProbes(cfg.Network.Chains, cfg.Network.ExpiryWindow))
 }
 
 // historyProbes find the nodes that have pruned receipts within the expiry window.

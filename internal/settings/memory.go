@@ -138,18 +138,18 @@ func withMain(s safety.Settings, main safety.Admin) safety.Settings {
 }
 
 // Recalled returns a configuration with the nodes that its validator remembers to be in force. It has no named
-// credentials if those no longer follow the file. guessed is set if settlement's nodes are the file's, for want of the key.
-func Recalled(cfg *config.Config, keys Keys) (_ *config.Config, guessed bool) {
+// credentials if those no longer follow the file.
+func Recalled(cfg *config.Config, keys Keys) *config.Config {
 	remembered, recalled := recall(cfg).Settings, *cfg
 	if recalled.Network = resolve(File{Config: *cfg}, remembered, keys, stage{}).Network; remembered.AdminsChosen {
 		recalled.Admins = nil
 	}
 	// A reader keeps no key to the nodes. Its file's may be gone, so only settlement's stand in, as every command needs some.
 	recalled.Network.Chains = slices.DeleteFunc(recalled.Network.Chains, func(c config.Chain) bool { return len(c.URLs()) == 0 })
-	if guessed = len(recalled.Network.Settlement.URLs()) == 0; guessed {
+	if len(recalled.Network.Settlement.URLs()) == 0 {
 		recalled.Network.Settlement = cfg.Network.Settlement
 	}
-	return &recalled, guessed
+	return &recalled
 }
 
 // Restored is what a restore makes of the settings.

@@ -17,6 +17,6 @@
 | What | Cure | Test |
 |---|---|---|
 | The manual's drill could not start, as the certificates named the real hosts. | The manual has `belay init` make the drill's folders. | It was followed on real processes, beside a serving cluster, with the names that `init` gives. |
-| `belay doctor` at a reader failed on a node of settlement that had been replaced. It fell back on the file's, as it cannot decrypt the agreed ones. | It then tests no node against settlement, and warns of that. | `TestDoctorTestsNoNodeThatMayHaveBeenReplaced` |
+| `belay doctor` at a reader failed on a node of settlement that had been replaced. It fell back on the file's, as it cannot decrypt the agreed ones. | **Not cured.** A try that then tested no node was undone: `config apply` marks every chain's nodes as chosen, so a reader also lost its test of nodes that had not changed. To try: test them, and only warn if they fail. | |
 | Each start logged `activated new rules` for rules 3, as it applied the old log again. The manual says to wait for that line. | Only this release's rules are logged. | `TestOnlyThisReleasesRulesAreLoggedAsActivated` |
 | `belay restore --yes` does nothing. | None. [It must not answer](a11-void-of-a-finalized-block.md), its help says so, and scripts for earlier releases give it. | |
