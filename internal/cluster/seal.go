@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/meridian-network/belay/internal/base/crashpoint"
+	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
@@ -36,21 +37,36 @@ func (r *Replica) newest() Snapshot {
 }
 
 // holdBack takes the newest snapshot, and returns the one to publish.
-//
-// Every validator appends the seal at once. The leader is the first to apply a notice, so its seal takes one round. The
-// others' seals reach the next leader if it is lost, so nobody needs a timer.
 func (r *Replica) holdBack(applied Snapshot) Snapshot {
 	s := &r.sealing
-	due := s.Due()
-	if len(due) == 0 {
+	if len(s.before) == 0 {
 		s.applied = Snapshot{}
 		return applied
 	}
 	s.applied = applied
-	if seal := due[len(due)-1]; seal != s.appended {
+	return s.before[0]
+}
+
+// appendSeal appends the seal that is due, if any is.
+//
+// Every validator appends it at once. The leader is the first to apply a notice, so its seal takes one round. The
+// others' seals reach the next leader if it is lost, so nobody needs a timer.
+func (r *Replica) appendSeal() {
+	s := &r.sealing
+	if due := s.Due(); len(due) > 0 && due[len(due)-1] != s.appended {
+		seal := due[len(due)-1]
 		s.appended = seal
 		crashpoint.Reach("before-seal")
 		go func() { _, _ = r.log.Append(r.following, safety.Encode(&seal)) }() // It tries until the replica stops.
 	}
-	return s.before[0]
+}
+
+// lastEndOfUnsealed returns the place of the last entry that may seal or drop notices, or -1. No seal is appended
+// before that entry, or a validator that replays the log would append one for each notice in it.
+func lastEndOfUnsealed(entries []raftlog.Entry) int {
+	k := len(entries) - 1
+	for k >= 0 && !safety.MayEndUnsealed(entries[k].Data) {
+		k--
+	}
+	return k
 }

@@ -76,7 +76,7 @@ func (c *LogCopy) copyOwner() *logcopy.Owner {
 // hurryCopy has a notice, a halt or an operator's act copied at once.
 func (c *LogCopy) hurryCopy(before, after *safety.State) {
 	hasNews := after.LatestNotice() != before.LatestNotice() || after.LatestAct() != before.LatestAct()
-	if hasNews || len(after.Halts()) != len(before.Halts()) || !after.SameDemands(before) {
+	if hasNews || !after.SameDemands(before) {
 		c.news.Store(after)
 		c.Writer.Hurry(raftlog.Count(after.NoticeRun()))
 	}
@@ -103,7 +103,7 @@ func (c *LogCopy) AwaitActs(ctx context.Context, snapshot *cluster.Snapshot) err
 		return nil
 	}
 	defer admit.Pause(ctx).Resume()
-	awaited, acts := c.awaited.Load(), actsSeen{snapshot.Generation, snapshot.LatestAct(), len(snapshot.Halts())}
+	awaited, acts := c.awaited.Load(), actsSeen{snapshot.Generation, snapshot.LatestAct(), snapshot.HaltCount()}
 	if awaited.acts != acts {
 		awaited = actsAt{acts, snapshot.Index}
 		c.awaited.Store(awaited)

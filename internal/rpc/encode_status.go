@@ -50,11 +50,8 @@ func appendChainStatus(b []byte, c *api.ChainStatus) ([]byte, error) {
 	if c.Name != "" {
 		b = append(append(append(b, `,"name":"`...), c.Name...), '"')
 	}
-	b = appendBlock(append(b, `,"heads":{"local-unsafe":`...), c.Heads.LocalUnsafe)
-	b = appendBlock(append(b, `,"cross-unsafe":`...), c.Heads.CrossUnsafe)
-	b = appendBlock(append(b, `,"cross-safe":`...), c.Heads.CrossSafe)
-	b = appendBlock(append(b, `,"finalized":`...), c.Heads.Finalized)
-	b = appendBlock(append(b, `},"posted":`...), c.Posted)
+	b = appendHeads(append(b, `,"heads":`...), &c.Heads)
+	b = appendBlock(append(b, `,"posted":`...), c.Posted)
 	b = strconv.AppendBool(append(b, `,"rebuild":null,"silent":`...), c.Silent)
 	b = appendQuantity(append(b, `,"agree":`...), uint64(c.Agree))
 	if len(c.Nodes) > 0 {

@@ -3,14 +3,12 @@ package rpc
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/admit"
@@ -126,7 +124,7 @@ func (s *subscriber) take(given delivery) bool {
 
 func (s *subscriber) pushNotice(account *admit.Account, notice *api.Notice) bool {
 	s.after = uint64(notice.Number)
-	return s.life.Err() == nil && s.pushOne(s.life, account, s.opening, s.server.notices.encode(notice, s.chain))
+	return s.life.Err() == nil && s.pushOne(s.life, account, s.opening, s.server.notices.prepare(notice).textFor(s.chain))
 }
 
 func (c *session) pushOne(ctx context.Context, account *admit.Account, opening, text []byte) bool {
@@ -173,7 +171,7 @@ func (all *noticeFeeds) leave(s *subscriber) {
 	}
 }
 
-// end returns a feed's subscribers, in the order in which to serve them. A sequencer has a key, and wants only its chain.
+// end returns a feed's subscribers.
 func (all *noticeFeeds) end(f *noticeFeed) []*subscriber {
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -181,26 +179,58 @@ func (all *noticeFeeds) end(f *noticeFeed) []*subscriber {
 		delete(all.byCursor, f.after)
 		all.ended = f
 	}
-	var sequencers, keyed, public []*subscriber
+	subscribers := make([]*subscriber, 0, len(f.subscribers))
 	for s := range f.subscribers {
-		switch s.feed = nil; {
-		case s.keyed && s.chain != nil:
-			sequencers = append(sequencers, s)
-		case s.keyed:
-			keyed = append(keyed, s)
-		default:
-			public = append(public, s)
-		}
+		s.feed, subscribers = nil, append(subscribers, s)
 	}
 	f.subscribers = nil
-	return slices.Concat(sequencers, keyed, public)
+	return subscribers
+}
+
+// Place says which of how many voters a validator is, counting from zero.
+type Place struct{ Index, Of int }
+
+// byUrgency returns subscribers in the order in which to serve them. First come the sequencers that a notice lists, by
+// their chains' places in it. A sequencer has a key, and wants only its chain.
+//
+// Each sequencer follows three validators, and acts on the first copy. So each voter begins at another part of the
+// notice, and three have told every chain by the time that one alone would have told a third.
+func byUrgency(all []*subscriber, notice *preparedNotice, own Place) []*subscriber {
+	start := len(notice.falls) * own.Index / max(1, own.Of)
+	byPlace := make([][]*subscriber, len(notice.falls))
+	var spared, keyed, public []*subscriber
+	for _, s := range all {
+		switch {
+		case !s.keyed:
+			public = append(public, s)
+		case s.chain == nil:
+			keyed = append(keyed, s)
+		default:
+			if place, isListed := notice.places[*s.chain]; isListed {
+				byPlace[place] = append(byPlace[place], s)
+			} else {
+				spared = append(spared, s)
+			}
+		}
+	}
+	return slices.Concat(slices.Concat(byPlace[start:], byPlace[:start], [][]*subscriber{spared, keyed, public})...)
 }
 
 func (s *Server) runFeed(ctx context.Context, f *noticeFeed) {
 	defer close(f.pushed)
 	given := delivery{err: errPanicked}
-	s.survive("belay_subscribe", func() { given.notices, given.err = s.backend.AwaitNotices(ctx, f.after) })
-	inOrder(s.feeds.end(f), func(one *subscriber) {
+	first, own := new(preparedNotice), Place{}
+	s.survive("belay_subscribe", func() {
+		notices, err := s.backend.AwaitNotices(ctx, f.after)
+		if len(notices) > 0 {
+			first = s.notices.prepare(&notices[0])
+		}
+		if s.place != nil {
+			own = s.place()
+		}
+		given = delivery{notices, err}
+	})
+	inOrder(byUrgency(s.feeds.end(f), first, own), func(one *subscriber) {
 		if !s.survive("belay_subscribe", func() { one.deliver(given) }) {
 			one.handedBack <- delivery{err: errPanicked}
 		}
@@ -239,32 +269,4 @@ func inOrder(all []*subscriber, do func(*subscriber)) {
 		}
 	}
 	work()
-}
-
-// noticeCache holds recent notices as JSON, so that each is encoded once however
-// many subscribe. A number never names two notices.
-type noticeCache [MaxNotices]struct {
-	mu     sync.Mutex
-	number hexutil.Uint64
-	text   []byte
-}
-
-func (c *noticeCache) encode(notice *api.Notice, only *message.ChainID) []byte {
-	if only != nil {
-		part := *notice
-		part.Chains = []api.Fall{}
-		if i := slices.IndexFunc(notice.Chains, func(fall api.Fall) bool { return fall.ChainID == *only }); i >= 0 {
-			part.Chains = notice.Chains[i : i+1]
-		}
-		text, _ := json.Marshal(&part)
-		return text
-	}
-	slot := &c[notice.Number%MaxNotices]
-	slot.mu.Lock()
-	defer slot.mu.Unlock()
-	if slot.number != notice.Number {
-		slot.number = notice.Number
-		slot.text, _ = json.Marshal(notice) // None of its types can fail.
-	}
-	return slot.text
 }

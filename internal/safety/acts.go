@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 
+	"github.com/benbjohnson/immutable"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
@@ -47,15 +49,16 @@ func (c *Call) check() error {
 }
 
 func (r *NoteCall) apply(t *step) error {
-	k := slices.IndexFunc(t.acts, func(a recordedAct) bool { return a.Call == r.Call })
+	k := slices.IndexFunc(t.allActs(), func(a *recordedAct) bool { return a.Call == r.Call })
 	switch {
 	case k < 0:
 		return t.enterAct(*r)
-	case r.Unfinished || !t.acts[k].Unfinished:
+	case r.Unfinished || !t.acts.Get(k).Unfinished:
 		return ErrNoNews
 	}
-	t.acts = slices.Clone(t.acts)
-	t.acts[k].Unfinished = false
+	finished := *t.acts.Get(k)
+	finished.Unfinished = false
+	t.acts = t.acts.Set(k, &finished)
 	return nil
 }
 
@@ -68,7 +71,8 @@ func (t *step) enterAct(call NoteCall) error {
 	if t.LatestNotice() != t.before.LatestNotice() {
 		act.Notice = t.before.LatestNotice() + 1
 	}
-	t.acts = appendWithin(KeptActs, t.acts, act)
+	acts := cmp.Or(t.acts, immutable.NewList[*recordedAct]()).Append(&act)
+	t.acts = acts.Slice(max(0, acts.Len()-KeptActs), acts.Len())
 	return call.Call.check()
 }
 
@@ -80,23 +84,33 @@ func (s *State) WithAct(call Call) (*State, error) {
 
 // LatestAct returns the number of the newest act, or zero.
 func (s *State) LatestAct() uint64 {
-	if len(s.acts) == 0 {
+	if s.acts == nil {
 		return 0
 	}
-	return s.acts[len(s.acts)-1].Number
+	return s.acts.Get(s.acts.Len() - 1).Number
+}
+
+func (s *State) allActs() []*recordedAct {
+	if s.acts == nil {
+		return nil
+	}
+	return listed(s.acts)
 }
 
 // Acts returns the newest acts whose numbers are below some number, newest first.
 func (s *State) Acts(before uint64, limit int) []api.RecordedAct {
-	end, _ := slices.BinarySearchFunc(s.acts, before, func(a recordedAct, n uint64) int {
-		return cmp.Compare(a.Number, n)
-	})
-	acts := mapped(s.acts[max(0, end-limit):end], recordedAct.wire)
-	slices.Reverse(acts)
+	acts := []api.RecordedAct{}
+	if s.acts == nil {
+		return acts
+	}
+	end := sort.Search(s.acts.Len(), func(k int) bool { return s.acts.Get(k).Number >= before })
+	for k := end - 1; k >= max(0, end-limit); k-- {
+		acts = append(acts, s.acts.Get(k).wire())
+	}
 	return acts
 }
 
-func (a recordedAct) wire() api.RecordedAct {
+func (a *recordedAct) wire() api.RecordedAct {
 	call, act := a.Call, a.Call.wire()
 	return api.RecordedAct{
 		Number: hexutil.Uint64(a.Number), At: act.At, Method: call.Method, Credential: call.Credential,

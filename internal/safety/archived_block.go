@@ -41,7 +41,7 @@ func (r *ArchivedBlock) apply(t *step) error {
 		return err
 	}
 	held, known := c.blockObjects.Get(r.Block)
-	next := blockObject{r.Digest, held.Final || r.Final || r.Block == c.at(c.final()).Block}
+	next := blockObject{r.Digest, held.Final || r.Final || r.Block == c.slot(c.final()).id()}
 	switch {
 	case t.rules < Rules4 || r.Digest == common.Hash{}:
 		return fmt.Errorf("%w: a block's object needs rules 4, and a digest", ErrInvalidRecord)
@@ -61,8 +61,8 @@ func (r *ArchivedBlock) apply(t *step) error {
 // markObjectsFinal is called just before the branch is finalized up to a height.
 func (c *chain) markObjectsFinal(height uint64) {
 	for n := c.final() + 1; n <= height && c.blockObjects.Len() > 0; n++ {
-		if held, known := c.blockObjects.Get(c.at(n).Block); known {
-			c.blockObjects = c.blockObjects.Set(c.at(n).Block, blockObject{held.Digest, true})
+		if held, known := c.blockObjects.Get(c.slot(n).id()); known {
+			c.blockObjects = c.blockObjects.Set(c.slot(n).id(), blockObject{held.Digest, true})
 		}
 	}
 }

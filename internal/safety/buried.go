@@ -85,19 +85,19 @@ func (s *State) buryFrom(last lowering, seconds uint64, changed []int) lowering 
 	for _, i := range changed {
 		c := &s.chains[i]
 		height := c.highestBuried(seconds)
-		if height == last.ceiling[i] && c.at(height).Serial == last.serials[i] {
+		if height == last.ceiling[i] && c.slot(height).serial() == last.serials[i] {
 			continue
 		}
 		if moved = append(moved, i); len(moved) == 1 {
 			next.ceiling, next.serials = slices.Clone(last.ceiling), slices.Clone(last.serials)
 		}
-		next.ceiling[i], next.serials[i] = height, c.at(height).Serial
+		next.ceiling[i], next.serials[i] = height, c.slot(height).serial()
 	}
 	// A higher cut would have been found last time, unless it has a block above the last ceiling.
 	mayMatter := func(i int) bool {
 		c, was := &s.chains[i], last.ceiling[i]
-		onlyRose := was < next.ceiling[i] && c.at(was).Serial == last.serials[i]
-		return !onlyRose || next.ceiling.escape(c.at(was+1).Reach) < 0
+		onlyRose := was < next.ceiling[i] && c.slot(was).serial() == last.serials[i]
+		return !onlyRose || c.slot(was+1).reach().escapes(next.ceiling) < 0
 	}
 	if !slices.ContainsFunc(moved, mayMatter) {
 		return next
@@ -112,7 +112,7 @@ func (c *chain) highestBuried(seconds uint64) uint64 {
 		return highest
 	}
 	// Every unposted block's header has been read, and timestamps never fall.
-	head := c.at(c.live()).Time
-	tooYoung := func(k int) bool { return head-c.at(c.Posted+1+uint64(k)).Time < seconds }
+	head := c.slot(c.live()).time()
+	tooYoung := func(k int) bool { return head-c.slot(c.Posted+1+uint64(k)).time() < seconds }
 	return c.Posted + uint64(sort.Search(int(highest-c.Posted), tooYoung))
 }

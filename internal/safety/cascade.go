@@ -27,7 +27,7 @@ func (t *step) rollBack(i int, first uint64, cause api.Cause) {
 		if b := c.at(n); n <= known || b.Fate != nil {
 			gone = append(gone, &block{
 				Block: b.Block, Time: b.Time, Messages: b.Messages, Fate: cmp.Or(c.fateOf(b.Block), rolledBack),
-				Shown: b.Shown, ShownBy: b.ShownBy, Serial: b.Serial, Lived: b.Lived, Parent: c.at(n - 1).Hash, Links: t.linksOf(i, n), Moment: t.moment, Unsure: b.Unsure,
+				Shown: b.Shown, ShownBy: b.ShownBy, Serial: b.Serial, Lived: b.Lived, Parent: c.slot(n - 1).id().Hash, Links: t.linksOf(i, n), Moment: t.moment, Unsure: b.Unsure,
 				WasSafe: b.WasSafe,
 				Aside:   append([]Link(nil), b.Links...), Doom: b.Doom, // Never empty but not nil, which a checkpoint would tell apart.
 			})
@@ -55,7 +55,7 @@ func (s *State) linksOf(i int, number uint64) (links []Link) {
 	inherited := c.at(number - 1).provenReach()
 	for j, height := range c.at(number).provenReach() {
 		if source := &s.chains[j]; j != i && height > source.final() && (j >= len(inherited) || height > inherited[j]) {
-			links = append(links, Link{Chain: uint32(j), Block: source.at(height).Block})
+			links = append(links, Link{Chain: uint32(j), Block: source.slot(height).id()})
 		}
 	}
 	return links
@@ -84,7 +84,7 @@ func (t *step) cascade(firsts map[int]uint64, root *fate) {
 	}
 	for i, source := range t.lower(survivors, t.cutOf((*chain).final)) {
 		c, first := &t.chains[i], survivors[i]+1
-		via := t.chains[source].name(c.at(first).Reach[source])
+		via := t.chains[source].name(c.slot(first).reach().on(source))
 		c.markInvalid(first, &fate{Invalid: true, Cause: root.Cause, Origin: root.Origin, Via: &via, Notice: root.Notice})
 	}
 	for i, height := range survivors {
@@ -92,7 +92,7 @@ func (t *step) cascade(firsts map[int]uint64, root *fate) {
 			t.dropManyEdges(c, c.edged.within(height, c.live()))
 			c.fallTo(height)
 			// A block that joined the branch in this very step was never reported live.
-			if from, already := t.replacedFrom[i]; (!already || height < from) && t.announced.chains[i].isLive(c.at(height+1).Block) {
+			if from, already := t.replacedFrom[i]; (!already || height < from) && t.announced.chains[i].isLive(c.slot(height+1).id()) {
 				t.replacedFrom[i] = height + 1
 			}
 		}
@@ -101,8 +101,8 @@ func (t *step) cascade(firsts map[int]uint64, root *fate) {
 
 func (c *chain) markInvalid(number uint64, f *fate) {
 	c.update(number, func(b *block) { b.Fate = f })
-	if c.at(number).Shown {
-		c.Owed = &api.Rebuild{FirstReplaced: c.at(number).Block, RebuildOn: c.at(number - 1).Block}
+	if c.slot(number).shown() {
+		c.Owed = &api.Rebuild{FirstReplaced: c.slot(number).id(), RebuildOn: c.slot(number - 1).id()}
 	}
 }
 

@@ -52,7 +52,7 @@ func (s *State) DemandsOn(destination int) Demands {
 
 // SameDemands reports whether no halt has begun or ended, and no route has been set, since an earlier state.
 func (s *State) SameDemands(earlier *State) bool {
-	sameHalts := len(s.halts) == len(earlier.halts) && len(s.inForce) == len(earlier.inForce)
+	sameHalts := s.halts.count() == earlier.halts.count() && len(s.inForce) == len(earlier.inForce)
 	return sameHalts && s.routes.changes == earlier.routes.changes
 }
 
@@ -77,9 +77,13 @@ func (s *State) workOutDemands() (table []Demands) {
 			add(set.Route, demand{set.level(), Age(slices.Index(s.routes.ages, set.MinAge) + 1)})
 		}
 	}
+	halted := map[api.Route]bool{} // A halt of all fills the whole table, and there may be thousands.
 	for _, halt := range s.inForce {
 		for _, route := range halt.Scope().Routes() {
-			add(route, demand{level: HaltedLevel})
+			if !halted[route] {
+				halted[route] = true
+				add(route, demand{level: HaltedLevel})
+			}
 		}
 	}
 	return table

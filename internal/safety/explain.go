@@ -14,23 +14,23 @@ const maxPathBlocks = 4096
 
 // Find returns the block with that hash, on the branch or gone. It scans, so it is not for checks.
 func (v Chain) Find(hash common.Hash) (api.Block, bool) {
-	return v.c.find(func(b *block) bool { return b.Hash == hash })
+	return v.c.find(func(b api.Block) bool { return b.Hash == hash })
 }
 
 // FindRead is [Chain.Find], for a block whose header has been read. Any other has its number only on a batch's word.
 func (v Chain) FindRead(hash common.Hash) (api.Block, bool) {
-	return v.c.find(func(b *block) bool { return b.Hash == hash && v.c.wasRead(b.Block) })
+	return v.c.find(func(b api.Block) bool { return b.Hash == hash && v.c.wasRead(b) })
 }
 
-func (c *chain) find(match func(*block) bool) (api.Block, bool) {
-	for it := c.branch.Iterator(); !it.Done(); {
-		if _, b := it.Next(); match(b) {
-			return b.Block, true
+func (c *chain) find(match func(api.Block) bool) (api.Block, bool) {
+	for k := range c.branch.Len() {
+		if b := c.branch.slot(k).id(); match(b) {
+			return b, true
 		}
 	}
-	for _, b := range entries(c.gone) {
+	for b := range entries(c.gone) {
 		if match(b) {
-			return b.Block, true
+			return b, true
 		}
 	}
 	return api.Block{}, false
@@ -42,7 +42,7 @@ func (s *State) Explain(i int, b api.Block) api.BlockReport {
 	c := &s.chains[i]
 	report := api.BlockReport{ChainID: c.id, Block: b, Standing: api.Unknown}
 	if c.has(b) && b.Number > c.final() {
-		report.ParentHash, report.Timestamp = c.at(b.Number-1).Hash, hexutil.Uint64(c.at(b.Number).Time)
+		report.ParentHash, report.Timestamp = c.slot(b.Number-1).id().Hash, hexutil.Uint64(c.slot(b.Number).time())
 	}
 	switch f := c.fateOf(b); {
 	case c.isLive(b):
@@ -72,7 +72,7 @@ func (s *State) ReturnsUnjudged(i int, b api.Block) bool {
 		return false
 	}
 	forFallen := func(w Wait) bool { return s.chains[w.Chain].hasFallenBy(w.Number) }
-	return !c.at(b.Number).Digested || slices.ContainsFunc(c.at(b.Number).Waits, forFallen)
+	return !c.slot(b.Number).digested() || slices.ContainsFunc(c.slot(b.Number).waits(), forFallen)
 }
 
 // FirstUndoneBy is [Chain.UndoneBy], for a report. That gives a block the notice of its lowest invalid ancestor. But a higher
@@ -84,7 +84,7 @@ func (v Chain) FirstUndoneBy(b api.Block) uint64 {
 			first = min(first, notice)
 		}
 		if v.c.has(b) {
-			b = v.c.at(b.Number - 1).Block
+			b = v.c.slot(b.Number - 1).id()
 		} else {
 			b = api.Block{Number: b.Number - 1, Hash: v.c.findGone(b).Parent}
 		}
@@ -137,7 +137,7 @@ func (s *State) holdUp(own int, support Cut, level api.Level) *api.Wait {
 		if support[i] <= ready {
 			continue
 		}
-		if waits := c.at(ready + 1).Waits; len(waits) > 0 {
+		if waits := c.slot(ready + 1).waits(); len(waits) > 0 {
 			return &api.Wait{For: api.NeedSource, ChainID: s.chains[waits[0].Chain].id, Number: hexutil.Uint64(waits[0].Number), NamedBy: new(c.name(ready + 1))}
 		}
 		return &api.Wait{For: need, ChainID: c.id, Number: hexutil.Uint64(ready + 1)}

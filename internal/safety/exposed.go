@@ -70,9 +70,9 @@ func (c *chain) goesOnFrom(old *chain) bool {
 // above low and up to high.
 func (c *chain) addConsumed(sums []int64, sign int64, low, high uint64) {
 	for n := low + 1; n <= high; n++ {
-		b := c.at(n)
-		for source, messages := range b.Sources.all {
-			if b.Digested && source < uint64(len(sums)) {
+		b := c.slot(n)
+		for source, messages := range b.sources().all {
+			if b.digested() && source < uint64(len(sums)) {
 				sums[source] += sign * int64(messages)
 			}
 		}

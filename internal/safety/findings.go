@@ -1,5 +1,7 @@
 package safety
 
+import "errors"
+
 func (f *Findings) apply(t *step) error {
 	refusal := ErrNoNews
 	try := func(finding Record) {
@@ -20,12 +22,19 @@ func (f *Findings) apply(t *step) error {
 }
 
 // Sift returns a record of those heads, digests and refutations that the core would take in turn, and why it would refuse each of the others.
+// A head loses the blocks for which there is no room: see room.go.
 func (s *State) Sift(findings []Record) (news *Findings, refusals []error) {
 	t, news := s.begin(), new(Findings)
 	for _, finding := range findings {
-		refusal := errUnconfirmed
+		whole, refusal := finding, errUnconfirmed
+		if head, ok := finding.(*Head); ok {
+			finding = t.withinRoom(head)
+		}
 		if !s.unconfirmed {
 			refusal = t.applyIfInForce(finding)
+		}
+		if finding != whole && errors.Is(refusal, ErrNoNews) {
+			refusal = s.errOutOfRoom()
 		}
 		if refusals = append(refusals, refusal); refusal != nil {
 			continue

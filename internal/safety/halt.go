@@ -35,9 +35,10 @@ func (h *Halt) apply(t *step) error {
 	if h.Key == "" || !utf8.ValidString(h.Key) || len(h.Key)+h.textBytes() > maxActBytes {
 		return fmt.Errorf("%w: a halt needs a key, and at most %d bytes of text", ErrInvalidRecord, maxActBytes)
 	}
-	since := t.halts[min(h.After, uint64(len(t.halts))):]
-	if slices.ContainsFunc(since, func(begun api.Halt) bool { return begun.Key == h.Key }) {
-		return ErrNoNews
+	for k := h.After; k < uint64(t.halts.count()); k++ {
+		if t.halts.at(int(k)).Key == h.Key {
+			return ErrNoNews
+		}
 	}
 	if err := t.RoomForHalt(h.By, h.MaxOwn); err != nil {
 		return fmt.Errorf("%w: %w", ErrStale, err)
@@ -68,12 +69,13 @@ func (t *step) beginHalt(h *Halt) { t.beginHaltFrom(0, h) }
 func (t *step) beginHaltFrom(number uint64, h *Halt) {
 	halt := api.Halt{Number: hexutil.Uint64(max(number, t.nextHalt, t.lastHalt()+1)), ChainID: h.ChainID, Key: h.Key, Act: h.wire()}
 	halt.From, halt.To = h.Route.From, h.Route.To
-	t.setHalts(append(slices.Clip(t.halts), halt))
+	t.halts = t.halts.with(t.halts.count(), halt)
+	t.setInForce(append(slices.Clip(t.inForce), halt))
 }
 
 func (s *State) lastHalt() uint64 {
-	if n := len(s.halts); n > 0 {
-		return uint64(s.halts[n-1].Number)
+	if n := s.halts.count(); n > 0 {
+		return uint64(s.halts.at(n - 1).Number)
 	}
 	return 0
 }
@@ -90,29 +92,41 @@ func (t *step) haltForBrokenFinality() error {
 }
 
 func (r *Resume) apply(t *step) error {
-	k := slices.IndexFunc(t.halts, func(h api.Halt) bool { return uint64(h.Number) == r.Halt })
+	k, found := t.halts.find(r.Halt)
 	switch {
-	case k < 0:
+	case !found:
 		return fmt.Errorf("%w: no halt %d", ErrInvalidRecord, r.Halt)
-	case t.halts[k].Resumed != nil:
+	case t.halts.at(k).Resumed != nil:
 		return ErrNoNews
 	case t.unconfirmed:
 		return errUnconfirmed
 	}
-	halts := slices.Clone(t.halts)
-	halts[k].Resumed = new(r.wire())
-	t.setHalts(halts)
+	resumed := *t.halts.at(k)
+	resumed.Resumed = new(r.wire())
+	t.halts = t.halts.with(k, resumed)
+	t.setInForce(slices.DeleteFunc(slices.Clone(t.inForce), func(h api.Halt) bool { return h.Number == resumed.Number }))
 	return nil
 }
 
-func (s *State) setHalts(halts []api.Halt) {
-	s.halts = halts
-	s.inForce = slices.DeleteFunc(slices.Clone(halts), func(h api.Halt) bool { return h.Resumed != nil })
+// restoreHalts takes those of a checkpoint.
+func (s *State) restoreHalts(halts []api.Halt) {
+	for k, halt := range halts {
+		s.halts = s.halts.with(k, halt)
+	}
+	s.setInForce(slices.Clone(slices.DeleteFunc(halts, func(h api.Halt) bool { return h.Resumed != nil })))
+}
+
+func (s *State) setInForce(halts []api.Halt) {
+	s.inForce = halts
 	s.demands = s.workOutDemands()
 }
 
 // Halts returns every halt there has been, oldest first. The caller must not change them.
-func (s *State) Halts() []api.Halt { return s.halts }
+// The first call after a halt or a resume copies them all.
+func (s *State) Halts() []api.Halt { return s.halts.all() }
+
+// HaltCount counts those.
+func (s *State) HaltCount() int { return s.halts.count() }
 
 // HaltsInForce returns the halts not yet resumed, oldest first. The caller must not change them.
 func (s *State) HaltsInForce() []api.Halt { return s.inForce }

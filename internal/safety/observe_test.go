@@ -239,7 +239,7 @@ func (h *harness) digest(b *block, matches []match, waits map[int]uint64) observ
 	}
 }
 
-func linksTo(blocks ...*block) (links []safety.Link) {
+func linksTo(blocks ...*block) (links safety.Links) {
 	for _, b := range blocks {
 		links = append(links, safety.Link{Chain: uint32(b.chain), Block: b.ref()})
 	}

@@ -21,8 +21,14 @@ const overtakenDepth = 256
 // or by an announcement that came after the link.
 func (s *State) overtaken(u unsureLink) bool {
 	source := s.Chain(int(u.Chain))
+	if u.NextNotice > 0 && source.UndoneBy(u.Block) >= u.NextNotice {
+		return true
+	}
+	if u.DroppedFrom == (api.Block{}) {
+		return false
+	}
 	mayHaveReturned := source.Has(u.Block) || u.Block.Number <= source.c.final()
-	return u.NextNotice > 0 && source.UndoneBy(u.Block) >= u.NextNotice || u.DroppedFrom != (api.Block{}) && !mayHaveReturned
+	return !mayHaveReturned
 }
 
 // fateOfOvertaken returns the fate of a block that has such a link.

@@ -100,6 +100,9 @@ func (s *State) ofSource(r reprieve, holds func(Link) bool) bool {
 // stopsAtReprieved reports whether a batch in settlement's blocks up to a number is in conflict at a reprieved block.
 // The backup had taken that batch as far as the block below, and a dead chain cannot end the conflict. So that part counts.
 func (c *chain) stopsAtReprieved(settlementNumber uint64) bool {
+	if c.Conflict == (api.Block{}) {
+		return false
+	}
 	gone := c.findGone(c.Conflict)
 	return gone != nil && gone.Fate.Detail == reprieved && c.batchesBy(settlementNumber) > int(c.Taken)
 }

@@ -3,6 +3,7 @@ package safety
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -55,4 +56,83 @@ func TestAChainCannotFillMemoryWithBlocksThatItNeverPosts(t *testing.T) {
 	}
 	batch := Batch{First: 1, Parent: genesis.Hash, Hashes: []common.Hash{{'c'}}}
 	want(apply(&Settlement{Base: settled, Blocks: []SettlementBlock{{Hash: common.Hash{3}, Batches: []Batch{batch}}}}), 1, 2)
+}
+
+// heavy gives a chain some more digested blocks, which each count as a sixteenth of the room. They share their bytes.
+func (s *twoChains) heavy(chain uint32, count int, sources SourceCounts, links ...Link) {
+	s.Helper()
+	for range count {
+		s.apply(s.next(chain, 1))
+		n := s.state.Chain(int(chain)).Top()
+		s.apply(&Digest{Chain: chain, Block: s.block(chain, n), Parent: s.block(chain, n-1).Hash, Time: n, Sources: sources, Links: links})
+	}
+}
+
+// offered applies what a validator would propose of a head, and returns its refusal.
+func (s *twoChains) offered(head *Head) error {
+	s.Helper()
+	news, refusals := s.state.Sift([]Record{head})
+	if refusals[0] == nil {
+		s.apply(news)
+	}
+	return refusals[0]
+}
+
+// post finalizes a batch of a chain's unposted blocks.
+func (s *twoChains) post(chain uint32) {
+	s.Helper()
+	c := s.state.Chain(int(chain))
+	batch := Batch{Chain: chain, First: c.Posted() + 1, Parent: s.block(chain, c.Posted()).Hash}
+	for n := batch.First; n <= c.Top(); n++ {
+		batch.Hashes = append(batch.Hashes, s.block(chain, n).Hash)
+	}
+	head, _, revision := s.state.SettlementHeads()
+	in := s.block(9, head.Number+1)
+	s.apply(&Settlement{Revision: revision, Base: head, Blocks: []SettlementBlock{{Hash: in.Hash, Batches: []Batch{batch}}}, Finalized: in})
+}
+
+// A posts nothing, and B has consumed from its first block.
+func TestAChainThatDoesNotPostFillsOnlySoMuchMemory(t *testing.T) {
+	const a, b = 0, 1
+	sixteenth := make(SourceCounts, leastRoomBytes/16)
+	pinned := newTwoChains(t)
+	pinned.heavy(a, 8, sixteenth)
+	pinned.heavy(b, 8, sixteenth, Link{a, pinned.block(a, 1)})
+	pinned.post(b)
+	for name, makeRoom := range map[string]func(*twoChains) *Head{
+		"it posts": func(s *twoChains) *Head {
+			s.post(a)
+			return s.next(b, 1)
+		},
+		"it is voided": func(s *twoChains) *Head {
+			s.apply(&Void{ChainID: s.state.Chain(a).ID(), Hash: s.block(a, 1).Hash})
+			return &Head{Chain: b, Revision: s.state.Chain(b).Revision(), Base: s.block(b, 0), Headers: []Header{{Hash: common.Hash{2}, Time: 9}}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &twoChains{t, pinned.state}
+			for chain := range uint32(2) {
+				if err := s.offered(s.next(chain, 1)); !errors.Is(err, ErrInvalidRecord) || s.state.Chain(int(chain)).Top() != 8 {
+					t.Fatalf("chain %d got a block, or no alert: %v", chain, err)
+				}
+			}
+			if waiting := s.state.OutOfRoomForBatches(); !slices.Equal(waiting, []int{b}) {
+				t.Fatalf("the batches of %v wait", waiting)
+			}
+			s.apply(&Halt{Key: "drill"})
+			if err := s.offered(makeRoom(s)); err != nil || len(s.state.OutOfRoomForBatches()) > 0 {
+				t.Fatalf("there is still no room: %v", err)
+			}
+		})
+	}
+}
+
+func TestAChainThatFillsTheRoomStopsNoSmallerOne(t *testing.T) {
+	sixteenth := make(SourceCounts, leastRoomBytes/16)
+	s := newTwoChains(t)
+	s.heavy(0, 16, sixteenth)
+	s.heavy(1, 7, sixteenth)
+	if large, small := s.offered(s.next(0, 1)), s.offered(s.next(1, 1)); large == nil || small != nil {
+		t.Errorf("the large chain gets %v, and the small one %v", large, small)
+	}
 }

@@ -16,8 +16,8 @@ type Stamp struct {
 
 // Stamp returns the one that a notice would get now.
 func (s *State) Stamp() Stamp {
-	stamp := Stamp{Halts: uint64(len(s.halts))}
-	times := s.cutOf(func(c *chain) uint64 { return c.at(c.known()).Time })
+	stamp := Stamp{Halts: uint64(s.halts.count())}
+	times := s.cutOf(func(c *chain) uint64 { return c.slot(c.known()).time() })
 	if slices.Sort(times); len(times) > 0 {
 		if stamp.ChainTime = times[len(times)/2]; s.rules >= Rules3 {
 			stamp.ChainTime, stamp.LatestTime = times[(len(times)-1)/2], times[len(times)-1] // One chain of two must not set both.

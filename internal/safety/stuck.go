@@ -14,12 +14,29 @@ type lowering struct {
 
 // lowerFrom returns the lowering of a ceiling, given the one before.
 func (s *State) lowerFrom(last lowering, ceiling, floor Cut) lowering {
+	if last.stillHolds(s, ceiling, floor) {
+		return last
+	}
 	next := lowering{ceiling: ceiling, result: slices.Clone(ceiling), serials: make([]uint64, len(ceiling))}
 	for i, height := range ceiling {
-		next.serials[i] = s.chains[i].at(height).Serial
+		next.serials[i] = s.chains[i].slot(height).serial()
 	}
 	last.resume(s, next.result, floor)
 	return next
+}
+
+// stillHolds reports whether a ceiling has the very blocks of the last, and the floor is the last result. Most records
+// leave most levels so.
+func (last lowering) stillHolds(s *State, ceiling, floor Cut) bool {
+	if !slices.Equal(ceiling, last.ceiling) || !slices.Equal(floor, last.result) {
+		return false
+	}
+	for i, height := range ceiling {
+		if s.chains[i].slot(height).serial() != last.serials[i] {
+			return false
+		}
+	}
+	return true
 }
 
 // resume is [State.lower], but it ends once it has come down to the blocks that were searched last time.
@@ -38,12 +55,12 @@ func (last lowering) keepStuck(s *State, cut Cut) {
 	}
 	mayRise := make([]bool, len(cut))
 	for i, height := range cut {
-		mayRise[i] = height > last.ceiling[i] || s.chains[i].at(height).Serial > last.serials[i]
+		mayRise[i] = height > last.ceiling[i] || s.chains[i].slot(height).serial() > last.serials[i]
 	}
-	for spread := true; spread; {
+	for spread := slices.Contains(mayRise, true); spread; {
 		spread = false
 		for i, height := range cut {
-			if !mayRise[i] && last.result[i] < height && last.lackedAny(s.chains[i].at(height).Reach, mayRise) {
+			if !mayRise[i] && last.result[i] < height && last.lackedAny(s.chains[i].slot(height).reach(), mayRise) {
 				mayRise[i], spread = true, true
 			}
 		}
@@ -56,9 +73,9 @@ func (last lowering) keepStuck(s *State, cut Cut) {
 }
 
 // lackedAny reports whether a reach went beyond the last result on any of some chains.
-func (last lowering) lackedAny(reach []uint64, chains []bool) bool {
-	for j, height := range reach {
-		if chains[j] && height > last.result[j] {
+func (last lowering) lackedAny(r reach, chains []bool) bool {
+	for j := range r.base {
+		if chains[j] && r.on(j) > last.result[j] {
 			return true
 		}
 	}

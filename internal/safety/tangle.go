@@ -53,7 +53,7 @@ func (s *State) skipTangles(before, ceiling, floor Cut, steps []int) {
 	for i, height := range ceiling {
 		switch c := &s.chains[i]; {
 		case height == before[i]:
-		case c.at(height).Time != c.at(before[i]).Time:
+		case c.slot(height).time() != c.slot(before[i]).time():
 			steps[i] = 0
 		case steps[i] < tangleBlocks:
 			steps[i]++

@@ -24,7 +24,7 @@ func (c *chain) timeOf(b api.Block) uint64 {
 	case b == c.anchor && c.AnchorUnread:
 		return 0
 	case c.has(b):
-		return c.at(b.Number).Time
+		return c.slot(b.Number).time()
 	case gone != nil:
 		return gone.Time
 	}
@@ -100,7 +100,7 @@ func (a *AnchorHeader) apply(t *step) error {
 	if !ok {
 		return fmt.Errorf("%w: that is not the header of anchor %v", ErrInvalidRecord, c.anchor)
 	}
-	if child := c.anchor.Number + 1; child <= c.known() && c.at(child).Time < time {
+	if child := c.anchor.Number + 1; child <= c.known() && c.slot(child).time() < time {
 		return fmt.Errorf("%w: timestamps must not fall", ErrInvalidRecord)
 	}
 	c.update(c.anchor.Number, func(b *block) { b.Time = time })

@@ -71,7 +71,7 @@ func (c *chain) rivalsIn(batches []*postedBatch) []api.Block {
 
 // findRivals also returns the index of the batch that begins with the second. Of several pairs it takes the lowest, and of those the earliest.
 func (c *chain) findRivals(batches []*postedBatch) (rivals []api.Block, index int) {
-	settled, last := []api.Block{c.at(c.final()).Block}, c.FinalBatch
+	settled, last := []api.Block{c.slot(c.final()).id()}, c.FinalBatch
 	fell := func(b api.Block) bool { return c.isInvalid(b) || slices.Contains(c.voided, b.Hash) }
 	for place, batch := range batches[:lastOverlap(batches)+1] {
 		below := batch.First - 1 - c.final()

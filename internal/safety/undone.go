@@ -29,7 +29,7 @@ func (v Chain) Undone() (blocks []api.Block) {
 // ParentOf returns the parent of a block that is gone, or is on the branch above the finalized head.
 func (v Chain) ParentOf(b api.Block) (parent api.Block, known bool) {
 	if v.c.has(b) && b.Number > v.c.final() {
-		return v.c.at(b.Number - 1).Block, true
+		return v.c.slot(b.Number - 1).id(), true
 	}
 	gone := v.c.findGone(b)
 	if gone == nil || gone.Parent == (common.Hash{}) {
@@ -71,7 +71,7 @@ func (c *chain) invalidBy(b api.Block, notice uint64) bool {
 		return false
 	}
 	for n := b.Number; n > c.live(); n-- {
-		if own := c.at(n).Fate; own != nil && own.Notice != 0 && own.Notice <= notice {
+		if own := c.slot(n).fate(); own != nil && own.Notice != 0 && own.Notice <= notice {
 			return true
 		}
 	}

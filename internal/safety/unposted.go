@@ -34,7 +34,7 @@ func (s *State) Exposures() iter.Seq[api.ChainExposure] {
 			c := &s.chains[j]
 			inTop[j] = make([]uint64, c.live()-safe[j]+1)
 			for k := range c.live() - safe[j] {
-				inTop[j][k+1] = inTop[j][k] + c.at(c.live()-k).Messages
+				inTop[j][k+1] = inTop[j][k] + c.slot(c.live()-k).messages()
 			}
 		}
 		for i := range s.chains {
@@ -73,11 +73,11 @@ func (s *State) Threats(index int) iter.Seq[api.Threat] {
 			}
 			threat := api.Threat{
 				ChainID: source.id, Depth: hexutil.Uint64(source.live() - needed + 1),
-				Age: hexutil.Uint64(source.at(source.live()).Time - source.at(needed).Time),
+				Age: hexutil.Uint64(source.slot(source.live()).time() - source.slot(needed).time()),
 			}
 			for n := s.withoutUnposted(i)[index] + 1; n <= c.live(); n++ {
 				threat.Blocks++
-				threat.Messages += hexutil.Uint64(c.at(n).Messages)
+				threat.Messages += hexutil.Uint64(c.slot(n).messages())
 			}
 			if !yield(threat) {
 				return

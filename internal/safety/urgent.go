@@ -13,9 +13,21 @@ var urgent = []reflect.Type{
 }
 
 // IsUrgent reports whether an encoded record is of such a kind. It decodes nothing.
-func IsUrgent(data []byte) bool {
+func IsUrgent(data []byte) bool { return slices.Contains(urgent, kindOf(data)) }
+
+// MayEndUnsealed reports whether an encoded record may seal the notices before it, or drop them. See [Unsealed].
+func MayEndUnsealed(data []byte) bool {
+	kind := kindOf(data)
+	return kind == reflect.TypeFor[Seal]() || kind == reflect.TypeFor[Restarted]()
+}
+
+// kindOf returns nil for a record of no known kind.
+func kindOf(data []byte) reflect.Type {
 	if len(data) > datedPrefixBytes && data[0] == datedPrefix {
 		data = data[datedPrefixBytes:]
 	}
-	return len(data) > 0 && int(data[0]) < len(recordKinds) && slices.Contains(urgent, recordKinds[data[0]])
+	if len(data) == 0 || int(data[0]) >= len(recordKinds) {
+		return nil
+	}
+	return recordKinds[data[0]]
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -70,4 +71,11 @@ func (r *renewable) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		}
 	}
 	return r.last, nil
+}
+
+// place returns this validator's among the voters. A reader takes the first one's.
+func (v *Validator) place() rpc.Place {
+	voters := v.replica.Load().Voters
+	own := slices.IndexFunc(voters, func(voter config.Voter) bool { return voter.Name == v.config.Name })
+	return rpc.Place{Index: max(0, own), Of: len(voters)}
 }
