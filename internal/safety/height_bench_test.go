@@ -16,7 +16,8 @@ func BenchmarkHeight(b *testing.B) {
 		b.Run(fmt.Sprint("chains=", chains), func(b *testing.B) {
 			l := newLoad(b, chains, 0)
 			l.targetHeight()
-			start, records := l.state, l.targetHeight()
+			start := l.state
+			records := l.targetHeight()
 			b.ReportAllocs()
 			for b.Loop() {
 				state := start
@@ -36,10 +37,10 @@ func BenchmarkHeight(b *testing.B) {
 
 // BenchmarkUnfinalized measures the memory of a block while nothing finalizes.
 func BenchmarkUnfinalized(b *testing.B) {
-	for _, size := range []struct{ chains, heights int }{{120, 900}, {600, 200}} {
+	for _, size := range []struct{ chains, heights int }{{120, 200}, {600, 20}} {
 		b.Run(fmt.Sprint("chains=", size.chains), func(b *testing.B) {
 			l := newLoad(b, size.chains, 0)
-			for range 100 {
+			for range 70 { // The newest blocks are never packed.
 				l.targetHeight()
 			}
 			heap := heapBytes()

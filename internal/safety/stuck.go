@@ -53,15 +53,19 @@ func (last lowering) keepStuck(s *State, cut Cut) {
 	if len(last.result) != len(cut) {
 		return
 	}
-	mayRise := make([]bool, len(cut))
+	mayRise, found := make([]bool, len(cut)), make([]int, 0, len(cut))
 	for i, height := range cut {
-		mayRise[i] = height > last.ceiling[i] || s.chains[i].slot(height).serial() > last.serials[i]
+		if mayRise[i] = height > last.ceiling[i] || s.chains[i].slot(height).serial() > last.serials[i]; mayRise[i] {
+			found = append(found, i)
+		}
 	}
-	for spread := slices.Contains(mayRise, true); spread; {
-		spread = false
+	// Each pass looks only at the chains that the pass before has found, so no entry of a reach is read twice.
+	for len(found) > 0 {
+		latest := found
+		found = found[len(found):]
 		for i, height := range cut {
-			if !mayRise[i] && last.result[i] < height && last.lackedAny(s.chains[i].slot(height).reach(), mayRise) {
-				mayRise[i], spread = true, true
+			if !mayRise[i] && last.result[i] < height && last.lackedAny(s.chains[i].slot(height).reach(), latest) {
+				mayRise[i], found = true, append(found, i)
 			}
 		}
 	}
@@ -73,9 +77,9 @@ func (last lowering) keepStuck(s *State, cut Cut) {
 }
 
 // lackedAny reports whether a reach went beyond the last result on any of some chains.
-func (last lowering) lackedAny(r reach, chains []bool) bool {
-	for j := range r.base {
-		if chains[j] && r.on(j) > last.result[j] {
+func (last lowering) lackedAny(r reach, chains []int) bool {
+	for _, j := range chains {
+		if j < len(r.base) && r.on(j) > last.result[j] {
 			return true
 		}
 	}
