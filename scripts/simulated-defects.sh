@@ -103,10 +103,10 @@ defect 'Settlement that is unread for 3 s has no batch' verdict/unposted.go 'ret
 	'return (s.Read(settlement, now) || now.Sub(s.Since) > 3*time.Second) && peersAsked' 'under a batch|node dies|nodes freeze'
 defect 'A notice waits for three blocks after a reorganization' verdict/unposted.go 'head.tip.Number <= turned' 'head.tip.Number <= turned+2' 'reorganizes|^rollback$'
 restores=true defect 'A restore forgets the halts' safety/restored.go 't.succession = t.successionAfterRestore()' \
-	't.succession, t.halts = t.successionAfterRestore(), nil' '^halt$'
+	't.succession, t.halts = t.successionAfterRestore(), haltLog{}; t.inForce = nil' '^halt$'
 first=7400000
 defect 'An age ignores what a block depends on' safety/buried.go 'return s.buried[age-1].result[index]' 'return s.buried[age-1].ceiling[index]'
-defect 'An age is a second short' safety/buried.go '.Time < seconds }' '.Time+1 < seconds }'
+defect 'An age is a second short' safety/buried.go '.time() < seconds }' '.time()+1 < seconds }'
 
 first=900000
 defect 'A stream applies blocks below its level' blockstream/events.go 'through := v.height(v.Vouched)' 'through := v.height(max(v.Vouched-1, 1))'

@@ -1,7 +1,7 @@
 package safety
 
 import (
-	"io"
+	"bytes"
 	"slices"
 
 	"github.com/benbjohnson/immutable"
@@ -94,23 +94,24 @@ func (l *branch) bytes() int {
 	return sum
 }
 
-// EncodeRLP writes the list of the blocks, with only one of them unpacked at a time.
-func (l *branch) EncodeRLP(to io.Writer) error {
-	w := rlp.NewEncoderBuffer(to)
+// save returns the list of the blocks in RLP. Only one of them is unpacked at a time.
+func (l *branch) save() rlp.RawValue {
+	w := rlp.NewEncoderBuffer(nil)
 	list := w.List()
 	for k := range l.Len() {
 		if err := rlp.Encode(w, l.slot(k).block()); err != nil {
-			return err
+			panic(err) // as in mustRLP
 		}
 	}
 	w.ListEnd(list)
-	return w.Flush()
+	return w.ToBytes()
 }
 
-// DecodeRLP reverses that.
-func (l *branch) DecodeRLP(s *rlp.Stream) error {
+// restoreBranch reverses that.
+func restoreBranch(saved rlp.RawValue) (*branch, error) {
+	s := rlp.NewStream(bytes.NewReader(saved), 0)
 	if _, err := s.List(); err != nil {
-		return err
+		return nil, err
 	}
 	var blocks []*block
 	var before *packedBlock
@@ -118,7 +119,7 @@ func (l *branch) DecodeRLP(s *rlp.Stream) error {
 	for s.MoreDataInList() {
 		b := new(block)
 		if err := s.Decode(b); err != nil {
-			return err
+			return nil, err
 		}
 		b.dropEmptyLists()
 		if blocks = append(blocks, b); len(blocks) > newestBlocks {
@@ -127,6 +128,5 @@ func (l *branch) DecodeRLP(s *rlp.Stream) error {
 			blocks, before, olderBytes = blocks[1:], kept.packed, olderBytes+kept.bytes()
 		}
 	}
-	*l = branch{split: older.Len(), older: older.List(), newest: slices.Clone(blocks), olderBytes: olderBytes}
-	return s.ListEnd()
+	return &branch{split: older.Len(), older: older.List(), newest: slices.Clone(blocks), olderBytes: olderBytes}, nil
 }

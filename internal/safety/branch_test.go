@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/meridian-network/belay/api"
 )
@@ -65,8 +64,9 @@ func TestABranchGivesBackTheBlocksThatItWasGiven(t *testing.T) {
 // sameBlocks reads a branch in every way, and counts its packed blocks.
 func sameBlocks(t *testing.T, l *branch, want []*block) (packed int) {
 	t.Helper()
-	restored, size := new(branch), 0
-	if err := rlp.DecodeBytes(mustRLP(l), restored); err != nil || !bytes.Equal(mustRLP(l), mustRLP(want)) {
+	size := 0
+	restored, err := restoreBranch(l.save())
+	if err != nil || !bytes.Equal(l.save(), mustRLP(want)) {
 		t.Fatalf("it is saved as other blocks: %v", err)
 	}
 	for k, b := range want {
