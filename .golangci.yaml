@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [invariants, crashpoints, floods, timed, twoworlds, scenes]
+  build-tags: [invariants, crashpoints, floods, overload, timed, twoworlds, scenes]
   allow-parallel-runners: true
 
 linters:

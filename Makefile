@@ -136,7 +136,7 @@ needs:
 	@scripts/needs.sh
 
 lint: bin/golangci-lint
-	go vet -tags $(TAGS),floods,timed,twoworlds,scenes ./...
+	go vet -tags $(TAGS),floods,overload,timed,twoworlds,scenes ./...
 	bin/golangci-lint run
 	cd audit && ../bin/golangci-lint run
 
@@ -169,6 +169,12 @@ floods: build
 	go test -tags floods -run Isolation -v -count 1 -timeout 30m ./test/stories
 	go test -tags floods -run AtPeak -v -count 1 ./meridian
 	scripts/flood-run.sh runs/flood
+
+# Narrow links and capped CPU, with each kind of burst, and at 150% and 300% of capacity. It takes half an hour.
+.PHONY: overload
+overload: build
+	go test -tags overload -run 'Narrowest|ACapHolds' -count 1 ./meridian/internal/fault ./meridian/internal/runner
+	scripts/overload.sh
 
 # Hostile chains and nodes, timed against the promises: every story in a file with the tag "timed".
 TIMED_STORIES = grep -l '^//go:build timed' test/stories/*.go | xargs grep -ho '^func Test[[:alnum:]_]*' | cut -c6- | paste -sd'|' -

@@ -16,6 +16,7 @@ func runCommand() *cobra.Command {
 	var hosts string
 	var duration time.Duration
 	var announce bool
+	var scale float64
 	cmd := &cobra.Command{
 		Use:   "run WORKLOAD --out DIR",
 		Short: "Run a workload, and judge it",
@@ -41,6 +42,11 @@ the run. Without, give all their folders to 'meridian judge'.`,
 					return fmt.Errorf("--duration: %w", err)
 				}
 			}
+			if cmd.Flags().Changed("scale-limits") {
+				if err := f.Workload.ScaleLimits(scale); err != nil {
+					return fmt.Errorf("--scale-limits: %w", err)
+				}
+			}
 			if hosts != "" {
 				if f.Hosts, err = runner.LoadHosts(hosts); err != nil {
 					return err
@@ -54,6 +60,7 @@ the run. Without, give all their folders to 'meridian judge'.`,
 	flags.StringVar(&f.Dir, "out", "", "the run's folder")
 	flags.DurationVar(&duration, "duration", 0, "run only this much of the workload, with the events that begin in it")
 	flags.BoolVar(&announce, "announce-rewinds", false, "true or false, in place of the workload's announce_rewinds")
+	flags.Float64Var(&scale, "scale-limits", 1, "multiply the width of every narrow link, and every cap on CPU")
 	flags.StringVar(&hosts, "hosts", "", "a file that places the nodes on machines")
 	flags.StringVar(&f.Host, "host", "", "this machine's name in the hosts file")
 	flags.Var(moment{&f.Start}, "start", "the workload's time 0 on every machine, in Unix seconds or RFC 3339")

@@ -19,7 +19,10 @@ import (
 // mtu is large so that the packets which detour through user space are few.
 const mtu = 65000
 
-// hubAddr is the calling process's own address. No fault touches its traffic.
+// innerDevice is a host's end of its veth pair.
+const innerDevice = "eth0"
+
+// hubAddr is the calling process's own address. No fault but a narrow link touches its traffic.
 //
 // It and the hosts' are in the loopback range, which the namespaces are made to route. So a
 // configuration that names them, if it is ever used outside, leads nowhere off the machine.
@@ -51,6 +54,10 @@ type Network struct {
 type Host struct {
 	Addr netip.Addr
 	ns   netns.NsHandle
+	// device is the router's end of its veth pair.
+	device string
+	// widths has those of the faults that narrow its link. The network's lock guards it.
+	widths []Width
 }
 
 // NewNetwork makes the caller's network namespace a router, which holds every packet between
@@ -83,7 +90,8 @@ func (n *Network) AddHost(region int) (*Host, error) {
 	if err := onSpareThread(func() (err error) { h.ns, err = netns.New(); return }); err != nil {
 		return nil, fmt.Errorf("make a network namespace: %w", err)
 	}
-	if err := h.plug(fmt.Sprint("host", i)); err != nil {
+	h.device = fmt.Sprint("host", i)
+	if err := h.plug(); err != nil {
 		return nil, fmt.Errorf("connect %s: %w", h.Addr, err)
 	}
 	n.hosts = append(n.hosts, h)
@@ -94,14 +102,14 @@ func (n *Network) AddHost(region int) (*Host, error) {
 }
 
 // plug joins the host to the router with a veth pair.
-func (h *Host) plug(name string) error {
+func (h *Host) plug() error {
 	veth := netlink.NewVeth(netlink.NewLinkAttrs())
-	veth.Name, veth.MTU, veth.PeerName, veth.PeerNamespace = name, mtu, "eth0", netlink.NsFd(h.ns)
+	veth.Name, veth.MTU, veth.PeerName, veth.PeerNamespace = h.device, mtu, innerDevice, netlink.NsFd(h.ns)
 	veth.HardwareAddr, veth.PeerHardwareAddr = linkAddr, linkAddr
 	if err := netlink.LinkAdd(veth); err != nil {
 		return err
 	}
-	outer, err := raise(name)
+	outer, err := raise(h.device)
 	if err != nil {
 		return err
 	}
@@ -110,7 +118,7 @@ func (h *Host) plug(name string) error {
 	}
 	return h.do(func() error {
 		errLoopback := narrowLoopback()
-		inner, err := raise("eth0", h.Addr)
+		inner, err := raise(innerDevice, h.Addr)
 		return errors.Join(errLoopback, err,
 			netlink.RouteAdd(&netlink.Route{LinkIndex: inner, Gw: hubAddr.AsSlice(), Src: h.Addr.AsSlice(), Flags: int(netlink.FLAG_ONLINK)}))
 	})

@@ -184,6 +184,14 @@ func (p *Process) Pause() error {
 // Resume sends SIGCONT.
 func (p *Process) Resume() error { return p.cmd.Process.Signal(syscall.SIGCONT) }
 
+// CPUTime is the total since the process started. It is cheaper to read than its Usage, and far finer.
+func (p *Process) CPUTime() (time.Duration, error) {
+	const scheduledTime = 2 // This is how clock_getcpuclockid(3) names a process's clock.
+	var used unix.Timespec
+	err := unix.ClockGettime(int32(^p.cmd.Process.Pid<<3|scheduledTime), &used)
+	return time.Duration(used.Nano()), err
+}
+
 // Usage is what a process has taken of its machine.
 type Usage struct {
 	// CPU is the total since it started.

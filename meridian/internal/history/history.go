@@ -112,6 +112,7 @@ const (
 	kindSafe
 	kindSetRoute
 	kindBlockEvents
+	kindIntake
 )
 
 // These are of the simulator's own conduct.
@@ -127,6 +128,7 @@ func (*Event) kind() kind       { return kindEvent }
 func (*Halt) kind() kind        { return kindHalt }
 func (*Resume) kind() kind      { return kindResume }
 func (*Usage) kind() kind       { return kindUsage }
+func (*Intake) kind() kind      { return kindIntake }
 func (*Offered) kind() kind     { return kindOffered }
 func (*Block) kind() kind       { return kindBlock }
 func (*Head) kind() kind        { return kindHead }
@@ -165,6 +167,8 @@ func (k kind) blank() Record {
 		return new(SetRoute)
 	case kindUsage:
 		return new(Usage)
+	case kindIntake:
+		return new(Intake)
 	case kindOffered:
 		return new(Offered)
 	case kindBlock:

@@ -22,6 +22,7 @@ func samples() []Record {
 		&Run{Name: "run", Start: 1, Chains: []Chain{{id, Second, Nodes{[]string{"a", "b"}, "a", 2}, true, block}}, Validators: []Validator{{"reader-0", false}}},
 		&End{2}, &Event{Do: "kill", Sides: [][]string{{"a"}, {"b"}}}, &Halt{1, 2, 3, NoChain, &Route{1, NoChain}}, &SetRoute{1, 2, Route{0, 3}, api.CrossSafe, new(uint64(12))}, &Resume{1, 2, 3},
 		&Usage{1, "node", 1.5, 2}, &Offered{1, 2, 3}, &Head{1, 2, block, Obey}, &Told{1, 2, 3}, &Seal{1, 2, block.Hash, 3},
+		&Intake{At: 1, Node: "validator-0", LinkBytes: 2, ReceiptBytes: 3, Logs: 4, NeededLogs: 5},
 		&View{1, "chain-1-replica-0", block}, &MadeUp{Chain: 1, Logs: []Tag{5}},
 		&Announce{1, 2, 3, block, block, true, api.AnnounceReply{Outcome: api.OutcomePosted}},
 		&Pushing{1, 2, "chain-1", 0.5, map[Time]float64{7: 0.25}}, &Safe{1, "chain-1", block}, &Declare{1, 2, Link{3, block.Hash}, 4, []Link{{5, block.Hash}}},

@@ -31,6 +31,14 @@ type Run struct {
 	Tick Time `json:",omitempty"`
 	// ClockError bounds the difference between any two machines' clocks.
 	ClockError Time
+	// Limits is nil unless the validators' links are narrow, or their CPU is capped, until the run's end.
+	Limits *Limits `json:",omitempty"`
+}
+
+// Limits says from when the validators are limited, and to how many Mbit/s, or zero if only their CPU is.
+type Limits struct {
+	From Time
+	Mbit float64
 }
 
 // Chain describes one chain of a run.
@@ -115,6 +123,16 @@ type Usage struct {
 	CPUSeconds float64
 	// MemoryBytes is resident memory without mapped files.
 	MemoryBytes uint64
+}
+
+// Intake is a sample of what a validator has taken in, in a run that narrows links or caps CPU.
+type Intake struct {
+	At   Time
+	Node string
+	// LinkBytes have reached it, of any kind. The others are its own counts, which fall at a restart.
+	LinkBytes, ReceiptBytes float64
+	// Logs were hashed, and NeededLogs are those of them that were a block's first hashing or its second.
+	Logs, NeededLogs float64
 }
 
 // Floor is one timing of a bare notification, quorum write and push.

@@ -40,6 +40,7 @@ type facts struct {
 	routes   []routeLevel
 	ages     []routeAge
 	usage    []*history.Usage
+	intakes  []*history.Intake
 	lateness []*history.Lateness
 	pushing  []*history.Pushing
 	rebuilt  []*history.Rebuilt
@@ -78,6 +79,7 @@ func loadFacts(dirs []string) (*facts, error) {
 		abandons:   only[*history.Abandon](all),
 		voids:      only[*history.Void](all),
 		usage:      only[*history.Usage](all),
+		intakes:    only[*history.Intake](all),
 		lateness:   only[*history.Lateness](all),
 		pushing:    only[*history.Pushing](all),
 		rebuilt:    only[*history.Rebuilt](all),

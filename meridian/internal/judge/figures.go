@@ -32,6 +32,7 @@ func (t *trial) report(found *findings) *Report {
 	t.countBlocks(r)
 	t.countMessages(r)
 	t.reportConsumed(r)
+	t.reportOverload(r, found)
 	r.Events = []EventReport{}
 	for _, e := range t.events {
 		r.Events = append(r.Events, EventReport{

@@ -138,6 +138,8 @@ type Report struct {
 	Abandons []AbandonReport `json:"abandons"`
 	Floods   []FloodReport   `json:"floods"`
 	Timeline Timeline        `json:"timeline"`
+	// Overload is left out unless a validator's link was narrow, or its CPU capped.
+	Overload *OverloadReport `json:"overload,omitempty"`
 }
 
 // AnsweredShare is the share of the checks in wait_ms that waited at most 1 s.

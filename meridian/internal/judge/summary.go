@@ -51,6 +51,9 @@ func (r *Report) Summary(w io.Writer) {
 		r.ValidatorCores, r.ValidatorMemoryMB, r.AllValidatorCores, r.AgentCores, r.PushCores)
 	r.summarizeSimulator(line)
 	r.summarizeEvents(line)
+	if r.Overload != nil {
+		r.Overload.summarize(line)
+	}
 	r.summarizeResult(line)
 }
 

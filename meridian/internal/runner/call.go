@@ -24,9 +24,9 @@ const (
 // direct reaches nodes without the environment's proxy.
 var direct = &http.Client{Transport: &http.Transport{IdleConnTimeout: 10 * time.Second}}
 
-// call makes one attempt at a validator's method. No fault of the network is in its way.
+// call makes one attempt at a validator's method. No fault of the network but a narrow link is in its way.
 func (r *run) call(ctx context.Context, n *node, s service, result any, method string, params ...any) error {
-	timeout := callTimeout + 8*r.Workload.Network.LongestDelay()
+	timeout := callTimeout + 8*(r.Workload.Network.LongestDelay()+r.Workload.LongestQueue())
 	if method == "admin_abandonChain" {
 		timeout += 3 * time.Second // Belay waits 2 s for settlement, whose nodes may trail, in case the chain has just posted.
 	}

@@ -19,19 +19,27 @@ const throttlePeriod = 20 * time.Millisecond
 func (r *run) slowCPU(ctx context.Context, f *firing) (func() error, error) {
 	n := r.nodes[f.cast.of(f.Node)]
 	f.record.Do, f.record.How = string(workload.SlowLink), "cpu"
+	return throttling(ctx, f, func(ctx context.Context) (string, error) {
+		taken, err := n.throttle(ctx, f.Share)
+		return fmt.Sprintf("%s was stopped for %.0f%% of the time", n.name, 100*taken), err
+	}), nil
+}
+
+// throttling runs a throttle until its event is lifted, and records what it then says.
+func throttling(ctx context.Context, f *firing, throttle func(context.Context) (detail string, err error)) (lift func() error) {
 	ctx, cancel := context.WithCancel(ctx)
-	var throttling errgroup.Group
-	var taken float64
-	throttling.Go(func() (err error) {
-		taken, err = n.throttle(ctx, f.Share)
+	var running errgroup.Group
+	var detail string
+	running.Go(func() (err error) {
+		detail, err = throttle(ctx)
 		return err
 	})
 	return func() error {
 		cancel()
-		err := throttling.Wait()
-		f.record.Detail = fmt.Sprintf("%s was stopped for %.0f%% of the time", n.name, 100*taken)
+		err := running.Wait()
+		f.record.Detail = detail
 		return err
-	}, nil
+	}
 }
 
 // throttle stops the node for a share of every period, until ctx ends, and returns the share that it took.

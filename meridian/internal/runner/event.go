@@ -93,7 +93,7 @@ func (r *run) prepare(ctx context.Context, f *firing) (err error) {
 // So are lies, since one machine must know of all the liars on a chain.
 func (r *run) carriesOut(f *firing) bool {
 	subject := workload.SettlementNode
-	if f.Do == workload.Kill || f.Do == workload.Pause || f.Do == workload.SlowCPU || f.HarmsMachine() {
+	if f.Do == workload.Kill || f.Do == workload.Pause || f.Do == workload.SlowCPU || f.Starves() || f.HarmsMachine() {
 		subject = f.cast.of(f.Node)
 	}
 	if f.NamesChain() && !f.IsDecree() {
@@ -162,6 +162,7 @@ func (r *run) effectOf(e workload.Event) effect {
 		workload.Flood: r.flood, workload.SetRoute: r.setRoute,
 		workload.Abandon: r.abandon, workload.ForceAbandon: r.forceAbandon, workload.Void: r.void, workload.SlowCPU: r.slowCPU,
 		workload.FullDisk: r.fullDisk, workload.SlowDisk: r.slowDisk, workload.WrongClock: r.wrongClock, workload.LosePackets: r.losePackets,
+		workload.NarrowLink: r.narrowLink, workload.CapCPU: r.capCPU,
 	}[e.Do]
 }
 

@@ -20,7 +20,7 @@ const firstDoor = 3
 
 // NeedsIsolation reports whether a workload cuts or slows the network, or mounts file systems.
 func NeedsIsolation(w *workload.Workload) bool {
-	return w.Network.LongestDelay() > 0 || slices.ContainsFunc(w.Events, touchesNetwork) || needsVolumes(w)
+	return w.Network.LongestDelay() > 0 || slices.ContainsFunc(w.Events, touchesNetwork) || w.NarrowsLinks() || needsVolumes(w)
 }
 
 func touchesNetwork(e workload.Event) bool {
@@ -34,7 +34,7 @@ func Isolate(ctx context.Context, w *workload.Workload) error {
 	if err != nil {
 		return err
 	}
-	cmd, needs := fault.Isolated(self, os.Args[1:]...), "partitions and slow links need user namespaces"
+	cmd, needs := fault.Isolated(self, os.Args[1:]...), "partitions, and slow or narrow links, need user namespaces"
 	if needsVolumes(w) {
 		cmd, needs = fault.IsolatedAsRoot(self, os.Args[1:]...), "a disk that fills or loses power needs root, and a mount namespace"
 	}

@@ -51,6 +51,11 @@ func (r *run) buildMachine(n *node) (err error) {
 		}
 		n.program.Env = append(n.program.Env, n.clock.Env())
 	}
+	if r.Workload.NarrowsLinks() {
+		if err := n.program.Host.AllowNarrowing(); err != nil {
+			return err
+		}
+	}
 	if !needsVolumes(r.Workload) {
 		return nil
 	}

@@ -47,7 +47,7 @@ type node struct {
 	process *fault.Process
 	// kills and pauses count the faults in force, which may overlap.
 	kills, pauses int
-	// throttles counts the slow_cpu events that have the process stopped just now.
+	// throttles counts the slow_cpu events and the caps on CPU that have the process stopped just now.
 	throttles int
 	retired   bool
 	// extraArgs are for the next start alone.

@@ -109,6 +109,9 @@ func (c *checker) workload() {
 	if archive := w.Cluster.Archive; archive != nil {
 		atLeast(c, "cluster.archive.delay", archive.Delay, 0)
 	}
+	if w.Cluster.Limits != nil {
+		c.limits(w.Cluster.Limits)
+	}
 	c.traffic(w.Traffic)
 	c.checks(w.Checks)
 	for i := 0; i < len(w.Events) && c.err == nil; i++ {

@@ -54,7 +54,7 @@ func (c *checker) eventRules(e *Event) []eventRule {
 			c.node(f, e.Node)
 			c.require(!e.Distorts() || e.Node.ServesBlocks(), f, "%s needs a node of a chain or of settlement", e.Do)
 			c.require(e.Do != Reset || c.w.Derives(e.Node), f, "reset needs a node of a derived chain")
-			c.require(!e.HarmsMachine() || e.Node.IsValidator(), f, "%s needs a validator", e.Do)
+			c.require((!e.HarmsMachine() && !e.Starves()) || e.Node.IsValidator(), f, "%s needs a validator", e.Do)
 		}},
 		{"behind", func(f string) {
 			atLeast(c, f, e.Behind, 0)
@@ -90,6 +90,9 @@ func (c *checker) eventRules(e *Event) []eventRule {
 			within(c, f, e.Share, 0.001, 1)
 			c.require(e.Do != SlowCPU || e.Share < 1, f, "would leave the node no CPU at all: use pause")
 		}},
+		{"mbit", func(f string) { c.mbit(f, e.Mbit) }},
+		{"queue", func(f string) { c.queue(f, &e.Queue) }},
+		{"cores", func(f string) { c.cores(f, e.Cores) }},
 		{"factor", func(f string) { within(c, f, e.Factor, 1, 1000) }},
 		{"of", func(f string) {
 			e.Of = cmp.Or(e.Of, OfChecks)

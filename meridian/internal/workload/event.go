@@ -44,6 +44,8 @@ const (
 	SlowCPU           Action = "slow_cpu"
 	WrongClock        Action = "wrong_clock"
 	LosePackets       Action = "lose_packets"
+	NarrowLink        Action = "narrow_link"
+	CapCPU            Action = "cap_cpu"
 )
 
 // How a node lies.
@@ -115,6 +117,10 @@ type Event struct {
 	// By is how far a wrong clock is ahead, and Share how much is lost: of all packets, or of a node's CPU time.
 	By    time.Duration `yaml:"by,omitempty"`
 	Share float64       `yaml:"share,omitempty"`
+	// Mbit, Queue and Cores are as in [Limits].
+	Mbit  float64       `yaml:"mbit,omitempty" json:",omitzero"`
+	Queue time.Duration `yaml:"queue,omitempty" json:",omitzero"`
+	Cores float64       `yaml:"cores,omitempty" json:",omitzero"`
 	// A killed node comes back Behind blocks lower, and takes CatchUp to go through them again.
 	Behind  int           `yaml:"behind,omitempty"`
 	CatchUp time.Duration `yaml:"catch_up,omitempty"`
@@ -167,6 +173,8 @@ var fields = map[Action]struct{ needs, may []string }{
 	SlowCPU:           {[]string{"node", "share", "for"}, nil},
 	WrongClock:        {[]string{"node", "by", "for"}, nil},
 	LosePackets:       {[]string{"share", "for"}, nil},
+	NarrowLink:        {[]string{"node", "mbit", "for"}, []string{"queue"}},
+	CapCPU:            {[]string{"node", "cores", "for"}, nil},
 }
 
 // has reports whether the event's action takes the field.
@@ -189,7 +197,8 @@ func (e Event) String() string {
 		{"chain", e.Chain}, {"chains", list(e.Chains)}, {"depth", e.Depth}, {"reemit", e.Reemit},
 		{"circular", e.Circular}, {"node", e.Node}, {"disk", e.Disk}, {"sides", list(sides)},
 		{"one_way", e.OneWay}, {"delay", e.Delay}, {"how", e.How}, {"with", e.With}, {"factor", e.Factor},
-		{"of", e.Of}, {"via", e.Via}, {"per_second", e.PerSecond}, {"by", e.By}, {"share", e.Share}, {"for", e.For},
+		{"of", e.Of}, {"via", e.Via}, {"per_second", e.PerSecond}, {"by", e.By}, {"share", e.Share},
+		{"mbit", e.Mbit}, {"queue", e.Queue}, {"cores", e.Cores}, {"for", e.For},
 		{"from", optionalText(e.From)}, {"to", optionalText(e.To)}, {"min_age", optionalText(e.MinAge)},
 	} {
 		if text := fmt.Sprint(f.value); e.has(f.name) && text != "" {
@@ -271,6 +280,9 @@ func (w *Workload) Shorten(duration time.Duration) error {
 	w.Events = slices.DeleteFunc(w.unrolled(), func(e Event) bool { return e.At >= duration })
 	for i, e := range w.Events {
 		w.Events[i].For = min(e.For, max(duration-e.At, time.Millisecond))
+	}
+	if limits := w.Cluster.Limits; limits != nil {
+		limits.From = min(limits.From, duration)
 	}
 	w.Duration = duration
 	return nil

@@ -129,7 +129,7 @@ func (c *checker) note(field string, at *token.Token) {
 }
 
 var (
-	durationField = regexp.MustCompile(`(^|\.)(duration|at|for|every|span|lag|catch_up|abandon_after|\w*delay|\w+_(time|window|interval)|block_time_overrides\.\w+)$`)
+	durationField = regexp.MustCompile(`(^|\.)(duration|at|for|every|span|lag|catch_up|abandon_after|queue|limits\.from|\w*delay|\w+_(time|window|interval)|block_time_overrides\.\w+)$`)
 	levelField    = regexp.MustCompile(`^(traffic\.accept_at(_overrides\.\w+)?|(events\[\d+\]\.)?min_level)$`)
 )
 

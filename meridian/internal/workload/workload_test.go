@@ -36,7 +36,8 @@ func TestStandardWorkloadsSurviveBeingSaved(t *testing.T) {
 	if len(paths) < 7 {
 		t.Fatalf("found only %v", paths)
 	}
-	for _, path := range append(paths, "testdata/example.yaml") {
+	nested, _ := filepath.Glob("../../../workloads/*/*.yaml")
+	for _, path := range append(append(paths, nested...), "testdata/example.yaml") {
 		w, err := Load(path)
 		if err != nil {
 			t.Fatal(err)

@@ -23,6 +23,7 @@ cluster:
   entry_points: 3
   abandon_after: 20s              # abandon a silent chain without an operator; by default never
   archive: {delay: 30ms}          # old history is in an object store, which takes that long to answer; by default none
+  limits: {from: 10s, mbit: 2000, queue: 50ms, cores: 4}   # what each validator has from then on; by default no limit
 traffic:
   messages_per_second: 40000      # emitted, and as many consumed
   chain_skew: 1.0                 # Zipf exponent, over sources and destinations
@@ -68,3 +69,5 @@ events:                           # any event may repeat: every: 20s, times: 3 (
   - {at: 166s, do: false_word, chain: 1, depth: 2, delay: 1s}                # drops them that long after its next batch, as unsent; the batch lands
   - {at: 167s, do: reset, node: chain-8-replica-0, for: 5s}                  # calls only its anchor safe
   - {at: 170s, do: slow_cpu, node: follower, share: 0.75, for: 5s}           # it loses that share of its CPU time
+  - {at: 172s, do: narrow_link, node: leader, mbit: 100, queue: 1s, for: 5s} # each way; the queue is 50ms by default
+  - {at: 174s, do: cap_cpu, node: validator-2, cores: 0.5, for: 5s}
