@@ -90,7 +90,8 @@ func chaosCommand() *cobra.Command {
 Seeds from 100000 up also give the chains replicas, and make nodes freeze, lag and lie.
 Those from 400000 up also void blocks, and force abandons.
 Those from 500000 up also have false words, rollbacks of sent blocks, and faults of agents, and the
-odd ones among them have derived chains. Those from 600000 up also give routes a least age.`,
+odd ones among them have derived chains. Those from 600000 up also give routes a least age.
+Those from 800000 up have ten times the messages, and also narrow links and cap CPU.`,
 		Example: `  meridian chaos --seed 7
   seq 200 | xargs -P 8 -I N meridian chaos --seed N`,
 		Args: cobra.NoArgs,

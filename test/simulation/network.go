@@ -14,6 +14,8 @@ import (
 // stallTimeout is when a connection that carries nothing is given up.
 const stallTimeout = 5 * time.Second
 
+const messageHeaderBytes = 80
+
 var (
 	errRefused = errors.New("connection refused")
 	errStalled = errors.New("the connection has stalled")
@@ -50,9 +52,31 @@ func (m *machine) Send(name string, c peer.Channel, message []byte) {
 			handler.Receive(m.name, message)
 		}
 	}
-	if to.process.After(m.delay()+to.linkDelay, deliver); m.random.Float64() < m.weather.repeated {
-		to.process.After(m.between(0, 3*time.Second), deliver)
+	receiver, conn := to.process, m.streamTo(to, c)
+	if len(conn.parcels) >= mostUnsent {
+		m.droppedAt[to] = now()
+		return
 	}
+	conn.send(len(message)+messageHeaderBytes, func() {
+		if receiver.After(m.delay()+to.linkDelay, deliver); m.random.Float64() < m.weather.repeated {
+			receiver.After(m.between(0, 3*time.Second), deliver)
+		}
+	})
+}
+
+// stream names the connection that carries a channel's messages to a process.
+type stream struct {
+	to      *sched.Process
+	channel peer.Channel
+}
+
+func (m *machine) streamTo(to *machine, c peer.Channel) *connection {
+	sender, key := m.process, stream{to.process, c}
+	if m.streams[key] == nil {
+		open := func() bool { return m.process == sender && to.process == key.to }
+		m.streams[key] = &connection{from: &m.out, to: &to.in, open: open}
+	}
+	return m.streams[key]
 }
 
 func (m *machine) handler(c peer.Channel) *peer.Handler {
@@ -85,7 +109,8 @@ func (m *machine) RoundTrip(request *http.Request) (*http.Response, error) {
 		request.Body = http.NoBody
 	}
 	var refused error
-	err := m.exchange(request.Context(), never, func() bool { return m.reaches(to) && to.reaches(m) }, func(reply func()) {
+	load := cargo{far: to, request: int(max(request.ContentLength, 0)), reply: func() int { return response.Body.Len() }}
+	err := m.exchange(request.Context(), never, load, func() bool { return m.reaches(to) && to.reaches(m) }, func(reply func()) {
 		if to.requests == nil {
 			refused = errRefused
 			reply()
@@ -102,13 +127,41 @@ func (m *machine) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response.Result(), nil
 }
 
+// cargo is what an exchange carries, beyond smallBytes each way. The zero cargo is a node's small reply.
+type cargo struct {
+	// far is nil for a node.
+	far     *machine
+	request int
+	reply   func() int
+}
+
+// connections returns those of an exchange.
+func (c cargo) connections(near *machine, open func() bool, moved func()) (there, back *connection) {
+	there, back = &connection{from: &near.out, open: open, moved: moved}, &connection{to: &near.in, open: open, moved: moved}
+	if c.far != nil {
+		there.to, back.from = &c.far.in, &c.far.out
+	}
+	return there, back
+}
+
+func (c cargo) replyBytes() int {
+	if c.reply == nil {
+		return smallBytes
+	}
+	return smallBytes + c.reply()
+}
+
 // exchange waits while a request goes out, is served, and its reply comes back. Either may be lost, and the request is then sent again after a time, or never.
-func (m *machine) exchange(ctx context.Context, again time.Duration, connected func() bool, serve func(reply func())) error {
+func (m *machine) exchange(ctx context.Context, again time.Duration, load cargo, connected func() bool, serve func(reply func())) error {
 	if !sched.Alive() || ctx.Err() != nil {
 		return context.Canceled
 	}
 	process, replied, over := m.process, make(chan struct{}), false
 	defer func() { over = true }()
+	var stalled *sched.Timer
+	there, back := load.connections(m, func() bool { return !over }, func() {
+		process.After(0, func() { _ = !over && stalled.Reset(stallTimeout) })
+	})
 	var send func()
 	passes := func() bool {
 		if m.random.Float64() < m.weather.lost/10 {
@@ -121,20 +174,19 @@ func (m *machine) exchange(ctx context.Context, again time.Duration, connected f
 		}
 		return false
 	}
+	reply := func() {
+		if passes() {
+			back.send(load.replyBytes(), func() { process.After(m.delay(), func() { sched.Close(replied) }) })
+		}
+	}
 	send = func() {
 		if over || !passes() {
 			return
 		}
-		sched.At(m.delay(), func() {
-			serve(func() {
-				if passes() {
-					process.After(m.delay(), func() { sched.Close(replied) })
-				}
-			})
-		})
+		there.send(smallBytes+load.request, func() { sched.At(m.delay(), func() { serve(reply) }) })
 	}
 	send()
-	stalled := sched.NewTimer(stallTimeout)
+	stalled = sched.NewTimer(stallTimeout)
 	defer stalled.Stop()
 	switch sched.Select(false, sched.From(replied), sched.From(ctx.Done()), sched.From(stalled.C)) {
 	case 0:

@@ -40,6 +40,7 @@ type world struct {
 	takeover    takeover
 	aim         aim
 	weather     weather
+	overload    overload
 	storm       storm
 	judge       judge
 }
@@ -60,6 +61,7 @@ func simulate(seed uint64, trace io.Writer) *result {
 	w.drawLastingHalt()
 	w.drawIndexFaults()
 	w.drawStreams()
+	w.drawOverload()
 	w.every(60*ms, w.askSomething)
 	w.readClocks()
 	sched.Run()

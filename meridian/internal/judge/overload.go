@@ -44,8 +44,8 @@ type Work struct {
 	// HashedLogsPerSecond is what the validators say that they hashed, for any reason.
 	HashedLogsPerSecond float64 `json:"hashed_logs_per_second"`
 	// WastedShare is that of the receipts' bytes which went into no first or second hashing of a block. It takes a log
-	// for as many bytes as one took in Plenty, and is zero without that.
-	WastedShare float64 `json:"wasted_share"`
+	// for as many bytes as one took in Plenty, and is left out without that.
+	WastedShare *float64 `json:"wasted_share,omitempty"`
 }
 
 // A Lag is a time in which some sound block had waited over 4 s. Its work counts from the end of the event that came
@@ -101,8 +101,10 @@ func (t *trial) plentyUntil() moment {
 	if t.run.Limits != nil {
 		until = t.run.Limits.From
 	}
-	if len(t.events) > 0 {
-		until = min(until, t.events[0].Start)
+	for _, e := range t.events {
+		if e.Do != "set_route" {
+			until = min(until, e.Start)
+		}
 	}
 	return until
 }
@@ -166,7 +168,7 @@ func (o *overload) work(w window) Work {
 		Mbit: took.LinkBytes / bytesPerMbit / each, Cores: o.cpuSeconds(w) / each, HashedLogsPerSecond: took.Logs / span,
 	}
 	if o.bytesPerLog > 0 && took.ReceiptBytes > 0 {
-		work.WastedShare = max(1-took.NeededLogs*o.bytesPerLog/took.ReceiptBytes, 0)
+		work.WastedShare = new(max(1-took.NeededLogs*o.bytesPerLog/took.ReceiptBytes, 0))
 	}
 	for _, b := range o.blocks {
 		if w.holds(b.appeared) {
@@ -226,7 +228,11 @@ func (r *OverloadReport) summarize(line liner) {
 		if lag.Level {
 			outcome = "level"
 		}
-		line("behind", "by up to %.0f s; %s %.0f s after the last event (the links' floor is %.0f s)", lag.MostBehindS, outcome, lag.OutlastedS, lag.FloorS)
+		outcome += fmt.Sprintf(" %.0f s after the last event", lag.OutlastedS)
+		if lag.FloorS > 0 {
+			outcome += fmt.Sprintf(", and the links' floor is %.0f s", lag.FloorS)
+		}
+		line("behind", "by up to %.0f s; %s", lag.MostBehindS, outcome)
 		line("", "%s", lag.Work)
 	}
 	if len(r.HaltMs) > 0 {
@@ -236,6 +242,13 @@ func (r *OverloadReport) summarize(line liner) {
 
 // String gives the figures on one line.
 func (w Work) String() string {
-	return fmt.Sprintf("%.0f to %.0f s: %.1f Mbit/s and %.2f cores each; %.0f logs/s useful of %.0f, and %.0f hashed; %.0f%% wasted",
-		w.FromS, w.ToS, w.Mbit, w.Cores, w.UsefulLogsPerSecond, w.LogsPerSecond, w.HashedLogsPerSecond, 100*w.WastedShare)
+	text := fmt.Sprintf("%.0f to %.0f s: %.2f cores", w.FromS, w.ToS, w.Cores)
+	if w.Mbit > 0 {
+		text += fmt.Sprintf(" and %.1f Mbit/s", w.Mbit)
+	}
+	text += fmt.Sprintf(" each; %.0f logs/s useful of %.0f, and %.0f hashed", w.UsefulLogsPerSecond, w.LogsPerSecond, w.HashedLogsPerSecond)
+	if w.WastedShare != nil {
+		text += fmt.Sprintf("; %.0f%% of bytes wasted", 100**w.WastedShare)
+	}
+	return text
 }

@@ -41,7 +41,7 @@ func TestTheReportSaysHowLongALagOutlastedItsCause(t *testing.T) {
 		"the most behind":   {lag.MostBehindS, 12},
 		"outlasted":         {lag.OutlastedS, 10},
 		"useful logs":       {lag.UsefulLogsPerSecond, 0.3},
-		"wasted":            {lag.WastedShare, 0.75},
+		"wasted":            {*lag.WastedShare, 0.75},
 		"the floor":         {lag.FloorS, 1}, // The backlog is 2 s of load, and the link has room for twice the load.
 		"the halt":          {o.HaltMs[0], 3000},
 	} {

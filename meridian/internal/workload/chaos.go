@@ -30,7 +30,7 @@ const FirstStreamSeed = 700_000
 // Chaos draws a light workload in which each of chaosActions happens at least rounds times, and many overlap.
 // It takes disks from only a minority of the voters, so every promise must hold.
 // Seeds from [FirstNodeFaultSeed] up also have replicas, and faults of nodes, and those from [FirstDecreeSeed] an operator's decrees.
-// Those from [FirstWordSeed] have more still, and those from [FirstAgeSeed] least ages.
+// Those from [FirstWordSeed] have more still, those from [FirstAgeSeed] least ages, and those from [FirstOverloadSeed] overload.
 func Chaos(seed uint64, rounds int) *Workload {
 	d := &draw{Rand: rand.New(rand.NewPCG(seed, 0)), w: Default()}
 	w := d.w
@@ -61,6 +61,9 @@ func Chaos(seed uint64, rounds int) *Workload {
 	}
 	if seed >= FirstAgeSeed {
 		d.ages(rounds)
+	}
+	if seed >= FirstOverloadSeed {
+		d.overload(rounds)
 	}
 	w.Cluster.Followers = seed >= FirstStreamSeed
 	for i, e := range w.Events {

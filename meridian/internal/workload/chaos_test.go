@@ -107,3 +107,20 @@ func TestSeedsWithAgesSetOneAtTheStartAndLiftSome(t *testing.T) {
 		t.Error("no seed lifts an age")
 	}
 }
+
+func TestOnlyTheSeedsOfOverloadStarveValidators(t *testing.T) {
+	for seed := range uint64(20) {
+		if w := Chaos(FirstOverloadSeed-1-seed, 1); w.Starves() {
+			t.Errorf("seed %d starves a validator", w.Seed)
+		}
+		w := Chaos(FirstOverloadSeed+seed, 1)
+		wantRoundTrip(t, w)
+		for _, action := range []Action{NarrowLink, CapCPU} {
+			for _, node := range w.Validators() {
+				if !slices.ContainsFunc(w.Events, func(e Event) bool { return e.Do == action && e.Node == node }) {
+					t.Errorf("seed %d has no %s of %s", w.Seed, action, node)
+				}
+			}
+		}
+	}
+}

@@ -16,12 +16,17 @@ type Process struct {
 	Panicked func(report string)
 	// Lateness, unless zero, is the longest that a goroutine may have to wait for a processor.
 	Lateness time.Duration
+	// StepTime, unless zero, is how long its one processor takes to run a goroutine until that waits.
+	StepTime time.Duration
 	// Ahead is how wrong its wall clock is from the start.
 	Ahead time.Duration
 
 	tasks       []*task
 	dead        bool
 	pausedUntil time.Duration
+	// stepping is set while its processor runs a goroutine, and runnable has those that wait their turn.
+	stepping bool
+	runnable []*task
 	// stalled is how far its clock is behind.
 	stalled time.Duration
 	// steps counts its selects and its looks at the clock since stepsSince.
@@ -131,11 +136,25 @@ func (t *task) run() {
 	switch p := t.process; {
 	case p.Paused():
 		p.After(0, t.wake)
+	case p.StepTime > 0 || p.stepping:
+		if p.runnable = append(p.runnable, t); !p.stepping {
+			p.stepping = true
+			p.After(p.StepTime, p.runNext)
+		}
 	case p.Lateness > 0 && random.IntN(4) == 0:
 		p.After(N(p.Lateness), t.resume)
 	default:
 		t.resume()
 	}
+}
+
+func (p *Process) runNext() {
+	t := p.runnable[0]
+	p.runnable = p.runnable[1:]
+	if p.stepping = len(p.runnable) > 0; p.stepping {
+		p.After(p.StepTime, p.runNext)
+	}
+	t.resume()
 }
 
 func (t *task) resume() {
