@@ -89,6 +89,8 @@ const (
 	ProblemUnknownSource ProblemKind = "unknown-source"
 	// ProblemAwaitsHashing: a block is not finalized, as no second validator has been able to hash it alike.
 	ProblemAwaitsHashing ProblemKind = "awaits-hashing"
+	// ProblemAwaitsDisk: a block is not finalized, as neither a validator's disk nor the archive has its logs.
+	ProblemAwaitsDisk ProblemKind = "awaits-disk"
 	// ProblemAwaitsSettlement: settlement has yet to show whether a block is posted, or displaced.
 	ProblemAwaitsSettlement ProblemKind = "awaits-settlement"
 	// ProblemAwaitsNextBlock: a notice waits for a new block, as a sign that nodes have not frozen.
@@ -113,6 +115,7 @@ var ProblemKinds = [...]ProblemKind{
 	ProblemAwaitsNextBlock,
 	ProblemUnknownSource,
 	ProblemAwaitsHashing,
+	ProblemAwaitsDisk,
 }
 
 // NodeCause is why a node is not healthy, where its state does not say.

@@ -17,7 +17,7 @@
 | `appendAligned` truncates after a failed write | It cuts only that write, or a torn record | Sound. |
 | `writeSeal` overwrites a seal | It has all 256 records | Left. If records are damaged too, a crash in that write loses what only the seal had. |
 | `rewriteRecords` | It only appends | Sound. |
-| Memory drops its oldest block | None | A final block whose write had failed was tried again only when a voter was to leave. [Cured](bugs/failed-writes-were-not-repeated.md). With no room anywhere it is still lost: see below. |
+| Memory drops its oldest block | None | A final block whose write had failed was tried again only when a voter was to leave. [Cured](bugs/failed-writes-were-not-repeated.md). One that is not final [now stays](bugs/no-room-anywhere.md). |
 | `Survey` lists the folders | | An error counted as an empty folder, for good. Cured. |
 | `CheckFormat`, `IsNew`, `MarkFilled` | | The first two took an error for "no mark". Cured. |
 | A disk denies a block, says where its blocks end, or lists its holdings. A disk may then be replaced. | | All three took an unread segment for empty. Cured. |
@@ -58,7 +58,3 @@ At first each disk's size was drawn alone, and some disk nearly always had room 
 Its first run under the race detector crashed, in [a bug of Go's](https://go.dev/issue/78156) that the stories already avoid. So it too runs on one processor.
 
 It has no archive, no power cut and no error in the middle of a file. Its goroutines are not ordered by the seed. `-seeds N` plays more than CI's eight, at 1 to 2 s of a core each.
-
-## What is left
-
-With no archive and no room on any disk, a block is still finalized while only memory and its nodes have its logs. That is `no-room-anywhere` in the known issues. [Waiting for a disk](bugs/no-room-for-logs.md#a-failed-try-wait-for-a-disk) was tried before, and saved no log. To hold back only finality would need each disk's word in the agreed log, and was not tried.

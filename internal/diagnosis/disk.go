@@ -23,3 +23,13 @@ func DiskFilling(neededBytes, roomBytes int64, fullIn time.Duration) api.Trouble
 		Advice: "Enlarge the disk, or set up or mend the archive. Do not delete the index, as it may have the last copy of a log.",
 	}
 }
+
+// OutOfRoom is the trouble of a validator whose memory can keep no more of the logs that no disk has taken.
+func OutOfRoom() api.Trouble {
+	return api.Trouble{
+		Kind: api.TroubleDiskFull,
+		Text: "No disk has taken the newest logs, and this validator's memory can keep no more of them. " +
+			"Checks of logs that are not finalized get retry. Halts and notices go on.",
+		Advice: "Make room on any one validator's disk, or mend the archive. Restart no validator until then.",
+	}
+}

@@ -21,6 +21,7 @@ func (x *Index) dropIfSpoiled(p *Packed, page uint32) (dropped bool) {
 	x.Memory.mu.Lock()
 	defer x.Memory.mu.Unlock()
 	x.Memory.remove(p)
+	x.Memory.unsaved.drop(func(held *Packed) bool { return held == p })
 	return true
 }
 

@@ -10,8 +10,8 @@ import (
 	"github.com/meridian-network/belay/internal/safety"
 )
 
-// The core finalizes a block only once a [safety.Hashed] record covers it. Any validator whose copy is corroborated
-// may propose that. The others then need no node to corroborate theirs, as they compare with that one.
+// The core finalizes a block only once a [safety.Hashed] record covers it. Any validator whose copy is corroborated,
+// and saved (saving.go), may propose that. The others then need no node to corroborate theirs, as they compare with it.
 //
 // If a chain's nodes are gone, no second hashing can be had, and its consumers' finality must not wait for ever. Its
 // blocks are then finalized with one hashing. Each ledger goes on listing them, so a mismatch with them stays retry.
@@ -27,6 +27,9 @@ type finalityWait struct {
 	// served is when its chain's nodes last counted as serving it.
 	served time.Time
 }
+
+// isUnserved reports whether finality has waited for long on a chain whose nodes are gone.
+func (w finalityWait) isUnserved() bool { return !w.since.IsZero() && time.Since(w.served) > longWait }
 
 // noteFinalityWait reports whether a job's chain has a block that lacks only its second hashing to be final.
 func (d *Digester) noteFinalityWait(job *rehashJob, state *safety.State) bool {
@@ -47,14 +50,22 @@ func (d *Digester) noteFinalityWait(job *rehashJob, state *safety.State) bool {
 		w.served = time.Now()
 	}
 	if time.Since(w.since) > problemAfter {
-		b := c.At(number).Block
-		detail := fmt.Sprintf("block %v is not finalized until two validators have hashed it alike", b)
-		if job.unfinalized != nil && job.unfinalized.failure() != nil {
-			detail += fmt.Sprintf(": %.300s", strings.ReplaceAll(job.unfinalized.failure().Error(), "\n", "; "))
-		}
-		d.unhashed.Store(job.chain, api.Problem{Kind: api.ProblemAwaitsHashing, Block: &b, Detail: detail})
+		d.unhashed.Store(job.chain, d.finalityProblem(job, state, c.At(number).Block))
 	}
 	return true
+}
+
+func (d *Digester) finalityProblem(job *rehashJob, state *safety.State, b api.Block) api.Problem {
+	c := state.Chain(job.chain)
+	if (d.ledger.has(c, b) || job.finality.isUnserved()) && !d.isSaved(state, c, b) {
+		detail := fmt.Sprintf("block %v is not finalized until some validator's disk, or the archive, has its logs", b)
+		return api.Problem{Kind: api.ProblemAwaitsDisk, Block: &b, Detail: detail}
+	}
+	detail := fmt.Sprintf("block %v is not finalized until two validators have hashed it alike", b)
+	if job.unfinalized != nil && job.unfinalized.failure() != nil {
+		detail += fmt.Sprintf(": %.300s", strings.ReplaceAll(job.unfinalized.failure().Error(), "\n", "; "))
+	}
+	return api.Problem{Kind: api.ProblemAwaitsHashing, Block: &b, Detail: detail}
 }
 
 // hashedReports is a validator's turn to propose a [safety.Hashed] record.
@@ -73,7 +84,7 @@ func (d *Digester) reportHashed(ctx context.Context, r *hashedReports, jobs []*r
 	var record safety.Hashed
 	ends := false
 	for _, job := range jobs {
-		if b, found := d.hashedThrough(job, state.Chain(job.chain)); found {
+		if b, found := d.hashedThrough(job, state); found {
 			record.Through = append(record.Through, safety.Link{Chain: uint32(job.chain), Block: b})
 			ends = ends || (awaited && !job.finality.since.IsZero())
 		}
@@ -92,13 +103,23 @@ func (d *Digester) reportHashed(ctx context.Context, r *hashedReports, jobs []*r
 }
 
 // hashedThrough returns the highest block of a chain that finality need no longer wait for, if that is news.
-func (d *Digester) hashedThrough(job *rehashJob, c safety.Chain) (through api.Block, found bool) {
+func (d *Digester) hashedThrough(job *rehashJob, state *safety.State) (through api.Block, found bool) {
+	c, unserved := state.Chain(job.chain), job.finality.isUnserved()
 	from, awaits := c.AwaitsHashing()
-	if w := job.finality; !w.since.IsZero() && time.Since(w.served) > longWait {
-		return c.At(c.Height(api.CrossSafe)).Block, true
+	top := c.Height(api.LocalUnsafe)
+	if unserved {
+		top = c.Height(api.CrossSafe)
 	}
-	for n := from; awaits && n <= c.Height(api.LocalUnsafe) && d.ledger.has(c, c.At(n).Block); n++ {
-		through, found = c.At(n).Block, true
+	for n := from; awaits && n <= top; n++ {
+		b := c.At(n).Block
+		if !unserved && !d.ledger.has(c, b) {
+			break
+		}
+		isLost := unserved && d.isGivenUp(c, b)
+		if !isLost && !d.isSaved(state, c, b) {
+			break
+		}
+		through, found = b, true
 	}
 	return through, found
 }

@@ -41,6 +41,7 @@ type rehashJob struct {
 	missed backoff
 
 	finality finalityWait
+	saving   saveJob
 }
 
 // backoff is a pause that doubles with each failure in a row.
@@ -69,6 +70,7 @@ func (b *backoff) end() bool {
 func (d *Digester) keepRehashing(ctx context.Context) {
 	var jobs []*rehashJob
 	var told hashedReports
+	saved := time.Now()
 	for looked := time.Now(); sleep.For(ctx, pace); {
 		snapshot, changed := d.Replica.Watch()
 		state, due, awaited := snapshot.State, time.Since(looked) >= rehashPace, false
@@ -87,6 +89,10 @@ func (d *Digester) keepRehashing(ctx context.Context) {
 		}
 		if due {
 			looked = time.Now()
+		}
+		if time.Since(saved) >= savePace {
+			saved = time.Now()
+			d.saveAwaited(ctx, jobs, state)
 		}
 		if due || awaited {
 			d.reportHashed(ctx, &told, jobs, state, awaited)

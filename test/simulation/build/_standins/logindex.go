@@ -67,6 +67,8 @@ func (x *Index) InWriter(ctx context.Context, do func() error) error {
 	return x.originalInWriter(ctx, do)
 }
 
+func (x *Index) IsSaved(id BlockID) bool { return files() == nil || x.originalIsSaved(id) }
+
 func (x *Index) SyncNow(ctx context.Context, chain message.ChainID) bool {
 	return files() == nil || x.originalSyncNow(ctx, chain)
 }
