@@ -71,7 +71,7 @@ The backfill waits for a peer after each four blocks, which is three round trips
 
 - A block that was hashed once, and that no node serves any more, gives retry for its forgeries until it expires.
 - A copy of it from a voter of 12f1ce31 has no mark. Nor has the index of a validator that has lost both copies of `hashed-once`, or the archive after a restore that has lost the `ArchivedOnce` record. A wrong answer then needs a faulty processor as well.
-- A match cannot come about by accident, but for one field: a claim with the very timestamp that was misread matches an old block's copy, until that is repaired. To demand two hashings of an old block before a valid answer would lose pruned logs.
+- A copy that an earlier release made with a misread timestamp matches a claim with that very timestamp. [No new one is made.](bugs/spoiled-fingerprint.md#a-claim-with-the-misread-timestamp)
 - A forged *block* still falls only after two fresh readings of its source. The validator that compares may be the faulty one.
 - The simulation has four times the `not-indexed` answers: 2,267 in 40 seeds, with the job mended. Of the 1,257 mismatches that met a copy which was not corroborated, 1,208 were with unfinalized blocks.
   Of 186 hashings at once that failed, 168 had no peer or node to ask, or lost it. So these are the faults' doing: a validator that is cut off, or has just restarted, has no second hashing, and says retry. The rest of the rise was not traced.

@@ -31,8 +31,22 @@ Nor is all memory guarded: a request with a flipped bit is the very request of a
 `TestDigest_ABlockIsNotFinalizedUntilItHasBeenHashedTwice` and `TestArchive_ABlockThatWasArchivedWithOneHashingRefutesNothing` show that finality and the archive wait.
 `TestCheck_AForgeryOfAPrunedBlockIsInvalidThroughRestartsAndOnANewValidator` shows that the cure does not make a forgery wait for ever.
 
-## A claim with the misread timestamp (open)
+## A claim with the misread timestamp
 
-`TestCheck_AClaimWithTheTimestampThatWasMisreadIsNotValid` still fails. Only the faulty voter can read the old block's receipts, and a sound one copies its timestamp.
+**How it showed.** Only the faulty voter can read an old block's receipts, and a sound one copies its fingerprints. Both then called a claim valid that had the wrong timestamp.
 
-[A trial](../experiments/refuse-misdated-copies.patch) has the sound voter read the header of each block that was hashed once, and refuse a copy with another timestamp. Its backfill then stopped at that block, and never ended: the copy is the only one. The faulty voter's own answer is not cured either.
+**Cause.** A digest takes its timestamp from the bytes that give the block's hash. A block that was fetched for the index did not. Its header had two copies of the timestamp, which could be spoiled alike.
+And they were compared only before the receipts were fetched, so one flip during that fetch was enough.
+
+**A failed try.** [A trial](../experiments/refuse-misdated-copies.patch) had the sound voter read the header of each block that was hashed once, and refuse a copy with another timestamp. That left the faulty voter's own answer wrong.
+
+**Cure.** The wrong copy is never made. In place of the second copy, a header has a sum of the timestamp in the bytes that give its hash. The index's record is held against that sum after its fingerprints have been made.
+A validator that always misreads the block leaves it to the others, and its history is not filled until one of them has it.
+
+Not built: to demand a second validator's reading of the header before a valid answer. That would put a lock on the path of every old message, and lose a dead chain's logs.
+
+**Test.** `TestCheck_AClaimWithTheTimestampThatWasMisreadIsNotValid`, which was marked. The stories that need a wrong copy in the index now get it by other flips, `fetched-log-hash` and `indexed-timestamp`.
+
+**Cost.** Each header that is read is hashed once more, which takes about 3 µs.
+
+**Left.** A wrong copy that an earlier release made stays until it is hashed again.

@@ -6,13 +6,13 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/test/chaintest"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // spoils publishes a block of A that only this validator's node serves. So all have its fingerprints from this one.
@@ -139,7 +139,7 @@ func TestCheck_ACrashDoesNotCorroborateABlockThatWasHashedOnce(t *testing.T) {
 		copiesABlockThatWasHashedOnce(t, func(faulty, _ *node, wake func()) {
 			faulty.kill()
 			wake()
-			faulty.start(flipAt("second-timestamp"))
+			faulty.start(flipAt("fetched-log-hash"))
 		})
 	})
 	t.Run("of one that copied it", func(t *testing.T) {
@@ -172,17 +172,40 @@ func TestCheck_ALostNoteDoesNotCorroborateABlockThatWasHashedOnce(t *testing.T) 
 	}
 }
 
+// The faulty voter reads the history while the others are paused, and its node is then gone.
 func TestCheck_AClaimWithTheTimestampThatWasMisreadIsNotValid(t *testing.T) {
-	if known.Bug(t, "spoiled-fingerprint", `WRONG: log 0 .* is valid`) {
-		return
-	}
-	copiesABlockThatWasHashedOnce(t, func(_, sound *node, wake func()) {
-		wake()
-		wrong := sound.A.Head().Parent.Parent.Message(0)
-		wrong.Identifier.Timestamp ^= 1
-		sound.hasFilled()
-		sound.neverSays(5*time.Second, "valid", wrong, api.LocalUnsafe)
+	n := newNetwork(t)
+	past := grow(n.A, 4)
+	source, wrong := past[1], past[1].Message(0)
+	wrong.Identifier.Timestamp ^= 1
+	voters := n.found(3)
+	faulty := voters[0]
+	refusesReceipts(faulty.endpoints[n.A], voters[1].endpoints[n.A], voters[2].endpoints[n.A])
+	faulty.launch(flipAt("second-timestamp"))
+	start(voters[1:]...)
+	faulty.ready()
+	voters[1].pause()
+	voters[2].pause()
+	faulty.endpoints[n.A].Heal()
+	waitFor(t, "the faulty voter to come to the block", func() bool {
+		node, err := faulty.client.Node(t.Context())
+		return err == nil && len(node.History) > 0 && !slices.ContainsFunc(node.Backfill, func(b api.Backfill) bool {
+			return b.ChainID == n.A.ID && uint64(b.Reached) > source.Number+1
+		})
 	})
+	faulty.neverSays(2*time.Second, "valid", wrong, api.LocalUnsafe)
+	refusesReceipts(faulty.endpoints[n.A])
+	voters[1].wake()
+	voters[2].wake()
+	for _, v := range voters {
+		v.says(past[2].Message(0), "valid finalized")
+		v.neverSays(2*time.Second, "valid", wrong, api.LocalUnsafe)
+	}
+	voters[1].endpoints[n.A].Heal()
+	for _, v := range voters {
+		v.says(source.Message(0), "valid finalized")
+		v.says(wrong, "invalid no-such-log")
+	}
 }
 
 func copiesABlockThatWasHashedOnce(t *testing.T, then func(faulty, sound *node, wake func())) {
@@ -191,7 +214,7 @@ func copiesABlockThatWasHashedOnce(t *testing.T, then func(faulty, sound *node, 
 	voters := n.found(3)
 	faulty := voters[0]
 	refusesReceipts(faulty.endpoints[n.A], voters[1].endpoints[n.A], voters[2].endpoints[n.A])
-	faulty.launch(flipAt("second-timestamp"))
+	faulty.launch(flipAt("fetched-log-hash"))
 	start(voters[1:]...)
 	faulty.ready()
 	voters[1].pause()

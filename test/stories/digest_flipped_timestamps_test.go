@@ -65,7 +65,7 @@ func TestDigest_TimestampThatIsMisreadInTheOldestIndexedBlockInvalidatesNothing(
 		}
 		return reply
 	})
-	v.start(flipAt("second-timestamp")).neverSays(2*time.Second, "invalid", source.Message(0), api.LocalUnsafe)
+	v.start(flipAt("indexed-timestamp")).neverSays(2*time.Second, "invalid", source.Message(0), api.LocalUnsafe)
 	consumer := n.B.Add(consume(source.Message(0)))
 	v.raisesAlarmAbout(consumer)
 	v.outlasts(time.Second, consumer)

@@ -150,7 +150,7 @@ func (f *Filler) withLogs(
 	if err != nil {
 		return fetched{}, err
 	}
-	p, err := f.fingerprint(ctx, c.blockOf(header), logs)
+	p, err := f.fingerprintOld(ctx, c, header, logs)
 	if err != nil {
 		return fetched{}, err
 	}

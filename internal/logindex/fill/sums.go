@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/crashpoint"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/message"
@@ -72,6 +73,28 @@ func (f *Filler) noteHashedOnce(reply http.Header, chain message.ChainID) {
 func (f *Filler) fingerprint(ctx context.Context, b logindex.Block, logs *ethrpc.Logs) (*logindex.Packed, error) {
 	p := f.index.Format.Pack(b, logs.Hashes)
 	return p, f.witness(b.Chain).Hashed(ctx, b, logs, f.index.Format.BlockSum(p))
+}
+
+// fingerprintOld is [Filler.fingerprint] for a block that is fetched, and not digested. No agreed timestamp need bear it
+// out, and it may never be hashed again. So its timestamp is held against the header's hash once it has been used:
+// fingerprints that were made with a wrong one would match a claim with that one.
+func (f *Filler) fingerprintOld(
+	ctx context.Context, c *chainFiller, header ethrpc.Header, logs *ethrpc.Logs,
+) (*logindex.Packed, error) {
+	markedForFlips := header.Number == 2 && len(logs.Hashes) > 0 // A test can spoil block 2's first log, or its record.
+	if markedForFlips {
+		crashpoint.Flip("fetched-log-hash", logs.Hashes[0][:])
+	}
+	p, err := f.fingerprint(ctx, c.blockOf(header), logs)
+	if !header.HasTime(p.Time) {
+		return nil, errSpoiled
+	}
+	if markedForFlips {
+		var lowest [1]byte
+		crashpoint.Flip("indexed-timestamp", lowest[:])
+		p.Time ^= uint64(lowest[0])
+	}
+	return p, err
 }
 
 // TakeCorrection replaces the index's copy of a block by a peer's, which must have a given sum.
