@@ -96,5 +96,6 @@ const (
 	TroubleArchiveDamaged      TroubleKind = "archive-damaged"
 	TroubleIndexFailing        TroubleKind = "index-failing"
 	TroubleIndexOverBudget     TroubleKind = "index-over-budget"
+	TroubleKeysInTheClear      TroubleKind = "keys-in-the-clear"
 	TroubleDiskFilling         TroubleKind = "disk-filling"
 )

@@ -8,6 +8,7 @@
 #
 # The nodes' URLs must work both here and inside the containers, so localhost will not do.
 # The first validator's console is then at http://localhost:9650.
+# A client with a key must be a container on this network, and call https://validator-N:9653.
 name: belay
 
 x-validator: &validator

@@ -1,7 +1,7 @@
 // Checks a transaction's first log with viem, and asks whether its chain could seal a block that consumes it.
 // It asks both again after each notice. `make clients/typescript/dist` builds the client that it imports.
 //
-//   BELAY_KEY=... node check.js http://VALIDATOR:9650,http://ANOTHER:9650 http://CHAIN:8545 TRANSACTION_HASH
+//   NODE_EXTRA_CA_CERTS=ca.pem BELAY_KEY=... node check.js https://VALIDATOR:9653,https://ANOTHER:9653 http://CHAIN:8545 TRANSACTION_HASH
 import { createPublicClient, http } from 'viem'
 import { belayActions, toMessage } from '../../clients/typescript/dist/src/index.js'
 

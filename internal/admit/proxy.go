@@ -24,6 +24,15 @@ func (p Proxies) include(address netip.Addr) bool {
 	return slices.ContainsFunc(p.Networks, func(network netip.Prefix) bool { return network.Contains(address) })
 }
 
+// Made reports whether a connection is from one of the proxies.
+func (p Proxies) Made(c *Conn) bool { return p.include(addressOf(c.RemoteAddr())) }
+
+// IsLocal reports whether the connection is from this machine.
+func (c *Conn) IsLocal() bool {
+	remote := addressOf(c.RemoteAddr())
+	return remote.IsLoopback() || remote == addressOf(c.LocalAddr())
+}
+
 // Forwarded takes a request's X-Forwarded-For headers. Each proxy appends the address that called it, so the
 // client is the last that is no proxy. Whatever stands before that, the client wrote.
 func (c *Conn) Forwarded(headers [][]byte) {

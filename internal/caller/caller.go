@@ -2,7 +2,10 @@
 // the call's context. Work that a validator starts for itself has no caller, and may do all that an admin may.
 package caller
 
-import "context"
+import (
+	"context"
+	"crypto/rand"
+)
 
 // Caller is whoever sent a call.
 type Caller interface {
@@ -18,6 +21,9 @@ type Caller interface {
 	MaxOwnHalts() uint64
 	// Credit returns whom its change is shown as made by. A named credential cannot pass for another.
 	Credit(claimed string) string
+	// Secret returns 128 bits that nobody else can guess, as text. A copy of a request whose token is for that one
+	// request gets the same again, so a replay can be told from a new request.
+	Secret(purpose string) string
 	// Lasting returns an admin for work that goes on after its call. It never leaves, and is authorized while its credential lasts.
 	Lasting() Caller
 }
@@ -64,4 +70,5 @@ func (itself) Reauthorize(context.Context) error { return nil }
 func (itself) MayRead() bool                     { return true }
 func (itself) MaxOwnHalts() uint64               { return 0 }
 func (itself) Credit(claimed string) string      { return claimed }
+func (itself) Secret(string) string              { return rand.Text() }
 func (itself) Lasting() Caller                   { return itself{} }

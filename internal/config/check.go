@@ -222,8 +222,13 @@ func (c *Config) Warnings() (warnings []string) {
 		}
 	}
 	admin, _, _ := net.SplitHostPort(c.Listen.Admin)
-	warn(!IsLoopback(admin) && c.Listen.TLS == nil, "listen.admin is not on loopback, and its tokens travel in the clear: set listen.tls")
-	warn(c.InsecurePeers, "insecure_peers is set: whoever can reach the peer ports can rewrite the agreed log")
+	public, _, _ := net.SplitHostPort(c.Listen.RPC)
+	needsTLS := c.Listen.TLS == nil && len(c.Listen.Proxies) == 0 && !c.InsecurePeers
+	warn(needsTLS && !IsLoopback(admin),
+		"listen.admin takes no token in the clear from another machine: set listen.tls, or name your TLS proxy in listen.proxies")
+	warn(needsTLS && !IsLoopback(public) && c.Listen.Agents == "",
+		"listen.rpc takes no key in the clear from another machine: set listen.agents or listen.tls, and give such clients https URLs")
+	warn(c.InsecurePeers, "insecure_peers is set: whoever can reach the peer ports can rewrite the agreed log, and keys may travel in the clear")
 	warn(len(c.Voters) > 0 && len(c.Voters)%2 == 0, "%d voters survive no more failures than %d", len(c.Voters), len(c.Voters)-1)
 	for _, chain := range append(slices.Clip(c.Network.Chains), c.Network.Settlement.Chain) {
 		warn(len(chain.Spares) > 0, "chain %v: spares are ignored. List under nodes those that may have a say in the chain's head", chain.ID)

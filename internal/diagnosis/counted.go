@@ -34,6 +34,11 @@ var countedTroubles = [...]counted{
 		"Find `a method panicked` in its log, and report that line. This is listed until it is restarted.",
 	},
 	{
+		[]string{"belay_cleartext_credentials_total"}, 10 * time.Minute, api.TroubleKeysInTheClear,
+		"Another machine has lately sent this validator a key or an admin token in the clear, which was not accepted.",
+		"Find `in the clear` in its log. Give that client an https URL, and a new key if the old one may have been overheard.",
+	},
+	{
 		[]string{"belay_archive_damaged_total"}, 10 * time.Minute, api.TroubleArchiveDamaged,
 		"An object in the archive was damaged, swapped or gone. This validator writes it again.",
 		"Find out what else writes to the bucket, or deletes from it.",

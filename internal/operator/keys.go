@@ -3,10 +3,10 @@ package operator
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -34,7 +34,8 @@ var errKeyUnknown = &api.Error{
 	Message: "no quorum or archive acknowledged the key; it may yet take effect, and then its name must be revoked before it is issued again",
 }
 
-// IssueKey makes a key of 128 random bits, which is why a plain hash can stand for it.
+// IssueKey makes a key of 128 secret bits, which is why a plain hash can stand for it. A replayed request would make the
+// same key, and is refused.
 func (o *Operator) IssueKey(ctx context.Context, request api.KeyRequest) (api.IssuedKey, error) {
 	if request.Hash != (common.Hash{}) {
 		return api.IssuedKey{}, unknownField("hash")
@@ -42,9 +43,17 @@ func (o *Operator) IssueKey(ctx context.Context, request api.KeyRequest) (api.Is
 	if strings.ContainsFunc(request.Name, unicode.IsControl) {
 		return api.IssuedKey{}, caller.Refused("the name %.64q has a control character", request.Name)
 	}
-	token := "belay_" + rand.Text()
+	token := "belay_" + caller.Of(ctx).Secret("key "+request.Name)
+	hash := common.Hash(sha256.Sum256([]byte(token)))
+	snapshot, err := o.Quorum.Read(ctx)
+	if err != nil {
+		return api.IssuedKey{}, err
+	}
+	if slices.ContainsFunc(snapshot.Keys(), func(k api.Key) bool { return k.Hash == hash }) {
+		return api.IssuedKey{}, caller.Refused("this token has made a key already; make a new token, with another jti")
+	}
 	act := quorum.Act(caller.Credit(ctx, request.By), request.Reason)
-	record := &safety.IssueKey{Name: request.Name, ChainID: request.ChainID, Hash: sha256.Sum256([]byte(token)), Act: act}
+	record := &safety.IssueKey{Name: request.Name, ChainID: request.ChainID, Hash: hash, Act: act}
 	if _, err := o.Quorum.Change(ctx, record); errors.Is(err, quorum.ErrOutcomeUnknown) || errors.Is(err, quorum.ErrUncopied) {
 		return api.IssuedKey{}, errKeyUnknown
 	} else if err != nil {

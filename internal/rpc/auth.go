@@ -80,6 +80,9 @@ func (s *Server) authenticate(r *http.Request) (sender, error) {
 	}
 	s.metrics.adminRequests.WithLabelValues(credential.Name).Inc()
 	proven := &proof{Credential: credential, address: r.RemoteAddr, body: claims.Body}
+	if claims.Body != "" && r.Method == http.MethodPost {
+		proven.signed = token[:strings.LastIndexByte(token, '.')] // A signature has several spellings.
+	}
 	return sender{admin: cmp.Or(claims.Caller, r.RemoteAddr, "admin"), proof: proven}, nil
 }
 
@@ -89,6 +92,8 @@ type proof struct {
 	address string
 	// body is the token's claim, or empty if the token is for any request.
 	body string
+	// signed, unless empty, is what was signed in a token that is for one request.
+	signed string
 	// failsafes has, by its number, when each halt that it began as the failsafe was acknowledged.
 	failsafes sync.Map
 }

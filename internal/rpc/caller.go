@@ -3,6 +3,10 @@ package rpc
 import (
 	"cmp"
 	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base32"
 	"fmt"
 	"time"
 
@@ -57,6 +61,16 @@ func creditTo(credential, claimed string) string {
 		return credential
 	}
 	return fmt.Sprintf("%s (%s)", credential, claimed)
+}
+
+func (x *exchange) Secret(purpose string) string {
+	proof := x.caller.proof
+	if proof == nil || proof.signed == "" {
+		return rand.Text()
+	}
+	sum := hmac.New(sha256.New, proof.Secret[:])
+	fmt.Fprintf(sum, "secret for %q by %s", purpose, proof.signed) // With its spaces, this is the text of no token.
+	return base32.StdEncoding.EncodeToString(sum.Sum(nil))[:26]    // as long as the random text
 }
 
 func (x *exchange) Lasting() caller.Caller {

@@ -26,6 +26,7 @@ func (s *Server) publicHandler() fasthttp.RequestHandler {
 	return func(request *fasthttp.RequestCtx) {
 		header, conn := &request.Request.Header, publicOf(request.Conn())
 		from := sender{token: tokenOf(header.Peek(fasthttp.HeaderAuthorization)), conn: conn.admitted}
+		s.dropExposedKey(&from, request.IsTLS())
 		conn.key = nil
 		from.conn.Forwarded(header.PeekAll(fasthttp.HeaderXForwardedFor))
 		root, origin := string(request.Path()) == "/", string(header.Peek(fasthttp.HeaderOrigin))
@@ -100,7 +101,7 @@ func (s *Server) serveCalls(request *fasthttp.RequestCtx, from sender) {
 	}
 	request.SetStatusCode(status)
 	request.SetContentType(contentType)
-	if len(from.token) > 0 && x.key == nil && s.knowsKeys() {
+	if from.sentKeyInTheClear || (len(from.token) > 0 && x.key == nil && s.knowsKeys()) {
 		request.Response.Header.Set(api.WrongKeyHeader, "true")
 	}
 	x.replyTo(request)
@@ -171,6 +172,10 @@ func (s *Server) serveAdmin(w http.ResponseWriter, r *http.Request) {
 	transfer := http.NewResponseController(w)
 	from, err := s.authenticate(r)
 	status := http.StatusUnauthorized
+	if err == nil && s.isExposed(conn, r.TLS != nil) {
+		s.noteExposedCredential(conn)
+		status, err = http.StatusForbidden, errTokenInTheClear
+	}
 	if forbidden := s.sites.refuse(r.Host, r.Header.Get("Origin")); forbidden != "" {
 		status, err = http.StatusForbidden, errors.New(forbidden)
 	}

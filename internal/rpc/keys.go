@@ -25,6 +25,8 @@ type sender struct {
 	// token is what was given to the public listener as a key. It may be none.
 	token []byte
 	conn  *admit.Conn
+	// sentKeyInTheClear is set if the token has been dropped for that.
+	sentKeyInTheClear bool
 	// brief is set if the request has said that its body is small.
 	brief bool
 	// session is nil over HTTP.

@@ -17,6 +17,7 @@ type metrics struct {
 	panics       *prometheus.CounterVec
 
 	wrongCredentials, adminRequests *prometheus.CounterVec
+	exposedCredentials              prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -38,6 +39,9 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		wrongCredentials: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "belay_wrong_credentials_total", Help: "Requests whose key or admin token was wrong or revoked.",
 		}, []string{"listener"}),
+		exposedCredentials: factory.NewCounter(prometheus.CounterOpts{
+			Name: "belay_cleartext_credentials_total", Help: "Requests from other machines with a key or an admin token in the clear.",
+		}),
 		adminRequests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "belay_admin_requests_total", Help: "Requests that the admin listener let in.",
 		}, []string{"credential"}),

@@ -22,6 +22,7 @@ func doorOptions(cfg *config.Config) (options rpc.Options, err error) {
 	}
 	options.Limits = rpc.Limits{MemoryBytes: cfg.LimitsInForce().ClientBytes(), PublicCores: cfg.Limits.PublicCores}
 	options.Proxies = admit.Proxies{Networks: cfg.Listen.ProxyNetworks(), Protocol: cfg.Listen.ProxyProtocol}
+	options.TrustsNetwork = cfg.InsecurePeers // Whoever is on that network can rewrite the agreed log, and so issue keys.
 	options.Sites.Origins = cfg.Listen.Origins
 	for _, address := range []string{cfg.Listen.RPC, cfg.Listen.Admin, cfg.PeerAddress(), cfg.PublicAddress()} {
 		host, _, _ := net.SplitHostPort(address)

@@ -14,8 +14,4 @@
 
 **Not chosen.** To refuse a token that is older than the latest act: its time has whole seconds, and may be a minute off, so that would refuse a real halt. To remember spent tokens: each validator would know only its own.
 
-**What is left** is the known issue `overheard`.
-
-- A stock Engine API client makes tokens with no such claim, and they serve for any request, as documented.
-- A request that is sent only once has no guard against a late copy. So a replayed `admin_issueKey` makes a new key, if the first was revoked within that minute.
-- By default a validator still takes keys and tokens in the clear from other machines. Only agents must use TLS. To refuse them would need certificates for clients from `init`, a way to name a proxy that has ended TLS, and a step in every sequencer's upgrade. It was not tried.
+**What was left** is cured in [`overheard`](overheard.md), but for this: a stock Engine API client makes tokens with no such claim, and they serve for any request, as documented.

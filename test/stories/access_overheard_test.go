@@ -12,13 +12,9 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/api/admintoken"
 	"github.com/meridian-network/belay/client"
-	"github.com/meridian-network/belay/test/known"
 )
 
 func TestAccess_AnOverheardRequestBringsBackNoRevokedKey(t *testing.T) {
-	if known.Bug(t, "overheard", `the repeated request has made a key`) {
-		return
-	}
 	_, v := alone(t)
 	v.status()
 	const call = `{"jsonrpc":"2.0","id":1,"method":"admin_issueKey","params":[{"name":"sequencer"}]}`
@@ -44,5 +40,10 @@ func TestAccess_AnOverheardRequestBringsBackNoRevokedKey(t *testing.T) {
 	v.revokeKey("sequencer")
 	if makesAKey() {
 		t.Error("the repeated request has made a key")
+	}
+	for range 2 { // The client's own requests are alike too, and come within a second.
+		_, err = v.admin.IssueKey(t.Context(), api.KeyRequest{Name: "sequencer"})
+		must(t, err)
+		v.revokeKey("sequencer")
 	}
 }

@@ -102,7 +102,7 @@ export function createBelayAdmin(urls: string[], { secret, ...options }: { secre
 
 /** Makes a token that lasts for a minute, and is good only for a request with that body. */
 function token(secret: string, body: string): string {
-  const claims = { iat: Math.floor(Date.now() / 1000), body: createHash('sha256').update(body).digest('hex') }
+  const claims = { iat: Math.floor(Date.now() / 1000), jti: randomUUID(), body: createHash('sha256').update(body).digest('hex') }
   const parts = [{ alg: 'HS256', typ: 'JWT' }, claims]
   const signed = parts.map((part) => Buffer.from(JSON.stringify(part)).toString('base64url')).join('.')
   return `${signed}.${createHmac('sha256', Buffer.from(secret, 'hex')).update(signed).digest('base64url')}`
