@@ -69,6 +69,8 @@ func (p prober) node(ctx context.Context, node *upstream.Client) (string, error)
 		var namespaces map[string]string
 		if err = node.Ask(ctx, &namespaces, "rpc_modules"); err == nil && namespaces["testing"] == "" {
 			err = errors.New("engine.plain_geth needs the testing namespace at this URL")
+		} else if err == nil && p.config.Engine.Listen != "" && namespaces["txpool"] == "" {
+			err = errors.New("engine.plain_geth needs the txpool namespace at this URL, or stuck messages can empty every block")
 		}
 	}
 	return "it serves chain " + p.config.Chain.String(), err

@@ -30,7 +30,7 @@ type AgentEngine struct {
 	URL           string `yaml:"url"`
 	JWTSecretFile string `yaml:"jwt_secret_file"`
 	// PlainGeth says that the node is go-ethereum, which knows neither deposits nor noTxPool. It must then serve the
-	// testing namespace at the agent's node URL.
+	// testing namespace at the agent's node URL, and with Listen the txpool namespace too.
 	PlainGeth bool `yaml:"plain_geth,omitempty"`
 	// Listen is where the sequencer calls the Engine API through the agent, which checks each block before it is sealed.
 	Listen string `yaml:"listen,omitempty"`

@@ -14,7 +14,18 @@
 
 **A failed try.** The first test of a halted route hung, as the guard waited an eighth of a block time for the halt to end. Each real block had paid that wait too.
 
-## Still open: a whole block of them
+## A whole block of them
 
 A model that tried to break the cure left 400 undone deliveries in geth's pool, and again 400 halted ones. Twenty blocks in a row then had no transaction, and even a plain call stayed out. With 100 all was well. d86e8271 fails alike.
-The guard only subtracts from the node's first build, which the stuck ones fill. To try: refill from `txpool_content`. No cure was tried, and it has no marked test.
+
+**Cause.** The guard only subtracted from the node's first build, which the stuck ones fill.
+
+**Cure.** On plain go-ethereum it also fills the block from `txpool_content`: by tip, in each sender's order, with only valid messages or, if the block may have none, with no message.
+Only the node knows what gas a transaction uses, so each counts with its limit. That can give fewer than are left of the node's own choice, so the longer list is built, and the other if the node refuses it. Either is checked again as a block.
+
+**Test.** `TestABlocksWorthOfStuckMessagesKeepsNoOtherTransactionOut`, on go-ethereum, with undone messages, a halted route, and a halt of all.
+
+**Cost.** The node must serve `txpool`, which `belay doctor agent` demands. While any message is stuck, each block reads the whole pool and checks its messages, with a quarter of a block time for each. That was not timed with a full pool.
+A block that is filled so has no blobs, and ignores the node's least tip.
+
+**Left.** A block's worth of messages that are only too young, or in doubt, still empties blocks until that ends. So does a pool that is full of stuck messages, for whoever tips less.

@@ -82,7 +82,7 @@ func startGeth(t *testing.T, id uint64, host, namespaces string, forks ...string
 	g.command = []string{path, "--datadir", dir, "--datadir.minfreedisk", "0", "--cache", "16", "--ipcdisable", "--verbosity", "2",
 		"--override.genesis", write("genesis.json", genesis(path, id, forks)), "--networkid", fmt.Sprint(id), "--syncmode", "full",
 		"--config", write("config.toml", []byte("[Node.P2P]\nListenAddr = ''")), "--nodiscover", "--maxpeers", "0", "--nat", "none",
-		"--http", "--http.addr", host, "--http.api", namespaces + ",testing",
+		"--http", "--http.addr", host, "--http.api", namespaces + ",testing,txpool",
 		"--ws", "--ws.addr", host, "--ws.api", namespaces,
 		"--authrpc.addr", host, "--authrpc.jwtsecret", g.secretFile}
 	g.Client = sure(ethclient.Dial(g.httpURL()))

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -50,6 +51,8 @@ type Recipe struct {
 type Payload struct {
 	Block, Parent api.Block
 	Timestamp     uint64
+	GasLimit      uint64
+	BaseFee       *big.Int
 	Transactions  []hexutil.Bytes
 	// Envelope is the whole result of engine_getPayload.
 	Envelope json.RawMessage
@@ -67,9 +70,10 @@ func ParsePayload(envelope json.RawMessage) (*Payload, error) {
 		ExecutionRequests []hexutil.Bytes
 	}
 	var inner struct {
-		BlockNumber, Timestamp hexutil.Uint64
-		BlockHash, ParentHash  common.Hash
-		Transactions           []hexutil.Bytes
+		BlockNumber, Timestamp, GasLimit hexutil.Uint64
+		BaseFeePerGas                    *hexutil.Big
+		BlockHash, ParentHash            common.Hash
+		Transactions                     []hexutil.Bytes
 	}
 	err := jsonv1.Unmarshal(envelope, &outer)
 	if err == nil {
@@ -80,7 +84,8 @@ func ParsePayload(envelope json.RawMessage) (*Payload, error) {
 	}
 	return &Payload{
 		Block: api.Block{Number: uint64(inner.BlockNumber), Hash: inner.BlockHash}, Timestamp: uint64(inner.Timestamp),
-		Parent:       api.Block{Number: uint64(inner.BlockNumber) - 1, Hash: inner.ParentHash},
+		Parent:   api.Block{Number: uint64(inner.BlockNumber) - 1, Hash: inner.ParentHash},
+		GasLimit: uint64(inner.GasLimit), BaseFee: inner.BaseFeePerGas.ToInt(),
 		Transactions: inner.Transactions, Envelope: envelope, execution: outer.ExecutionPayload,
 		requests: append([]hexutil.Bytes{}, outer.ExecutionRequests...), // The node refuses null.
 	}, nil

@@ -117,11 +117,12 @@ func (g *Guard) judgeFetched(ctx context.Context, c call, envelope json.RawMessa
 			envelope = payload.Envelope
 		}
 	}
-	if sound := g.buildWithSound(ctx, c, envelope, err); sound != nil {
+	more := g.refillOf(ctx, envelope)
+	if sound := g.buildWithSound(ctx, c, envelope, more, err); sound != nil {
 		payload, err = sound, nil
 	}
 	if !g.maySeal(err) {
-		if payload, err = g.buildAgain(ctx, c, envelope); err != nil {
+		if payload, err = g.buildAgain(ctx, c, envelope, more); err != nil {
 			return refusal("the block's messages may not be sealed, and " + err.Error()), true
 		}
 	}
@@ -157,14 +158,18 @@ func (g *Guard) buildWith(ctx context.Context, c call, pooled []hexutil.Bytes) (
 }
 
 // buildAgain builds a fetched block without its messages.
-func (g *Guard) buildAgain(ctx context.Context, c call, envelope json.RawMessage) (*engine.Payload, error) {
+func (g *Guard) buildAgain(ctx context.Context, c call, envelope json.RawMessage, more *refill) (*engine.Payload, error) {
 	recipe, _ := g.recipeOf(c)
-	if plain := plainTransactions(envelope, len(recipe.Attributes.Forced())); len(plain) > 0 {
+	left := plainTransactions(envelope, len(recipe.Attributes.Forced()))
+	for _, plain := range more.lists(left, func(k int) bool { return !isPlain(more.pool()[k].Encoded) }) {
+		if len(plain) == 0 {
+			break
+		}
 		payload, err := g.buildWith(ctx, c, plain)
 		if err == nil {
 			return payload, nil
 		}
-		g.logger.Warn("the block cannot be built with its other transactions, so it gets only its deposits", "error", err)
+		g.logger.Warn("the block cannot be built with its other transactions, so it gets fewer", "error", err)
 	}
 	return g.buildWith(ctx, c, nil)
 }

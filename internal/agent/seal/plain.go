@@ -21,10 +21,13 @@ func plainTransactions(envelope json.RawMessage, forced int) (plain []hexutil.By
 		return nil
 	}
 	pooled := payload.Transactions[min(forced, len(payload.Transactions)):]
-	return without(pooled, func(k int) bool {
-		claims, err := engine.ClaimsOf(pooled[k : k+1])
-		return err != nil || len(claims) > 0
-	})
+	return without(pooled, func(k int) bool { return !isPlain(pooled[k]) })
+}
+
+// isPlain reports whether a transaction surely consumes no message.
+func isPlain(transaction hexutil.Bytes) bool {
+	claims, err := engine.ClaimsOf([]hexutil.Bytes{transaction})
+	return err == nil && len(claims) == 0
 }
 
 // without returns the transactions that can stay when some go. Once one goes, so do its sender's later ones, whose

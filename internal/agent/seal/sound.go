@@ -18,7 +18,9 @@ type unfit struct{ error }
 
 // buildWithSound builds a fetched block with only those of its messages that are valid, and checks the result.
 // It returns nil unless that leaves a message, and the block may be sealed.
-func (g *Guard) buildWithSound(ctx context.Context, c call, envelope json.RawMessage, why error) *engine.Payload {
+func (g *Guard) buildWithSound(
+	ctx context.Context, c call, envelope json.RawMessage, more *refill, why error,
+) *engine.Payload {
 	if _, atFault := errors.AsType[unfit](why); !atFault || g.canEvict {
 		return nil
 	}
@@ -28,18 +30,22 @@ func (g *Guard) buildWithSound(ctx context.Context, c call, envelope json.RawMes
 	}
 	forced := g.forcedIn(c, fetched)
 	pooled := fetched.Transactions[forced:]
-	faulty, err := g.find(ctx, pooled, fetched.Timestamp, func(a api.Answer) bool { return a.Verdict != api.Valid })
-	if err != nil {
+	faulty, err := g.find(ctx, pooled, fetched.Timestamp, isNotValid)
+	if err != nil || !slices.Contains(faulty, true) {
 		return nil
 	}
-	sound := without(pooled, func(k int) bool { return faulty[k] })
-	if claims, _ := engine.ClaimsOf(sound); len(claims) == 0 || !slices.Contains(faulty, true) {
-		return nil
+	faultyInPool, unchecked := g.find(ctx, more.pool().Encoded(), fetched.Timestamp, isNotValid)
+	left := without(pooled, func(k int) bool { return faulty[k] })
+	for _, sound := range more.lists(left, func(k int) bool { return unchecked != nil || faultyInPool[k] }) {
+		if claims, _ := engine.ClaimsOf(sound); len(claims) == 0 {
+			return nil
+		}
+		if payload, err := g.buildWith(ctx, c, sound); err == nil && g.checkPayload(ctx, payload, forced) == nil {
+			g.logger.Warn("the next block leaves out some messages", "reason", why)
+			return payload
+		}
 	}
-	payload, err := g.buildWith(ctx, c, sound)
-	if err != nil || g.checkPayload(ctx, payload, forced) != nil {
-		return nil
-	}
-	g.logger.Warn("the next block leaves out some messages", "reason", why)
-	return payload
+	return nil
 }
+
+func isNotValid(answer api.Answer) bool { return answer.Verdict != api.Valid }
