@@ -392,7 +392,7 @@ All but the last two rows are of `internal/logindex`. Most demanded that the bud
 
 ### What a second model found unlisted
 
-Of the Go tests of 12f1ce31, 130 names are gone. The rows above account for all but two. No test of the TypeScript client is gone, and no failed seed.
+The rows above accounted for all but two of the 130 names of 12f1ce31's Go tests that were then gone. [More went later.](#the-names-that-were-not-spelled-out) No test of the TypeScript client is gone, and no failed seed.
 
 | Old | New | Why it is as strict, or where it is not |
 |---|---|---|
@@ -431,6 +431,86 @@ The rest of the change to `meridian/strict` is in the rows for its scenes, and i
 Seed 52 came to remove a voter, and stop every voter before the operator had edited the files. The cluster then waits, which is the known issue `A8-stale-list`. [With no archive, two histories look alike there.](bugs/snapshots-after-a-restore.md)
 **The judge is wider:** such a run is counted under that issue, and is not clean. A validator must say that it waits for just that voter, and that its disk has removed it. The operator then edits the files as it says, and the cluster must recover in time.
 Another model found that sound, and asked for the issue's own conditions too: no archive, and a file with every present voter. The simulation's files always have those.
+
+### The names that were not spelled out
+
+Of the Go tests of 12f1ce31, 174 names are gone at cf3234a8. The rows above gave 88 of them only in part, or by their file. A model that wrote none of those changes has compared each of the 88 with what took its place.
+It did not compare the other 86, nor the helpers of a test whose own body is the same.
+
+**Three demands had been dropped, and are back:**
+
+| Old | Now | What no replacement had |
+|---|---|---|
+| `TestAnAgentAndTheSequencersNodeAloneUndoNothing` | `TestTheSequencersNodeAloneUndoesNothing` | The sequencer's node shows a made-up block, against two replicas. That block now gets a child too. |
+| `TestRollback_ABlockThatMayHaveBeenSentWaitsForSettlement` | `TestRollback_BesideAnAgentANoticeWaitsForSettlement` | Beside an agent, the notice comes once settlement is read. The replacement had only a block that was posted. Its case of a dead agent is not back. |
+| `TestSyncedTagsPostNothingAfterAnOutageOfTheirNode`, `TestSyncedTagsPostNothingDaysLater` (marked) | `TestASyncPostsNothingHoweverLongItIsUnwatched` | A sync in an hour's outage of the node, and a start two days after one. |
+
+**48 were renamed,** nearly all for the words *fell* and *astray*:
+
+| Old | New | What else differs in its body |
+|---|---|---|
+| `TestAChainIsSentBackOnlyIfItIsAstrayLater` | `TestAChainIsSentBackOnlyIfItIsOffBranchLater` | Nothing. |
+| `TestAConflictFellsAConsumerOnlyOnceItIsKnownToHaveOutlastedIt` | `TestAConflictInvalidatesAConsumerOnlyOnceItIsKnownToHaveOutlastedIt` | Only a message differs. |
+| `TestADoubtEndsWithItsCauseAndFellsNothing` | `TestADoubtEndsWithItsCauseAndInvalidatesNothing` | Only a message differs. |
+| `TestALowHeadFellsNoBlockThatItsRollupNodeMayYetCallSafe` | `TestALowHeadInvalidatesNoBlockThatItsRollupNodeMayYetCallSafe` | It also demands a wait while the node may have read only part of a block of settlement. |
+| `TestAProofFellsNoConsumerThatCameAfterSettlementWasLastRead` | `TestAProofInvalidatesNoConsumerThatCameAfterSettlementWasLastRead` | The rival has a child. |
+| `TestAProofFellsNoConsumerThatCameAfterTheChainWasLastHeard` | `TestAProofInvalidatesNoConsumerThatCameAfterTheChainWasLastHeard` | The rival has a child. |
+| `TestAProofFellsNoConsumerThatCameJustAfterTheChainWasLastHeard` | `TestAProofInvalidatesNoConsumerThatCameJustAfterTheChainWasLastHeard` | The rival has a child. |
+| `TestAProofFellsNoConsumerThatCameWhileItsLastNodeTrailed` | `TestAProofInvalidatesNoConsumerThatCameWhileItsLastNodeTrailed` | The rival has a child. |
+| `TestARollbackFellsNoConsumerThatCameJustAfterTheBatch` | `TestARollbackInvalidatesNoConsumerThatCameJustAfterTheBatch` | The rival has a child. |
+| `TestAbandon_AnOldDisksAbandonFellsNoConsumerUntilSettlementIsReadAgain` | `TestAbandon_AnOldDisksAbandonInvalidatesNoConsumerUntilSettlementIsReadAgain` | A wait prints its last error. |
+| `TestAbandon_ForceFellsNoPostedBlockThatWasNotRead` | `TestAbandon_ForceInvalidatesNoPostedBlockThatWasNotRead` | Nothing. |
+| `TestAnAbandonFellsNoWaiterOfARestoredDerivedChainThatIsBelowItsGoal` | `TestAnAbandonInvalidatesNoWaiterOfARestoredDerivedChainThatIsBelowItsGoal` | Nothing. |
+| `TestAnAbandonedChainsLostBatchFellsNoConsumerThatCameAfterItsReturn` | `TestAnAbandonedChainsLostBatchInvalidatesNoConsumerThatCameAfterItsReturn` | Nothing. |
+| `TestAnAnchorThatIsTooLowInTheFileFellsNoFinalizedBlock` | `TestAnAnchorThatIsTooLowInTheFileUndoesNoFinalizedBlock` | It was marked. See [restores](#restores). |
+| `TestAnUnsureLinkFellsABlockOnlyIfItsSourceIsGoneBeforeItsDigestAndItsBatch` | `TestAnUnsureLinkInvalidatesABlockOnlyIfItsSourceIsGoneBeforeItsDigestAndItsBatch` | Nothing. |
+| `TestAnnouncementFellsNothingOnceItsLastBlockHasAChild` | `TestAnnouncementInvalidatesNothingOnceItsLastBlockHasAChild` | Nothing. |
+| `TestAnnouncementFellsThoseOfItsBlocksThatAreUnposted` | `TestAnnouncementInvalidatesThoseOfItsBlocksThatAreUnposted` | The announcement covers the empty blocks too. |
+| `TestAnnouncement_AFalseWordFellsNoBlockWhoseBatchWasRead` | `TestAnnouncement_AFalseWordInvalidatesNoBlockWhoseBatchWasRead` | Nothing. |
+| `TestCascade_AConsumerOfAChainThatHasLongBeenAstrayFalls` | `TestCascade_AConsumerOfAChainThatHasLongBeenOffBranchFalls` | Its source goes on building. |
+| `TestCascade_NoConsumerFallsWithABlockThatWasOnlyAstray` | `TestCascade_NoConsumerFallsWithABlockThatWasOnlyOffBranch` | Nothing. |
+| `TestConflict_WhatAChainBuiltWhileAstrayCountsOnceTheBatchIsDropped` | `TestConflict_WhatAChainBuiltWhileOffBranchCountsOnceTheBatchIsDropped` | Nothing. |
+| `TestDeclarationOfADraftWithAReappearedLogFellsNothing` | `TestDeclarationOfADraftWithAReappearedLogInvalidatesNothing` | Nothing. |
+| `TestDeclarationOfAnUnreadBlockWhoseLogReappearedFellsNothing` | `TestDeclarationOfAnUnreadBlockWhoseLogReappearedInvalidatesNothing` | Nothing. |
+| `TestDeclarationThatCameEarlyFellsItsBlock` | `TestDeclarationThatCameEarlyInvalidatesItsBlock` | Nothing. |
+| `TestDeclaration_AFalseDeclarationFellsNothingIfItsSourcesRollbackIsTakenBack` | `TestDeclaration_AFalseDeclarationInvalidatesNothingIfItsSourcesRollbackIsTakenBack` | Nothing. |
+| `TestDerived_AForcedAbandonFellsNoConsumerOfABlockThatTheNodesCallSafe` | `TestDerived_AForcedAbandonInvalidatesNoConsumerOfABlockThatTheNodesCallSafe` | Nothing. |
+| `TestDigest_AFaultyValidatorThatAloneHearsTheChainsFellsOnlyAForgery` | `TestDigest_AFaultyValidatorThatAloneHearsTheChainsInvalidatesOnlyAForgery` | See [the tests' chains](#the-tests-chains). |
+| `TestDigest_AMisreadMessageFellsNoBlockThoughItsSourceIsAbandoned` | `TestDigest_AMisreadMessageInvalidatesNoBlockThoughItsSourceIsAbandoned` | Nothing. |
+| `TestDigest_AMisreadTimestampFellsNoSoundBlock` | `TestDigest_AMisreadTimestampInvalidatesNoSoundBlock` | Nothing. |
+| `TestDigest_ASpoiledFingerprintFellsNoBlockThoughItsChainIsAbandoned` | `TestDigest_ASpoiledFingerprintInvalidatesNoBlockThoughItsChainIsAbandoned` | The flip is `log-hash`. |
+| `TestDigest_AValidatorThatFlipsBitsFellsNoSoundBlock` | `TestDigest_AValidatorThatFlipsBitsInvalidatesNoSoundBlock` | The flip is `log-hash`, and the forged log is in a new block. |
+| `TestDigest_TimestampThatIsMisreadInABlockKnownOnlyFromItsBatchFellsNothing` | `TestDigest_TimestampThatIsMisreadInABlockKnownOnlyFromItsBatchInvalidatesNothing` | Its chains count seconds, as before. |
+| `TestDigest_TimestampThatIsMisreadInTheOldestIndexedBlockFellsNothing` | `TestDigest_TimestampThatIsMisreadInTheOldestIndexedBlockInvalidatesNothing` | See [two hashings](#two-hashings). |
+| `TestDisk_LogsThatNobodyHasCostNoLevelAndFellNoBlock` | `TestDisk_LogsThatNobodyHasCostNoLevelAndInvalidateNoBlock` | A wait prints its last error. |
+| `TestLowHeadUnderABatchThatIsReadLateFellsNoBlockAboveThat` | `TestLowHeadUnderABatchThatIsReadLateInvalidatesNoBlockAboveThat` | Nothing. |
+| `TestNode_AFrozenOneFellsNoConsumerOfARebuiltLog` | `TestNode_AFrozenOneInvalidatesNoConsumerOfARebuiltLog` | Its marked case now passes. See [after the second reading](#after-the-second-reading). |
+| `TestNodesThatAreAstrayShowALogAbsentOnlyIfTheyMove` | `TestNodesThatAreOffBranchShowALogAbsentOnlyIfTheyMove` | Nothing. |
+| `TestOnlyAFalseWordFellsAPostedBlockAndOnlyIfItsBatchIsUnread` | `TestOnlyAFalseWordInvalidatesAPostedBlockAndOnlyIfItsBatchIsUnread` | Nothing. |
+| `TestRestore_ANodeThatIsBackOnTheBackupsBranchFellsNoFinalizedBlock` | `TestRestore_ANodeThatIsBackOnTheBackupsBranchInvalidatesNoFinalizedBlock` | Nothing. |
+| `TestRestore_AValidatorStartsTellsAndStopsThoughItsArchiveHangs` | `TestRestore_AValidatorTellsAndStopsThoughItsArchiveHangs` | **The start now waits for the store.** See [restores](#restores). |
+| `TestRollbackFellsNoConsumerThatCameAfterTheBatch` | `TestRollbackInvalidatesNoConsumerThatCameAfterTheBatch` | Nothing. |
+| `TestRollbackFellsNoConsumerThatCameAfterTheBatchAndIsReadLate` | `TestRollbackInvalidatesNoConsumerThatCameAfterTheBatchAndIsReadLate` | Nothing. |
+| `TestSettlement_AConsumerOfABranchAstrayFallsThoughTheSourceNeverObeys` | `TestSettlement_AConsumerOfABranchOffBranchFallsThoughTheSourceNeverObeys` | Nothing. |
+| `TestSettlement_NodesThatAnswerInTurnFellNoPostedBlock` | `TestSettlement_NodesThatAnswerInTurnInvalidateNoPostedBlock` | Nothing. |
+| `TestTakeoverFromBeforeARestoreThatSkippedSettlementIsHarmless` | `TestTakeoverFromBeforeARestoreThatTriedToSkipSettlementIsHarmless` | Nothing. |
+| `TestTakeoverOfAnotherMachineFromBeforeARestoreThatSkippedSettlementIsHarmless` | `TestTakeoverOfAnotherMachineFromBeforeARestoreThatTriedToSkipSettlementIsHarmless` | Its mark is gone. |
+| `TestUpgrade_NoRetirementByTheOldRulesFellsTheConsumerOfASafeBlock` | `TestUpgrade_NoRetirementByTheOldRulesInvalidatesTheConsumerOfASafeBlock` | Nothing. |
+| `TestWhatSettlementHadLongAgoFellsNothing` | `TestWhatSettlementHadLongAgoInvalidatesNothing` | The rival has a child. |
+
+**The other 36:**
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestANewAnchorsReadingAsksForSourcesSideBySide`, `TestANewAnchorsReadingBeginsAgainAfterAForkAboveItsPlace`, `TestANewAnchorsReadingBeginsAgainOnAnotherBranch`, `TestANewAnchorsReadingKeepsItsPlaceAfterANodesError`, `TestANewAnchorsReadingKeepsNoPlaceFromANodeThatWasBehind` | none | They tested the reading behind `--new-anchor`, which is deleted. Only their names were read. |
+| `TestADerivedChainsNewAnchorWaitsForItsNodeToReachSettlement`, `TestANewAnchorBelowSoundHistoryKeepsItFinalized`, `TestANewAnchorIsRefusedBelowABlockThatWouldFall`, `TestANewAnchorIsRefusedWhileItsNodeIsBehind` | `TestALostChainIsRefusedThoughEveryNodeIsBehind`, `TestARestoredClusterTakesANewChainAndRefutesAStrangersMessageOnceItHasMovedOn` | Each refusal is now unconditional. **A lost chain with no note can no longer be added,** however sound its history. |
+| `TestBlocksThatBecameFinalUnwatchedArePostedInTime` | `TestDerived_BlocksThatBecameFinalUnwatchedAreFinalizedAtOnce` | It was marked. The same outage, with a rollup node. |
+| `TestAWatchedSyncToAnIdleChainsHeadPostsNothing`, `TestOnlySettlementShowsThatAnUnwatchedLeapIsADayOld`, `TestSyncedTagsPostNothingAfterARestart`, `TestSyncedTagsPostNothingThoughOneIsReadFirst`, `TestSyncedTagsPostNothingWhileTheValidatorCatchesUp`, `TestTagsThatAnExecutionLayerSyncHasSetPostNothing` | `TestDerived_ASyncPostsNothing`, `TestACreditStopsBelowTheFirstBlockThatItsNodeHasNoRecordOf` | A sync posts nothing, watched or not. What they demanded once tags had moved, or a day had passed, is given up with tags. No two tags are read apart any more. |
+| `TestAClockThatStoodStillUnseenShowsNothingUnposted` | `TestAClockThatStoodStillShowsNothingUnposted` | It was marked. The same demand, with a peer and with none. |
+| `TestASequencerThatWasOvertakenStaysStoppedWhileBelayIsDown` | `TestASequencerThatWasOvertakenStaysStopped` | Its second case has the same fault and demand. |
+| `TestNoImpostorOrdersARebuildOverHTTPS` | `TestAnAgentBelievesOnlyItsOwnAuthoritysValidators` | It asks the agent's client for the gate, where the old one ran the whole agent. Orders come by no other way. |
+| `TestTakeover_StopsAnHeirThatSkippedTheWithdrawalOfItsSecret` | `TestTakeover_ARestoreFromBeforeASecretWasReplacedHeedsTheNewOne` | It was marked. The skip is refused, and the heir must stop as before. |
+| `TestABlockIsUnsentOnlyIfItIsHigherAndLater`, `TestABlockWaitsForItsHeightToBeSavedButNotForEver`, `TestALateConsumerIsRefutedAtOnceOnlyByAWordFromAfterItWasSeen`, `TestAProcessIsBelievedOnlyAboveTheHeightAtWhichItWasMet`, `TestAReleasesHeightOpens`, `TestARestartDoesNotEndTheDistrustOfAFalseSoleSource`, `TestARestartedAgentNeverCallsASentBlockUnsent`, `TestAnAgentThatTheBatcherBypassesLosesItsWord`, `TestAnAgentsWordEndsNoAnnouncementOfAPostedBlockWhileSettlementIsUnread`, `TestAnAgentsWordShortensNoWaitUnlessItIsProof`, `TestAnUnsentBlockFallsAsSoonAsItsAgentHasSpoken`, `TestNoPollHidesThatTheBatcherHasAnotherSource`, `TestRollback_AnAgentThatHasLostItsFileFellsNoBlockFromBeforeItsStart`, `TestRollback_AnAgentsWordFellsNoBlockThatTheSequencersNodeHas`, `TestRollback_AnAgentsWordFellsUnsentBlocksAndTheirLateConsumers`, `TestThereIsNoWordUnlessTheAgentIsTheSoleSource` | `TestRollback_NoAgentsWordUndoesABlockThatTheBatcherGotElsewhere` | Each said when an agent's word `unsent` counts, or tested the height that it saved for that. No word counts now. **The quick notices that three of them demanded are given up.** |
 
 ## Since de916af3
 

@@ -34,3 +34,20 @@ func TestRollback_NoAgentsWordUndoesABlockThatTheBatcherGotElsewhere(t *testing.
 	v.shows("cross-safe", a1)
 	v.shows("cross-unsafe", b1)
 }
+
+// The block was never posted, but only settlement can show that.
+func TestRollback_BesideAnAgentANoticeWaitsForSettlement(t *testing.T) {
+	n := newNetwork(t)
+	v := n.configure("validator-0")
+	n.threeNodes(n.A, v)
+	v.follows(n.A).Agent = agenttest.New(t, n.A.ID).Config
+	a1, b1 := n.pair()
+	v.start().shows("cross-unsafe", b1)
+
+	saysSlowDown(v.endpoints[n.S])
+	replace(a1)
+	v.keeps("not vouched for", b1)
+	v.told()
+	v.endpoints[n.S].Heal()
+	v.told("rollback A1: A0 B0")
+}
