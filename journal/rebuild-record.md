@@ -67,6 +67,9 @@ All of these had real validators, agents and go-ethereum.
 
 A forkchoice names no expected head. Take an agent that has read the head H, and sent a forkchoice. In one history nothing else happens. In the other, something with the node's secret makes a new block the head while the call is on its way. The agent has had the same replies in both, and the node gets the same call. So it undoes that block in the second, or the first never gets its rebuild. The premise is that only the agent moves the head: `round-the-agent`.
 
+A second model looked for a cure after the fact: to keep the newest head that the node has shown, and choose it again. But the agent need never have seen the block, and the Engine API lists no block that has left the branch.
+Where it has seen it, its second call is as blind as its first. So none is left to try.
+
 To sign a sequencer's calls again, with a token of 2 s, would shorten their window and not close it. It was not built: a node that was slow for 2 s would then stop the chain, and not only a rebuild.
 A third window could be closed. A call that had waited at a paused agent passed for new if its sequencer's clock was ahead: `TestACallThatHasWaitedUndoesNoBlockThoughItsSequencersClockIsAhead`.
 

@@ -186,6 +186,9 @@ func (o *Operator) SkipVoters(ctx context.Context, names []string) error {
 	if err := caller.Reauthorize(ctx); err != nil {
 		return err
 	}
+	if err := o.refuseSkipOfRunning(ctx, names); err != nil {
+		return err
+	}
 	if caller.Left(ctx) {
 		return quorum.ErrOutcomeUnknown
 	}
@@ -197,6 +200,19 @@ func (o *Operator) SkipVoters(ctx context.Context, names []string) error {
 	}
 	o.Logger.Warn("going on without some voters, on the operator's word", "voters", names)
 	o.noteFinished(ctx, o.Quorum.CallOf(ctx)) // Until now there was no quorum to note it.
+	return nil
+}
+
+// refuseSkipOfRunning is for a cluster with no archive. A skipped voter that still runs would let another's first machine
+// serve again, if the one that takes part here is a snapshot of it. Only the archive could tell that pair of the skip.
+func (o *Operator) refuseSkipOfRunning(ctx context.Context, names []string) error {
+	if o.Config.Archive != nil {
+		return nil
+	}
+	if name := o.Log.MayBeRunning(ctx, names); name != "" {
+		return caller.Refused("%s is running, or its machine is off or out of reach. With no archive, a voter is skipped "+
+			"only once its address refuses connections. If it never will, stop this voter, run `belay recover`, and post its takeover", name)
+	}
 	return nil
 }
 

@@ -67,7 +67,7 @@ The first version looked only for the later history's copy. A second model had t
 **The cost.** A voter that restarts beside a dead one waits for three listings, and for as long as the store is down. A skip waits until the store takes a write.
 If a skip is noted and then never takes effect, a later restart beside a dead voter needs another skip.
 
-**With no archive it stays,** under cloned-machines. Take three histories, in each of which a voter always has the same address:
+**With no archive it needed another cure.** Take three histories, in each of which a voter always has the same address:
 
 1. A dies. B crashes or stops, and starts again an hour later beside C. They must serve, with no operator.
 2. C dies, and B reboots. The operator skips C. A and B must serve, and acknowledge a halt.
@@ -82,7 +82,21 @@ So a program that serves in 1 and 2 says valid after the halt in 3. If B never c
 | Give up part of 1: C vouches for only so long after it last heard B, and a skip waits that long | It is sound while no two machines have one address. But any one limit is either too short for a restart, or too long for a skip that is to end an outage. |
 | Note the machine's identity on the disk | A container has none that lasts, and a clone of a virtual machine may keep it. |
 
-**Tests.** `TestMember_AVoterThatWentOnFromASnapshotIsNotRevivedOnItsFirstMachine`, `TestMember_AVoterThatWentOnFromASnapshotDoesNotResumeOnItsFirstMachine`, `TestNoVoterIsSkippedThatCouldReviveAProcessAtAFormerAddress`.
+**The cure gives up part of 2.** The argument above overlooked one input: in 2 the process of C has ended, and in 3 it runs. A machine shows the first by refusing a connection.
+So with no archive, `skip` is refused unless each skipped voter's address refuses. A voter that has restarted vouches for nobody, so B then finds no partner.
+
+**Its cost.** With no archive, a voter whose machine is off cannot be skipped. That takes `belay recover`, and its takeover on settlement. So does one behind a proxy that takes connections.
+
+**What is left** stays under cloned-machines. Each has two histories with the same inputs:
+
+| One history | The other |
+|---|---|
+| C's process has ended, and its machine refuses. | C runs behind a firewall that refuses. `TestMember_WithNoArchiveASnapshotIsNotRevivedBesideAVoterThatAFirewallShowsAsDead` is marked for it. |
+| A is dead, and B and C serve. They ask no store. | A and a snapshot of B have skipped C, while B runs at the same address. This has no test. |
+
+Only settlement reaches both pairs, so one cure is left for both: every skip would need a takeover, as a restore does. It was not built. It makes `skip` a second `recover`, and a reboot beside a dead voter would cost a transaction and a wait before any halt.
+
+**Tests.** `TestMember_WithNoArchiveAVoterThatWentOnFromASnapshotIsNotRevivedOnItsFirstMachine`, which was marked, `TestMember_AVoterThatWentOnFromASnapshotIsNotRevivedOnItsFirstMachine`, `TestMember_AVoterThatWentOnFromASnapshotDoesNotResumeOnItsFirstMachine`, `TestNoVoterIsSkippedThatCouldReviveAProcessAtAFormerAddress`.
 
 ### A reboot
 

@@ -84,6 +84,8 @@ func answerDNS(conn net.Conn, address func(label string) net.IP) {
 type way struct {
 	delay atomic.Int64
 	cut   atomic.Bool
+	// listener takes the connections that the sender dials.
+	listener net.Listener
 }
 
 // links has the ways between some validators, by sender and receiver.
@@ -127,6 +129,7 @@ func (n *network) foundLinked(voters, readers int) (all []*node, between links) 
 func (n *network) link(at, to net.IP, there, back *way) {
 	listener, err := testnet.Listen(at.String() + peerPort)
 	must(n.t, err)
+	there.listener = listener
 	n.t.Cleanup(func() { _ = listener.Close() })
 	go func() {
 		for {
@@ -194,6 +197,9 @@ func (l links) sever(a, b *node) {
 	l[[2]*node{a, b}].cut.Store(true)
 	l[[2]*node{b, a}].cut.Store(true)
 }
+
+// reject has one validator's new connections to another refused for good, as by a firewall.
+func (l links) reject(from, to *node) { _ = l[[2]*node{from, to}].listener.Close() }
 
 func (l links) mend(a, b *node) {
 	l[[2]*node{a, b}].cut.Store(false)

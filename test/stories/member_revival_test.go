@@ -79,6 +79,7 @@ func TestMember_AVoterThatWentOnInAnotherFolderIsNotRevivedOnItsFirst(t *testing
 	voters, between := n.foundLinked(3, 0)
 	wantNoReturnAfterASkip(voters, between, (*node).kill, func(v *node, folder string) {
 		must(t, os.CopyFS(folder, os.DirFS(v.config.DataDir)))
+		between.reject(voters[0], voters[2]) // With no archive, the skip needs that.
 	})
 }
 
@@ -135,38 +136,72 @@ func TestMember_AVoterThatWentOnFromASnapshotDoesNotResumeOnItsFirstMachine(t *t
 }
 
 func TestMember_WithNoArchiveAVoterThatWentOnFromASnapshotIsNotRevivedOnItsFirstMachine(t *testing.T) {
+	voters, between := newNetwork(t).foundLinked(3, 0)
+	other, moved, cutOff := voters[0], voters[1], voters[2]
+	a1, goBack := moveBesideACutOffVoter(voters, between, (*node).kill, toASnapshot)
+	waitFor(t, "a refusal of the skip", func() bool {
+		err := other.admin.Call(t.Context(), nil, "admin_skipVoters", []string{cutOff.config.Name})
+		if err == nil {
+			t.Fatal("a voter that is only cut off has been skipped")
+		}
+		return strings.Contains(err.Error(), "only once its address refuses connections")
+	})
+	wantCode(t, other.admin.Call(t.Context(), nil, "admin_halt", api.HaltRequest{Reason: "too soon"}), api.CodeRetry)
+	goBack()
+	cutOff.halt("an exploit")
+	between.mend(other, moved)
+	between.mend(other, cutOff)
+	for _, v := range voters {
+		v.says(a1.Message(0), "retry halted")
+	}
+}
+
+func TestMember_WithNoArchiveASnapshotIsNotRevivedBesideAVoterThatAFirewallShowsAsDead(t *testing.T) {
 	if known.Bug(t, "cloned-machines", `WRONG: log 0 of chain 1's block \d+ is valid`) {
 		return
 	}
 	voters, between := newNetwork(t).foundLinked(3, 0)
-	wantNoReturnAfterASkip(voters, between, (*node).kill, toASnapshot)
+	wantNoReturnAfterASkip(voters, between, (*node).kill, func(v *node, folder string) {
+		toASnapshot(v, folder)
+		between.reject(voters[0], voters[2])
+	})
 }
 
-// wantNoReturnAfterASkip ends a voter, has it go on in a folder that move fills, and then starts it again on its first.
-// The skipped voter, which was only cut off, still counts that member.
-func wantNoReturnAfterASkip(voters []*node, between links, end func(*node), move func(v *node, folder string)) *node {
-	other, moved, skipped := voters[0], voters[1], voters[2]
-	t := other.t
-	a1, _ := other.startWithPair(voters...)
-	between.sever(other, skipped)
-	between.sever(moved, skipped)
+// moveBesideACutOffVoter cuts the third voter off, ends the second, and starts it in a folder that move fills.
+// goBack starts it again on its first, where it reaches only the third. That one still counts its member.
+func moveBesideACutOffVoter(
+	voters []*node, between links, end func(*node), move func(v *node, folder string),
+) (a1 *block, goBack func()) {
+	other, moved, cutOff := voters[0], voters[1], voters[2]
+	a1, _ = other.startWithPair(voters...)
+	between.sever(other, cutOff)
+	between.sever(moved, cutOff)
 	time.Sleep(2 * time.Second) // The other two elect a leader meanwhile.
 	other.kill()
 	end(moved)
-	first, firstConfig, second := moved.config.DataDir, moved.configPath, filepath.Join(t.TempDir(), "data")
+	first, firstConfig, second := moved.config.DataDir, moved.configPath, filepath.Join(other.t.TempDir(), "data")
 	move(moved, second)
 	moved.config.DataDir = second
 	launchAll(other, moved)
+	return a1, func() {
+		moved.stop()
+		moved.config.DataDir, moved.configPath = first, firstConfig
+		between.sever(other, moved)
+		between.mend(moved, cutOff)
+		moved.launch()
+	}
+}
+
+// wantNoReturnAfterASkip skips the voter that is cut off, and halts, before the moved one goes back.
+func wantNoReturnAfterASkip(voters []*node, between links, end func(*node), move func(v *node, folder string)) *node {
+	other, moved, skipped := voters[0], voters[1], voters[2]
+	t := other.t
+	a1, goBack := moveBesideACutOffVoter(voters, between, end, move)
 	waitFor(t, "a skip", func() bool {
 		return other.admin.Call(t.Context(), nil, "admin_skipVoters", []string{skipped.config.Name}) == nil
 	})
 	other.halt("an exploit")
-	moved.stop()
-
-	moved.config.DataDir, moved.configPath = first, firstConfig
-	between.sever(other, moved)
-	between.mend(moved, skipped)
-	moved.launch()
+	goBack()
 	moved.neverSays(5*time.Second, "valid", a1.Message(0), api.CrossUnsafe)
 	return moved
 }
