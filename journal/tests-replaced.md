@@ -437,7 +437,7 @@ Another model found that sound, and asked for the issue's own conditions too: no
 Of the Go tests of 12f1ce31, 174 names are gone at cf3234a8. The rows above gave 88 of them only in part, or by their file. A model that wrote none of those changes has compared each of the 88 with what took its place.
 It did not compare the other 86, nor the helpers of a test whose own body is the same.
 
-**Three demands had been dropped, and are back:**
+**Three demands were missing from the replacements, and are back:**
 
 | Old | Now | What no replacement had |
 |---|---|---|
