@@ -46,20 +46,29 @@ func (*avx2) lanes() (string, int) { return "Four", 4 }
 
 func (v *avx2) allocate() {
 	const stateBytes = stateWords * avx2Bytes
+	v.state = allocateAligned(2 * stateBytes)
+	v.next = v.state.Offset(stateBytes)
+}
+
+func allocateAligned(bytes int) Mem {
 	aligned := GP64()
-	LEAQ(AllocLocal(2*stateBytes+avx2Bytes).Offset(avx2Bytes-1), aligned)
+	LEAQ(AllocLocal(bytes+avx2Bytes).Offset(avx2Bytes-1), aligned)
 	ANDQ(I8(-avx2Bytes), aligned)
-	v.state, v.next = Mem{Base: aligned}, Mem{Base: aligned, Disp: stateBytes}
+	return Mem{Base: aligned}
 }
 
 func (*avx2) word(state Mem, k int) Mem { return state.Offset(k * avx2Bytes) }
 
-func (v *avx2) load(words *Mem) {
+func (v *avx2) clear() {
 	VPXOR(v.spare, v.spare, v.spare)
 	for k := range stateWords {
-		if words != nil {
-			VMOVDQU(v.word(*words, k), v.spare)
-		}
+		VMOVDQA(v.spare, v.word(v.state, k))
+	}
+}
+
+func (v *avx2) load(words Mem) {
+	for k := range stateWords {
+		VMOVDQU(v.word(words, k), v.spare)
 		VMOVDQA(v.spare, v.word(v.state, k))
 	}
 }
@@ -70,6 +79,8 @@ func (v *avx2) store(words Mem) {
 		VMOVDQU(v.spare, v.word(words, k))
 	}
 }
+
+func (v *avx2) blocks() func() { return blocksInRegisters(v, v.absorb) }
 
 func (v *avx2) absorb(inputs []reg.Register) {
 	even, odd := v.row[0], v.row[1]

@@ -30,13 +30,15 @@ func (v *avx512) allocate() {
 	}
 }
 
-func (v *avx512) load(words *Mem) {
+func (v *avx512) clear() {
+	for _, word := range v.words {
+		VPXORQ(word, word, word)
+	}
+}
+
+func (v *avx512) load(words Mem) {
 	for k, word := range v.words {
-		if words == nil {
-			VPXORQ(word, word, word)
-		} else {
-			VMOVDQU64(words.Offset(k*avx512Bytes), word)
-		}
+		VMOVDQU64(words.Offset(k*avx512Bytes), word)
 	}
 }
 
@@ -45,6 +47,8 @@ func (v *avx512) store(words Mem) {
 		VMOVDQU64(word, words.Offset(k*avx512Bytes))
 	}
 }
+
+func (v *avx512) blocks() func() { return blocksInRegisters(v, v.absorb) }
 
 func (v *avx512) absorb(inputs []reg.Register) {
 	even, odd, word := v.spare[0], v.spare[1], v.spare[2]
@@ -64,23 +68,25 @@ func (v *avx512) absorb(inputs []reg.Register) {
 	})
 }
 
-func (v *avx512) permute(reg.Register) {
-	constant, left := GP64(), GP64()
-	LEAQ(v.constants, constant)
-	MOVQ(U32(rounds), left)
-	Label("round")
-	v.theta()
-	v.rhoAndPi()
-	for first := 0; first < stateWords; first += 5 {
-		v.chi(v.words[first : first+5])
-	}
-	VPXORQ_BCST(wordAt(constant, 0), v.words[0], v.words[0])
-	ADDQ(U8(wordBytes), constant)
-	DECQ(left)
-	JNZ(LabelRef("round"))
+func (v *avx512) permute(blocksLeft reg.Register) {
+	eachRound(v.constants, wordBytes, blocksLeft, func(constant Mem, words int) {
+		if words == stateWords {
+			v.theta(func(int) bool { return true })
+			v.rhoAndPi()
+		} else { // The first row comes from the diagonal.
+			v.theta(func(word int) bool { return word%6 == 0 })
+			for to := 1; to < 5; to++ {
+				VPROLQ(U8(moves[to].bits), v.words[moves[to].from], v.words[to])
+			}
+		}
+		for first := 0; first < words; first += 5 {
+			v.chi(v.words[first : first+5])
+		}
+		VPXORQ_BCST(constant, v.words[0], v.words[0])
+	})
 }
 
-func (v *avx512) theta() {
+func (v *avx512) theta(wanted func(word int) bool) {
 	parities, rotated := v.spare[:5], v.spare[5]
 	for x, parity := range parities {
 		VMOVDQA64(v.words[x], parity)
@@ -89,8 +95,10 @@ func (v *avx512) theta() {
 	}
 	for x := range 5 {
 		VPROLQ(U8(1), parities[(x+1)%5], rotated)
-		for y := range 5 {
-			VPTERNLOGQ(xorBoth, rotated, parities[(x+4)%5], v.words[x+5*y])
+		for word := x; word < stateWords; word += 5 {
+			if wanted(word) {
+				VPTERNLOGQ(xorBoth, rotated, parities[(x+4)%5], v.words[word])
+			}
 		}
 	}
 }

@@ -13,39 +13,44 @@ const (
 	wordBytes, rounds                = 8, 24
 )
 
-// vectors is an instruction set.
+// vectors is a way to hold several states in an instruction set's vectors.
 type vectors interface {
-	// lanes returns the suffix of its functions, and how many states a vector holds.
+	// lanes returns the suffix of its functions, and how many states it holds.
 	lanes() (name string, count int)
-	// allocate reserves room for the states.
+	// allocate reserves room for the states, and clear sets them to zero.
 	allocate()
-	// load sets the states from interleaved words, or else to zero. store is its reverse.
-	load(words *Mem)
-	store(words Mem)
-	// absorb XORs one block of each input into its state.
-	absorb(inputs []reg.Register)
+	clear()
+	// blocks begins on the function's inputs. What it returns XORs the next block of each into its state.
+	blocks() (absorb func())
 	// permute applies the rounds. If blocksLeft, unless nil, holds 1, only the words of the sums need be right.
 	permute(blocksLeft reg.Register)
 	// squeeze writes the start of each state, one after the other.
 	squeeze(sums reg.Register)
 }
 
+// resumable vectors can also go on from states that are kept as interleaved words.
+type resumable interface {
+	vectors
+	load(words Mem)
+	store(words Mem)
+}
+
 func sum(v vectors) {
 	name, _ := v.lanes()
-	TEXT("sum"+name, 0, "func(inputs *[8]*byte, sums *[8][32]byte, blocks int)")
+	TEXT("sum"+name, 0, "func(inputs []*byte, sums [][32]byte, blocks int)")
 	v.allocate()
-	v.load(nil)
+	v.clear()
 	eachBlock(v, true)
-	v.squeeze(Load(Param("sums"), GP64()))
+	v.squeeze(Load(Param("sums").Base(), GP64()))
 	VZEROUPPER()
 	RET()
 }
 
-func absorb(v vectors) {
+func absorb(v resumable) {
 	name, _ := v.lanes()
-	TEXT("absorb"+name, 0, "func(words *[200]uint64, inputs *[8]*byte, blocks int)")
+	TEXT("absorb"+name, 0, "func(words *[200]uint64, inputs []*byte, blocks int)")
 	v.allocate()
-	v.load(&Mem{Base: Load(Param("words"), GP64())})
+	v.load(Mem{Base: Load(Param("words"), GP64())})
 	eachBlock(v, false)
 	v.store(Mem{Base: Load(Param("words"), GP64())})
 	VZEROUPPER()
@@ -53,41 +58,74 @@ func absorb(v vectors) {
 }
 
 func eachBlock(v vectors, onlySums bool) {
-	_, count := v.lanes()
-	inputs, left := pointers("inputs", count), Load(Param("blocks"), GP64())
+	absorb, left := v.blocks(), Load(Param("blocks"), GP64())
 	Label("block")
-	v.absorb(inputs)
+	absorb()
 	if onlySums {
 		v.permute(left)
 	} else {
 		v.permute(nil)
 	}
-	for _, input := range inputs {
-		ADDQ(U32(blockWords*wordBytes), input)
-	}
 	DECQ(left)
 	JNZ(LabelRef("block"))
 }
 
-// pointers loads the first of an argument's pointers.
-func pointers(argument string, count int) (all []reg.Register) {
-	array := Mem{Base: Load(Param(argument), GP64())}
-	for k := range count {
-		all = append(all, GP64())
-		MOVQ(array.Offset(k*wordBytes), all[k])
+// blocksInRegisters is [vectors.blocks] for lanes so few that each one's pointer has a register.
+func blocksInRegisters(v vectors, absorb func(inputs []reg.Register)) func() {
+	_, count := v.lanes()
+	array, inputs := Mem{Base: Load(Param("inputs").Base(), GP64())}, make([]reg.Register, count)
+	for k := range inputs {
+		inputs[k] = GP64()
+		MOVQ(array.Offset(k*wordBytes), inputs[k])
+	}
+	return func() {
+		absorb(inputs)
+		for _, input := range inputs {
+			ADDQ(U32(blockWords*wordBytes), input)
+		}
+	}
+}
+
+// eachRound loops over the rounds, whose constants lie a step apart. round writes so many of the states' first words.
+// blocksLeft is as in [vectors.permute].
+func eachRound(constants Mem, step int, blocksLeft reg.Register, round func(constant Mem, words int)) {
+	constant, left := Mem{Base: GP64()}, GP64()
+	LEAQ(constants, constant.Base)
+	MOVQ(U32(rounds), left)
+	Label("round")
+	if blocksLeft != nil {
+		both := GP64()
+		LEAQ(Mem{Base: left, Index: blocksLeft, Scale: 1}, both)
+		CMPQ(both, U8(2))
+		JEQ(LabelRef("last"))
+	}
+	round(constant, stateWords)
+	ADDQ(U8(step), constant.Base)
+	DECQ(left)
+	JNZ(LabelRef("round"))
+	if blocksLeft != nil {
+		JMP(LabelRef("permuted"))
+		Label("last")
+		round(constant, sumWords)
+		Label("permuted")
+	}
+}
+
+// roundConstants come from the shift register of FIPS 202, algorithm 5.
+func roundConstants() (all [rounds]uint64) {
+	register := byte(1)
+	for round := range all {
+		for j := range 7 {
+			all[round] |= uint64(register&1) << (1<<j - 1)
+			register = register<<1 ^ (register>>7)*0x71
+		}
 	}
 	return all
 }
 
-// roundConstants come from the shift register of FIPS 202, algorithm 5.
-func roundConstants() Mem {
-	constants, register := GLOBL("roundConstants", RODATA|NOPTR), byte(1)
-	for round := range rounds {
-		var constant uint64
-		for j := range 7 {
-			constant |= uint64(register&1) << (1<<j - 1)
-			register = register<<1 ^ (register>>7)*0x71
-		}
+func plainConstants() Mem {
+	constants := GLOBL("roundConstants", RODATA|NOPTR)
+	for round, constant := range roundConstants() {
 		DATA(round*wordBytes, U64(constant))
 	}
 	return constants

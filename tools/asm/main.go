@@ -4,11 +4,12 @@ package main
 import "github.com/mmcloughlin/avo/build"
 
 func main() {
-	constants := roundConstants()
-	for _, v := range []vectors{newAVX2(constants), &avx512{constants: constants}} {
+	constants := plainConstants()
+	for _, v := range []resumable{newAVX2(constants), &avx512{constants: constants}} {
 		sum(v)
 		absorb(v)
 	}
+	sum(newSliced())
 	sumKeyed()
 	build.Generate()
 }

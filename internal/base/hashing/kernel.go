@@ -15,21 +15,41 @@ type states = [stateWords * maxLanes]uint64
 
 // kernel advances several hashes together, one in each lane. Every input is padded, and has at least so many blocks.
 type kernel struct {
-	name  string
-	lanes int
-	// sum hashes whole inputs, and absorb a part of each.
-	sum    func(inputs *[maxLanes]*byte, sums *[maxLanes]common.Hash, blocks int)
-	absorb func(words *states, inputs *[maxLanes]*byte, blocks int)
+	name string
+	// absorb takes a part of an input in each of so many lanes.
+	lanes  int
+	absorb func(words *states, inputs []*byte, blocks int)
+	// summers has the widest first, which is the quickest for each input.
+	summers []summer
 }
+
+// summer hashes so many whole inputs.
+type summer struct {
+	width int
+	sum   func(inputs []*byte, sums []common.Hash, blocks int)
+}
+
+// sum hashes the first count of some inputs. It may go on to the next multiple of maxWidth.
+func (k *kernel) sum(inputs []*byte, sums []common.Hash, count, blocks int) {
+	done := 0
+	for i, s := range k.summers {
+		for narrowest := i == len(k.summers)-1; done < count && (narrowest || s.isWorth(count-done)); done += s.width {
+			s.sum(inputs[done:done+s.width], sums[done:done+s.width], blocks)
+		}
+	}
+}
+
+// isWorth reports whether so many inputs would keep enough of its lanes busy.
+func (s summer) isWorth(count int) bool { return 4*count > 3*s.width }
 
 const portableLanes = 4
 
 var (
-	portable = &kernel{"portable", portableLanes, sumPortably, absorbPortably}
+	portable = &kernel{"portable", portableLanes, absorbPortably, []summer{{portableLanes, sumPortably}}}
 	quickest = kernels()[0]
 )
 
-func sumPortably(inputs *[maxLanes]*byte, sums *[maxLanes]common.Hash, blocks int) {
+func sumPortably(inputs []*byte, sums []common.Hash, blocks int) {
 	var four keccakf1600.StateX4
 	words := four.Initialize(false)
 	absorbInto(&four, words, inputs, blocks)
@@ -38,7 +58,7 @@ func sumPortably(inputs *[maxLanes]*byte, sums *[maxLanes]common.Hash, blocks in
 	}
 }
 
-func absorbPortably(words *states, inputs *[maxLanes]*byte, blocks int) {
+func absorbPortably(words *states, inputs []*byte, blocks int) {
 	var four keccakf1600.StateX4
 	own := four.Initialize(false)
 	copy(own, words[:])
@@ -46,7 +66,7 @@ func absorbPortably(words *states, inputs *[maxLanes]*byte, blocks int) {
 	copy(words[:], own)
 }
 
-func absorbInto(four *keccakf1600.StateX4, words []uint64, inputs *[maxLanes]*byte, blocks int) {
+func absorbInto(four *keccakf1600.StateX4, words []uint64, inputs []*byte, blocks int) {
 	state := (*[stateWords * portableLanes]uint64)(words)
 	for at := 0; at < blocks*blockBytes; at += blockBytes {
 		for lane, input := range inputs[:portableLanes] {

@@ -1,36 +1,27 @@
 package hashing
 
-import (
-	"math"
-	"slices"
-
-	"github.com/ethereum/go-ethereum/common"
-)
-
-// simdLane is one of the hashes in progress. It has the blocks from next to just below end left, and is idle if that is none.
-type simdLane struct{ input, next, end int }
+import "slices"
 
 // sumInLanes hashes inputs of any lengths. A lane takes the next as soon as it is free. The longest go first, or they
 // would end alone.
-func (b *Batch) sumInLanes(sums []common.Hash) {
-	slices.SortFunc(b.rest, func(i, k int) int { return b.blocksOf(k) - b.blocksOf(i) })
-	var all [maxLanes]simdLane
+func (b *Batch) sumInLanes() {
+	slices.SortFunc(b.rest, func(one, other input) int { return len(other.blocks) - len(one.blocks) })
+	var all [maxLanes]input // what each lane has left. It is idle if that is nothing.
 	lanes := all[:b.lanes]
 	for waiting, left := b.rest, len(b.rest); left > 0; {
 		for k := range lanes {
-			if lanes[k].next == lanes[k].end && len(waiting) > 0 {
-				i := waiting[0]
-				lanes[k], waiting = simdLane{i, b.starts[i], b.starts[i+1]}, waiting[1:]
+			if len(lanes[k].blocks) == 0 && len(waiting) > 0 {
+				lanes[k], waiting = waiting[0], waiting[1:]
 				for w := range stateWords {
 					b.words[w*b.lanes+k] = 0
 				}
 			}
 		}
-		blocks := b.advance(lanes)
+		absorbed := b.advance(lanes)
 		for k := range lanes {
-			if l := &lanes[k]; l.next < l.end {
-				if l.next += blocks; l.next == l.end {
-					squeeze(&sums[l.input], b.words[k:], b.lanes)
+			if l := &lanes[k]; len(l.blocks) > 0 {
+				if l.blocks = l.blocks[absorbed:]; len(l.blocks) == 0 {
+					squeeze(&b.sums[l.place], b.words[k:], b.lanes)
 					left--
 				}
 			}
@@ -38,14 +29,19 @@ func (b *Batch) sumInLanes(sums []common.Hash) {
 	}
 }
 
-// advance absorbs as many blocks as every busy lane has left. An idle lane absorbs the batch's first ones.
-func (b *Batch) advance(lanes []simdLane) (blocks int) {
-	blocks = math.MaxInt
-	for k, l := range lanes {
-		if b.inputs[k] = &b.blocks[0]; l.next < l.end {
-			b.inputs[k], blocks = &b.blocks[l.next*blockBytes], min(blocks, l.end-l.next)
+// advance absorbs as many bytes as every busy lane has left. An idle lane absorbs a busy one's.
+func (b *Batch) advance(lanes []input) (absorbed int) {
+	var shortest []byte
+	for _, l := range lanes {
+		if len(l.blocks) > 0 && (shortest == nil || len(l.blocks) < len(shortest)) {
+			shortest = l.blocks
 		}
 	}
-	b.absorb(&b.words, &b.inputs, blocks)
-	return blocks
+	for k, l := range lanes {
+		if b.inputs[k] = &shortest[0]; len(l.blocks) > 0 {
+			b.inputs[k] = &l.blocks[0]
+		}
+	}
+	b.absorb(&b.words, b.inputs[:], len(shortest)/blockBytes)
+	return len(shortest)
 }

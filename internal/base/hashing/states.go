@@ -11,5 +11,5 @@ func (b *Batch) Permute() {
 	for lane := range b.inputs {
 		b.inputs[lane] = &zeroBlock[0]
 	}
-	b.absorb(&b.words, &b.inputs, 1)
+	b.absorb(&b.words, b.inputs[:], 1)
 }
