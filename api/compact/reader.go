@@ -31,9 +31,8 @@ func ReadHead(stream io.Reader) (Head, error) {
 }
 
 // Expand writes a frame's receipts end to end in out, which has the head's ExpandedBytes.
-// It passes each one to visit, and stops if that fails.
+// It passes each one to visit as soon as it is written, and stops if that fails.
 func Expand(out, body []byte, visit func(receipt []byte) error) error {
-	clear(out)
 	at := 0
 	for len(body) > 0 {
 		size, n := binary.Uvarint(body)
@@ -42,7 +41,7 @@ func Expand(out, body []byte, visit func(receipt []byte) error) error {
 		}
 		end := at + int(size)
 		var ok bool
-		if body, ok = expandReceipt(out[:end], at, body[n:]); !ok {
+		if body, ok = expandReceipt(out, at, end, body[n:]); !ok {
 			return ErrMalformed
 		}
 		if err := visit(out[at:end]); err != nil {
@@ -56,9 +55,9 @@ func Expand(out, body []byte, visit func(receipt []byte) error) error {
 	return nil
 }
 
-// expandReceipt fills out from an offset, and returns the steps that are left. That part of out is all zeros.
-func expandReceipt(out []byte, at int, steps []byte) (rest []byte, ok bool) {
-	for at < len(out) {
+// expandReceipt fills out from one offset to another, and returns the steps that are left. It may spoil what follows.
+func expandReceipt(out []byte, at, end int, steps []byte) (rest []byte, ok bool) {
+	for at < end {
 		if len(steps) < 2 {
 			return nil, false
 		}
@@ -66,30 +65,58 @@ func expandReceipt(out []byte, at int, steps []byte) (rest []byte, ok bool) {
 		steps = steps[2:]
 		switch kind {
 		case bloomStep:
-			if len(out)-at < bloomBytes || len(steps) < 2*n {
+			if end-at < bloomBytes || len(steps) < 2*n {
 				return nil, false
 			}
 			bloom := (*[bloomBytes]byte)(out[at:])
+			*bloom = [bloomBytes]byte{}
 			for pairs := steps[:2*n]; len(pairs) >= 2; pairs = pairs[2:] {
 				bloom[pairs[0]] = pairs[1]
 			}
 			at, steps = at+bloomBytes, steps[2*n:]
 		case copyStep:
-			if len(out)-at < n || len(steps) < 4 {
+			if end-at < n || len(steps) < 4 {
 				return nil, false
 			}
 			from := int(binary.LittleEndian.Uint32(steps))
 			if from > at-n {
 				return nil, false
 			}
-			at, steps = at+copy(out[at:], out[from:from+n]), steps[4:]
+			put(out[at:], out[from:], n)
+			at, steps = at+n, steps[4:]
 		default:
-			at += kind
-			if len(out)-at < n || len(steps) < n {
+			if end-at < kind+n || len(steps) < n {
 				return nil, false
 			}
-			at, steps = at+copy(out[at:], steps[:n]), steps[n:]
+			putZeros(out[at:], kind)
+			put(out[at+kind:], steps, n)
+			at, steps = at+kind+n, steps[n:]
 		}
 	}
 	return steps, true
+}
+
+// Most runs are short, and it is quicker to write shortBytes than to ask how many.
+const shortBytes = 64
+
+// put copies n bytes, and may spoil those that follow them.
+func put(to, from []byte, n int) {
+	if n > shortBytes || min(len(to), len(from)) < shortBytes {
+		copy(to, from[:n])
+		return
+	}
+	t, f := (*[shortBytes]byte)(to), (*[shortBytes]byte)(from)
+	*(*[16]byte)(t[:]) = [16]byte(f[:]) // The compiler would call memmove for more.
+	*(*[16]byte)(t[16:]) = [16]byte(f[16:])
+	*(*[16]byte)(t[32:]) = [16]byte(f[32:])
+	*(*[16]byte)(t[48:]) = [16]byte(f[48:])
+}
+
+// putZeros is [put] for zeros.
+func putZeros(to []byte, n int) {
+	if n > shortBytes || len(to) < shortBytes {
+		clear(to[:n])
+	} else {
+		*(*[shortBytes]byte)(to) = [shortBytes]byte{}
+	}
 }

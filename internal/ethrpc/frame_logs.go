@@ -17,8 +17,8 @@ func EachLogOfFrame(frame []byte, visit func(origin common.Address, topics []com
 	} else if head.BodyBytes != body.Len() {
 		return compact.ErrMalformed
 	}
-	expanded := newSliceBuffer()
-	defer recycle(expanded)
+	expanded := expandedBuffers.get()
+	defer expandedBuffers.recycle(expanded)
 	var log rawLog
 	return compact.Expand(room(expanded, head.ExpandedBytes), body.Bytes(), func(receipt []byte) error {
 		return log.each(receipt, func() { visit(log.address, log.topics, log.data) })

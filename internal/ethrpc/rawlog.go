@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/meridian-network/belay/internal/base/hashing"
 )
 
 // rawLog is a view of one log. Its slices are good only until the next.
@@ -13,6 +15,8 @@ type rawLog struct {
 	data    []byte
 	// transaction is the index of its receipt in the block.
 	transaction int
+	// room holds the topics.
+	room [maxTopics]common.Hash
 }
 
 // maxTopics is the most that the EVM can give a log.
@@ -53,14 +57,16 @@ func (l *rawLog) next(logs []byte) (rest []byte, err error) {
 	if len(fields) < addressBytes || fields[0] != rlpString+common.AddressLength {
 		return nil, errLogShape
 	}
-	l.address, l.topics = common.Address(fields[1:]), l.topics[:0]
+	hashing.CopyAddress(l.address[:], fields[1:])
 	topics, fields := cutRLP(fields[addressBytes:], rlpList)
-	for ; len(topics) > 0; topics = topics[topicBytes:] {
-		if len(topics) < topicBytes || topics[0] != hashString || len(l.topics) == maxTopics {
+	count := 0
+	for ; len(topics) > 0; topics, count = topics[topicBytes:], count+1 {
+		if len(topics) < topicBytes || topics[0] != hashString || count == maxTopics {
 			return nil, errLogShape
 		}
-		l.topics = append(l.topics, common.Hash(topics[1:]))
+		hashing.CopyHash(l.room[count][:], topics[1:])
 	}
+	l.topics = l.room[:count]
 	if l.data, _ = cutRLP(fields, rlpString); l.data == nil {
 		return nil, errNotRLP
 	}
@@ -77,6 +83,10 @@ func cutRLP(data []byte, kind byte) (contents, rest []byte) {
 	from, size := uint64(1), uint64(data[0]-kind)
 	switch {
 	case size <= maxShortRLP:
+	case size == maxShortRLP+1 && len(data) > 1:
+		from, size = 2, uint64(data[1])
+	case size == maxShortRLP+2 && len(data) > 2:
+		from, size = 3, uint64(data[1])<<8|uint64(data[2])
 	case size < rlpList-rlpString && uint64(len(data)) > size-maxShortRLP:
 		from, size = 1+size-maxShortRLP, 0
 		for _, digit := range data[1:from] {

@@ -3,6 +3,7 @@ package ethrpc
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"sort"
 
@@ -33,28 +34,48 @@ func (l leaves) bytes() int64 {
 // maxBatchedBytes bounds a receipt that is hashed beside others. A longer one would leave the other lanes idle.
 const maxBatchedBytes = 16 << 10
 
-// hashLeaves hashes a run of receipts, which may begin or end the block's.
-func hashLeaves(receipts [][]byte, first, last bool) leaves {
-	l := leaves{hashes: leafLists.get(len(receipts))}
-	hasher, batch := nodeHasher{state: crypto.NewKeccakState()}, hashing.NewBatch()
-	defer batch.Release()
-	batched := 0 // The batch has the receipts from this one on.
-	for i, receipt := range receipts {
-		if len(receipt) <= maxBatchedBytes {
-			batch.Add(hasher.pairHead(leafFlag, nil, len(receipt)), receipt)
-			continue
-		}
-		batch.Sum(l.hashes[batched:i])
-		l.hashes[i], batched = hasher.leaf(nil, receipt), i+1
+// leafHasher hashes a run of receipts, as they come. They must stay where they are until it has finished.
+type leafHasher struct {
+	batch       *hashing.Batch
+	nodes       nodeHasher
+	first, last []byte
+}
+
+// newLeafHasher returns one whose batch the caller must release.
+func newLeafHasher() *leafHasher { return &leafHasher{batch: hashing.NewBatch()} }
+
+func (h *leafHasher) add(receipt []byte) {
+	if h.batch.Len() == 0 {
+		h.first = receipt
 	}
-	batch.Sum(l.hashes[batched:])
-	if first && len(receipts) > 0 {
-		l.first = keep(receipts[0])
+	if h.last = receipt; len(receipt) <= maxBatchedBytes {
+		h.batch.Add(h.nodes.pairHead(leafFlag, nil, len(receipt)), receipt)
+	} else {
+		h.batch.AddSum(h.nodes.leaf(nil, receipt))
 	}
-	if last && len(receipts) > 0 {
-		l.last = keep(receipts[len(receipts)-1])
+}
+
+// finish is told whether the run begins the block's receipts, and whether it ends them.
+func (h *leafHasher) finish(first, last bool) leaves {
+	l := leaves{hashes: leafLists.get(h.batch.Len())}
+	h.batch.Sum(l.hashes)
+	if first {
+		l.first = keep(h.first)
+	}
+	if last {
+		l.last = keep(h.last)
 	}
 	return l
+}
+
+// hashLeaves is a [leafHasher] for receipts that are all at hand.
+func hashLeaves(receipts [][]byte, first, last bool) leaves {
+	h := newLeafHasher()
+	defer h.batch.Release()
+	for _, receipt := range receipts {
+		h.add(receipt)
+	}
+	return h.finish(first, last)
 }
 
 // keep returns a receipt that outlasts its slice. A long one's buffer is never reused, so it needs no copy.
@@ -71,28 +92,27 @@ func receiptRoot(l leaves) common.Hash {
 	if len(l.hashes) == 0 {
 		return types.EmptyReceiptsHash
 	}
-	t := receiptTrie{l, hashTwigs(l.hashes), nodeHasher{state: crypto.NewKeccakState()}}
+	t := receiptTrie{leaves: l, twigs: hashTwigs(l.hashes)}
 	return t.node(0, len(l.hashes), 0)
 }
 
 // hashTwigs hashes the branch that holds each run of 16 leaves, as far as the one with the last
 // leaf. Those are fifteen in sixteen of the trie's branches, and can be hashed side by side.
 func hashTwigs(leaves []common.Hash) []common.Hash {
-	const atOnce = 64
+	const childBytes = 1 + common.HashLength
 	twigs, batch := make([]common.Hash, (len(leaves)-1)/fanOut), hashing.NewBatch()
 	defer batch.Release()
-	var head, fields []byte
+	head := appendRLPHead(nil, rlpList, fanOut*childBytes+1)
 	for k := range twigs {
-		fields = fields[:0]
-		for _, leaf := range leaves[fanOut*k:][:fanOut] {
-			fields = append(append(fields, hashString), leaf[:]...)
+		fields := batch.Reserve(len(head) + fanOut*childBytes + 1)
+		fields = fields[copy(fields, head):]
+		for i := range fanOut {
+			fields[i*childBytes] = hashString
+			hashing.CopyHash(fields[i*childBytes+1:], leaves[fanOut*k+i][:])
 		}
-		fields = append(fields, emptyString)
-		head = appendRLPHead(head[:0], rlpList, len(fields))
-		if batch.Add(head, fields); (k+1)%atOnce == 0 || k == len(twigs)-1 {
-			batch.Sum(twigs[k-k%atOnce : k+1])
-		}
+		fields[fanOut*childBytes] = emptyString
 	}
+	batch.Sum(twigs)
 	return twigs
 }
 
@@ -209,6 +229,9 @@ func (h *nodeHasher) pairHead(flag byte, path []byte, valueBytes int) []byte {
 
 // sum returns H(buffer ++ rest).
 func (h *nodeHasher) sum(rest []byte) common.Hash {
+	if h.state == nil {
+		h.state = crypto.NewKeccakState()
+	}
 	h.state.Reset()
 	_, _ = h.state.Write(h.buffer)
 	_, _ = h.state.Write(rest)
@@ -228,6 +251,8 @@ const (
 func appendRLPHead(to []byte, kind byte, size int) []byte {
 	if size <= maxShortRLP {
 		return append(to, kind+byte(size))
+	} else if size > math.MaxUint8 && size <= math.MaxUint16 { // as nearly every receipt is
+		return append(to, kind+maxShortRLP+2, byte(size>>8), byte(size))
 	}
 	var digits [8]byte
 	binary.BigEndian.PutUint64(digits[:], uint64(size))

@@ -58,5 +58,5 @@ func (f *Format) fillInput(input *hashing.Keyed, in *Record, checksum *common.Ha
 	low, high := (*entry)(&f.secret).xor(salt)
 	binary.LittleEndian.PutUint64(input[:], low)
 	binary.LittleEndian.PutUint64(input[8:], high)
-	*(*common.Hash)(input[EntryBytes:]) = *checksum
+	hashing.CopyHash(input[EntryBytes:], checksum[:])
 }

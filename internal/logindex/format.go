@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -35,6 +36,8 @@ const (
 
 	// So few pages take less time than waking a worker.
 	pagesPerJob, pagesWithNoJob = 64, 4
+	// The checksums of pagesAtOnce are made together.
+	pagesAtOnce = 4
 )
 
 const (
@@ -72,9 +75,11 @@ type Packed struct {
 	Pages []byte
 	// Corrects is set if the block takes the place of a wrong reading of it.
 	Corrects bool
+	// sum is its [Format.BlockSum], or zero until that is asked for.
+	sum atomic.Uint64
 }
 
-func (p *Packed) AsCorrection() *Packed { return &Packed{p.Record, p.Pages, true} }
+func (p *Packed) AsCorrection() *Packed { return &Packed{Record: p.Record, Pages: p.Pages, Corrects: true} }
 
 func (p *Packed) equal(other *Packed) bool {
 	return p.Block == other.Block && p.Salted == other.Salted && bytes.Equal(p.Pages, other.Pages)
@@ -148,9 +153,7 @@ func (f Format) PackAs(salted bool, b Block, logHashes []common.Hash) *Packed {
 	p.Pages = make([]byte, p.PagesBytes())
 	pages := (len(logHashes) + PageEntries - 1) / PageEntries
 	fill := func(first int) {
-		for page := first; page < min(first+pagesPerJob, pages); page++ {
-			f.fillPage(p, page, logHashes)
-		}
+		f.fillPages(p, first, logHashes[first*PageEntries:min((first+pagesPerJob)*PageEntries, len(logHashes))])
 	}
 	if pages <= pagesWithNoJob {
 		fill(0)
@@ -164,26 +167,33 @@ func (f Format) PackAs(salted bool, b Block, logHashes []common.Hash) *Packed {
 	return p
 }
 
-func (f Format) fillPage(p *Packed, number int, logHashes []common.Hash) {
-	page := p.Pages[number*PageBytes:][:0]
-	at := message.Position{ChainID: p.Chain, BlockNumber: p.Number, Timestamp: p.Time}
-	var room [PageEntries]common.Hash
-	checksums := room[:copy(room[:], logHashes[number*PageEntries:])]
-	batch := hashing.NewBatch()
+// fillPages writes the pages from one on, given the hashes of their logs.
+func (f Format) fillPages(p *Packed, number int, logHashes []common.Hash) {
+	batch, seed := hashing.NewBatch(), f.PageSeed(&p.Block)
 	defer batch.Release()
-	batch.Checksums(checksums, func(i int) message.Position {
-		at.LogIndex = uint32(number*PageEntries + i)
-		return at
-	})
+	var room [pagesAtOnce * PageEntries]common.Hash
+	for some := range slices.Chunk(logHashes, len(room)) {
+		at := message.Position{ChainID: p.Chain, BlockNumber: p.Number, Timestamp: p.Time, LogIndex: uint32(number * PageEntries)}
+		batch.ChecksumsFrom(at, some, room[:])
+		for checksums := range slices.Chunk(room[:len(some)], PageEntries) {
+			f.fillPage(p, number, seed, checksums)
+			number++
+		}
+	}
+}
+
+// fillPage is given the block's [Format.PageSeed].
+func (f *Format) fillPage(p *Packed, number int, seed uint64, checksums []common.Hash) {
 	var inputs [PageEntries]hashing.Keyed
 	for i := range checksums {
 		f.fillInput(&inputs[i], &p.Record, &checksums[i])
 	}
 	hashing.SumKeyed(inputs[:len(checksums)])
+	page, end := p.Pages[number*PageBytes:], len(checksums)*EntryBytes
 	for i := range checksums {
-		page = append(page, inputs[i][:EntryBytes]...)
+		*(*entry)(page[i*EntryBytes:]) = entry(inputs[i][:])
 	}
-	binary.BigEndian.PutUint64(page[len(page):][:SumBytes], Sum(f.PageSeed(&p.Block)+uint64(number), page))
+	binary.BigEndian.PutUint64(page[end:], Sum(seed+uint64(number), page[:end]))
 }
 
 func (f Format) EncodeRecord(r Record) []byte {
@@ -239,8 +249,12 @@ func (f Format) readPages(r Record, from io.Reader) (*Packed, error) {
 	return p, nil
 }
 
-// BlockSum is never zero.
+// BlockSum is never zero. It is worked out only once, as each forged check may ask for it. A bit that flips later is
+// found by its page's sum.
 func (f Format) BlockSum(p *Packed) uint64 {
-	time := binary.BigEndian.AppendUint64(nil, p.Time)
-	return max(1, Sum(Sum(f.PageSeed(&p.Block), time), p.Pages))
+	if p.sum.Load() == 0 {
+		time := binary.BigEndian.AppendUint64(nil, p.Time)
+		p.sum.Store(max(1, Sum(Sum(f.PageSeed(&p.Block), time), p.Pages)))
+	}
+	return p.sum.Load()
 }

@@ -52,8 +52,8 @@ func (b *Batch) LogHashes(origins []common.Address, hashes []common.Hash) {
 	for first := 0; first < len(hashes); first += rowCount {
 		some := hashes[first:min(first+rowCount, len(hashes))]
 		for i := range some {
-			row, origin := &b.rows.logs.rows[i], &origins[first+i]
-			*(*[16]byte)(row[:]), *(*[4]byte)(row[16:]) = [16]byte(origin[:]), [4]byte(origin[16:])
+			row := &b.rows.logs.rows[i]
+			CopyAddress(row[:], origins[first+i][:])
 			CopyHash(row[common.AddressLength:], some[i][:])
 		}
 		copy(some, b.sumRows(&b.rows.logs, len(some)))
