@@ -1,11 +1,13 @@
 package hashing
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -124,5 +126,33 @@ func BenchmarkChecksums(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(2*b.N*len(hashes)), "ns/hash")
 		})
+	}
+}
+
+// BenchmarkPermutation gives the kernels short turns, so that a busy machine slows all alike.
+func BenchmarkPermutation(b *testing.B) {
+	const blocks, callsPerTurn = 3, 20
+	var inputs [maxWidth]*byte
+	var sums [maxWidth]common.Hash
+	for lane := range inputs {
+		inputs[lane] = &make([]byte, blocks*blockBytes)[0]
+	}
+	turns := map[string][]float64{}
+	for b.Loop() {
+		for _, k := range kernels() {
+			for _, s := range k.summers {
+				began := time.Now()
+				for range callsPerTurn {
+					s.sum(inputs[:], sums[:], blocks)
+				}
+				took, name := time.Since(began), fmt.Sprint(k.name, "x", s.width)
+				turns[name] = append(turns[name], float64(took)/float64(callsPerTurn*blocks*s.width))
+			}
+		}
+	}
+	for name, all := range turns {
+		slices.Sort(all)
+		b.ReportMetric(all[len(all)/100], "best-ns/"+name)
+		b.ReportMetric(all[len(all)/2], "median-ns/"+name)
 	}
 }
