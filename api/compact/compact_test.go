@@ -2,6 +2,7 @@ package compact
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -62,6 +63,9 @@ func streamOf(t testing.TB, receipts [][]byte) []byte {
 	return stream.Bytes()
 }
 
+// stale is what a buffer that is used again might hold.
+var stale = bytes.Repeat([]byte{0xee}, maxFrameBytes)
+
 func read(stream []byte, visit func(receipt []byte)) error {
 	var out []byte
 	for rest := bytes.NewBuffer(stream); ; {
@@ -72,6 +76,7 @@ func read(stream []byte, visit func(receipt []byte)) error {
 			return errors.Join(err, ErrMalformed)
 		}
 		out = slices.Grow(out[:0], head.ExpandedBytes)[:head.ExpandedBytes]
+		copy(out, stale)
 		err = Expand(out, rest.Next(head.BodyBytes), func(receipt []byte) error {
 			visit(receipt)
 			return nil
@@ -137,6 +142,31 @@ func FuzzAFrameGivesNoMoreThanItsHeadSays(f *testing.F) {
 			t.Fatalf("it gives %d bytes, and not %d", total, expanded)
 		}
 	})
+}
+
+// A short run is written with some bytes beyond it, so each length is tried at each distance from the frame's end.
+func TestEveryStepGivesJustItsBytes(t *testing.T) {
+	const lengths = shortBytes + 3
+	literal := make([]byte, lengths)
+	for k := range literal {
+		literal[k] = byte(k + 1)
+	}
+	for zeros := range lengths {
+		for n := 1; n < lengths; n++ {
+			for _, after := range []int{0, 1, shortBytes - 1, shortBytes} {
+				want := slices.Concat(make([]byte, zeros), literal[:n], literal[:n], literal[:after])
+				body := append(binary.AppendUvarint(nil, uint64(len(want))), byte(zeros), byte(n))
+				body = binary.LittleEndian.AppendUint32(append(append(body, literal[:n]...), copyStep, byte(n)), uint32(zeros))
+				if after > 0 {
+					body = append(append(body, 0, byte(after)), literal[:after]...)
+				}
+				got := bytes.Clone(stale[:len(want)])
+				if err := Expand(got, body, func([]byte) error { return nil }); err != nil || !bytes.Equal(got, want) {
+					t.Fatalf("%d zeros, %d bytes twice and %d more give %x, and %v", zeros, n, after, got, err)
+				}
+			}
+		}
+	}
 }
 
 func BenchmarkFrame(b *testing.B) {

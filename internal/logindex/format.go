@@ -8,14 +8,11 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/meridian-network/belay/internal/base/bulk"
-	"github.com/meridian-network/belay/internal/base/hashing"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -33,11 +30,6 @@ const (
 	RecordBytes = 93 + SumBytes
 	PageEntries = 32
 	PageBytes   = PageEntries*EntryBytes + SumBytes
-
-	// So few pages take less time than waking a worker.
-	pagesPerJob, pagesWithNoJob = 64, 4
-	// The checksums of pagesAtOnce are made together.
-	pagesAtOnce = 4
 )
 
 const (
@@ -138,63 +130,6 @@ func (f Format) RecordSeed(chain message.ChainID) uint64 { return Sum(f.salt, ch
 
 // PageSeed is the seed of a block's first page. Each next page adds one.
 func (f Format) PageSeed(b *Block) uint64 { return Sum(f.RecordSeed(b.Chain)^b.Number, b.Hash[:]) }
-
-func (f Format) Pack(b Block, logHashes []common.Hash) *Packed { return f.PackAs(true, b, logHashes) }
-
-// PackLike packs a second reading so that it can be compared with the first, which may be nil.
-func (f Format) PackLike(first *Packed, b Block, logHashes []common.Hash) *Packed {
-	return f.PackAs(first == nil || first.Salted, b, logHashes)
-}
-
-// PackAs shares a large block among the cores: its fingerprints take tens of
-// milliseconds, and the block cannot be checked until they are done.
-func (f Format) PackAs(salted bool, b Block, logHashes []common.Hash) *Packed {
-	p := &Packed{Record: Record{Block: b, Kind: KindBlock, Logs: uint32(len(logHashes)), Salted: salted}}
-	p.Pages = make([]byte, p.PagesBytes())
-	pages := (len(logHashes) + PageEntries - 1) / PageEntries
-	fill := func(first int) {
-		f.fillPages(p, first, logHashes[first*PageEntries:min((first+pagesPerJob)*PageEntries, len(logHashes))])
-	}
-	if pages <= pagesWithNoJob {
-		fill(0)
-		return p
-	}
-	var packing sync.WaitGroup
-	for first := 0; first < pages; first += pagesPerJob {
-		bulk.Go(&packing, func() { fill(first) })
-	}
-	packing.Wait()
-	return p
-}
-
-// fillPages writes the pages from one on, given the hashes of their logs.
-func (f Format) fillPages(p *Packed, number int, logHashes []common.Hash) {
-	batch, seed := hashing.NewBatch(), f.PageSeed(&p.Block)
-	defer batch.Release()
-	var room [pagesAtOnce * PageEntries]common.Hash
-	for some := range slices.Chunk(logHashes, len(room)) {
-		at := message.Position{ChainID: p.Chain, BlockNumber: p.Number, Timestamp: p.Time, LogIndex: uint32(number * PageEntries)}
-		batch.ChecksumsFrom(at, some, room[:])
-		for checksums := range slices.Chunk(room[:len(some)], PageEntries) {
-			f.fillPage(p, number, seed, checksums)
-			number++
-		}
-	}
-}
-
-// fillPage is given the block's [Format.PageSeed].
-func (f *Format) fillPage(p *Packed, number int, seed uint64, checksums []common.Hash) {
-	var inputs [PageEntries]hashing.Keyed
-	for i := range checksums {
-		f.fillInput(&inputs[i], &p.Record, &checksums[i])
-	}
-	hashing.SumKeyed(inputs[:len(checksums)])
-	page, end := p.Pages[number*PageBytes:], len(checksums)*EntryBytes
-	for i := range checksums {
-		*(*entry)(page[i*EntryBytes:]) = entry(inputs[i][:])
-	}
-	binary.BigEndian.PutUint64(page[end:], Sum(seed+uint64(number), page[:end]))
-}
 
 func (f Format) EncodeRecord(r Record) []byte {
 	if r.Salted {

@@ -15,7 +15,7 @@ import (
 	"github.com/meridian-network/belay/message"
 )
 
-// Every length of data up to three blocks is tried, in batches of every size up to two rounds of lanes.
+// Every length of data up to three blocks is tried, in batches of every size up to a set of rows and a half.
 func TestAgreesWithPackageMessage(t *testing.T) {
 	for _, k := range kernels() {
 		agreesWithPackageMessage(t, newBatch(k))
@@ -43,7 +43,55 @@ func TestReservedInputsAgreeWithGoEthereum(t *testing.T) {
 	}
 }
 
-// In the two tests above the portable kernel's library uses AVX2, where the processor has it.
+// Each summer gets whole groups and parts of one, between inputs of other lengths and sums that are given.
+func TestGroupsOfEverySizeAgreeWithGoEthereum(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	for _, k := range kernels() {
+		batch := newBatch(k)
+		for count := range 3*maxWidth + 1 {
+			for blocks := 1; blocks <= maxGroupedBlocks+1; blocks++ {
+				var want []common.Hash
+				for i := range count {
+					input := batch.Reserve(blocks*blockBytes - 1 - int(random.Uint64()%blockBytes))
+					_, _ = random.Read(input)
+					if want = append(want, crypto.Keccak256Hash(input)); i%11 == 0 {
+						batch.Add(nil, nil)
+						batch.AddSum(common.Hash{byte(i)})
+						want = append(want, crypto.Keccak256Hash(), common.Hash{byte(i)})
+					}
+				}
+				got := make([]common.Hash, batch.Len())
+				if batch.Sum(got); !slices.Equal(got, want) {
+					t.Fatalf("%s, %d inputs of %d blocks: got %v, want %v", k.name, count, blocks, got, want)
+				}
+			}
+		}
+	}
+}
+
+func TestConsecutiveChecksumsAgreeWithPackageMessage(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	for _, k := range kernels() {
+		batch := newBatch(k)
+		for count := range 3 * rowCount {
+			at := message.Position{BlockNumber: random.Uint64(), Timestamp: random.Uint64(), LogIndex: uint32(random.Uint64() >> 33)}
+			_, _ = random.Read(at.ChainID[:])
+			hashes, got := make([]common.Hash, count), make([]common.Hash, count)
+			for i := range hashes {
+				_, _ = random.Read(hashes[i][:])
+			}
+			batch.ChecksumsFrom(at, hashes, got)
+			for i := range hashes {
+				if want := at.Checksum(hashes[i]); got[i] != want {
+					t.Fatalf("%s, log %d of %d: got %v, want %v", k.name, i, count, got[i], want)
+				}
+				at.LogIndex++
+			}
+		}
+	}
+}
+
+// In the tests above the portable kernel's library uses AVX2, where the processor has it.
 func TestThePortableCodeGivesTheSame(t *testing.T) {
 	again := exec.CommandContext(t.Context(), os.Args[0], "-test.run=Agree")
 	again.Env = append(os.Environ(), "GODEBUG=cpu.all=off")
@@ -58,7 +106,7 @@ func agreesWithPackageMessage(t *testing.T, batch *Batch) {
 		var want []common.Hash
 		var origins []common.Address
 		var positions []message.Position
-		for i := range length % (2*batch.lanes + 2) {
+		for i := range length % (rowCount + maxWidth + 2) {
 			topics, data := make([]common.Hash, i%5), make([]byte, length/(1+i%3))
 			var origin common.Address
 			at := message.Position{BlockNumber: random.Uint64(), Timestamp: random.Uint64(), LogIndex: uint32(random.Uint64())}
@@ -111,6 +159,17 @@ func FuzzEveryKernelAgreesWithGoEthereum(f *testing.F) {
 			}
 			if batch.Sum(got); !slices.Equal(got, want) {
 				t.Fatalf("%s: got %v, want %v", k.name, got, want)
+			}
+			for _, input := range inputs[:min(1, len(inputs))] { // Only inputs of one length reach the widest summer.
+				want := make([]common.Hash, maxWidth)
+				for lane := range want {
+					batch.Add([]byte{byte(lane)}, input)
+					want[lane] = crypto.Keccak256Hash([]byte{byte(lane)}, input)
+				}
+				got := make([]common.Hash, maxWidth)
+				if batch.Sum(got); !slices.Equal(got, want) {
+					t.Fatalf("%s, in a group: got %v, want %v", k.name, got, want)
+				}
 			}
 		}
 	})

@@ -70,7 +70,12 @@ func (f *Filler) noteHashedOnce(reply http.Header, chain message.ChainID) {
 
 // fingerprint packs a block that this validator has hashed, for the index.
 func (f *Filler) fingerprint(ctx context.Context, b logindex.Block, logs *ethrpc.Logs) (*logindex.Packed, error) {
-	p := f.index.Format.Pack(b, logs.Hashes)
+	var p *logindex.Packed
+	if logs.Checksums != nil && logs.First == b.FirstLog() {
+		p = f.index.Format.PackChecksums(b, logs.Checksums)
+	} else {
+		p = f.index.Format.Pack(b, logs.Hashes)
+	}
 	return p, f.witness(b.Chain).Hashed(ctx, b, logs, f.index.Format.BlockSum(p))
 }
 

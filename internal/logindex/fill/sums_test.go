@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/message"
 )
@@ -34,5 +35,28 @@ func TestABlockCountsAsHashedOnceUntilItsChainHasBeenAdded(t *testing.T) {
 	holder.AddChain(chainB, &fakeChain{}, nil)
 	if !givesAPage() {
 		t.Error("a page is denied, though its block has been hashed twice")
+	}
+}
+
+// Only an agent's word gives a draft's number and timestamp.
+func TestChecksumsThatWereMadeAheadAreUsedOnlyForTheirOwnPosition(t *testing.T) {
+	n := startNode(t, t.TempDir(), logindex.Options{}, &fakeChain{})
+	for k, mislead := range []func(*ethrpc.Logs){
+		func(logs *ethrpc.Logs) { clear(logs.Hashes) }, // So only the checksums can give the right fingerprints.
+		func(logs *ethrpc.Logs) { logs.First.BlockNumber++; clear(logs.Checksums) },
+		func(logs *ethrpc.Logs) { logs.First.Timestamp++; clear(logs.Checksums) },
+	} {
+		block := newSample(chainB, uint64(5+k), 0, 2500)
+		logs := &ethrpc.Logs{Hashes: block.LogHashes(), First: block.FirstLog()}
+		for i, hash := range logs.Hashes {
+			at := logs.First
+			at.LogIndex = uint32(i)
+			logs.Checksums = append(logs.Checksums, at.Checksum(hash))
+		}
+		mislead(logs)
+		if err := n.Share(block.Block, logs); err != nil {
+			t.Fatal(err)
+		}
+		block.Expect(t, n.index, logindex.Matches)
 	}
 }
