@@ -71,7 +71,9 @@ type Packed struct {
 	sum atomic.Uint64
 }
 
-func (p *Packed) AsCorrection() *Packed { return &Packed{Record: p.Record, Pages: p.Pages, Corrects: true} }
+func (p *Packed) AsCorrection() *Packed {
+	return &Packed{Record: p.Record, Pages: p.Pages, Corrects: true}
+}
 
 func (p *Packed) equal(other *Packed) bool {
 	return p.Block == other.Block && p.Salted == other.Salted && bytes.Equal(p.Pages, other.Pages)
