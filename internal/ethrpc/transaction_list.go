@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +11,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/meridian-network/belay/internal/base/unhex"
 )
 
 // ListTransactions is [Chain.Transactions] for a caller that asks about every block. It asks one node after another,
@@ -113,6 +114,5 @@ func decodeListed(hash *common.Hash, text []byte) bool {
 	if string(text[:3]) != `"0x` || string(text[listedBytes-2:]) != `",` {
 		return false
 	}
-	_, err := hex.Decode(hash[:], text[3:listedBytes-2])
-	return err == nil
+	return unhex.Checked(hash[:], text[3:listedBytes-2])
 }
