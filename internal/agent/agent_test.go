@@ -18,12 +18,14 @@ import (
 	"testing"
 
 	"github.com/coder/websocket"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/eventually"
 	"github.com/meridian-network/belay/test/loopback"
@@ -159,6 +161,8 @@ func TestWhatWasReadAheadServesOnlyAHeaderWithItsRoot(t *testing.T) {
 	parent := r.chain.Head()
 	block := parent.Child(chaintest.Emit("pushed"))
 	header, want := r.fromNode(block)
+	want.First = message.Position{ChainID: r.chain.ID, BlockNumber: block.Number, Timestamp: block.Time}
+	want.Checksums = []common.Hash{want.First.Checksum(want.Hashes[0])}
 	rival, _ := r.fromNode(parent.Child(chaintest.Emit("built instead")))
 	receipt := r.receiptOf(block)
 	r.unreadable.Store(true)
