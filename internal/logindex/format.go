@@ -67,9 +67,11 @@ type Packed struct {
 	Pages []byte
 	// Corrects is set if the block takes the place of a wrong reading of it.
 	Corrects bool
-	// sum is its [Format.BlockSum], or zero until that is asked for.
-	sum atomic.Uint64
+	// summed is nil until its [Format.BlockSum] is asked for.
+	summed atomic.Pointer[seededSum]
 }
+
+type seededSum struct{ seed, sum uint64 }
 
 func (p *Packed) AsCorrection() *Packed {
 	return &Packed{Record: p.Record, Pages: p.Pages, Corrects: true}
@@ -186,12 +188,13 @@ func (f Format) readPages(r Record, from io.Reader) (*Packed, error) {
 	return p, nil
 }
 
-// BlockSum is never zero. It is worked out only once, as each forged check may ask for it. A bit that flips later is
-// found by its page's sum.
+// BlockSum is never zero. It reads the pages only once, as each forged check may ask for it. A bit that flips in them
+// later is found by its page's sum, and one in the record changes the seed.
 func (f Format) BlockSum(p *Packed) uint64 {
-	if p.sum.Load() == 0 {
-		time := binary.BigEndian.AppendUint64(nil, p.Time)
-		p.sum.Store(max(1, Sum(Sum(f.PageSeed(&p.Block), time), p.Pages)))
+	seed, summed := Sum(f.PageSeed(&p.Block), binary.BigEndian.AppendUint64(nil, p.Time)), p.summed.Load()
+	if summed == nil || summed.seed != seed {
+		summed = &seededSum{seed, max(1, Sum(seed, p.Pages))}
+		p.summed.Store(summed)
 	}
-	return p.sum.Load()
+	return summed.sum
 }

@@ -25,3 +25,12 @@ func TestAFingerprintThatFlipsAfterItsBlockWasSummedProvesNothing(t *testing.T) 
 	}
 	block.Expect(t, x, logindex.Matches)
 }
+
+func TestATimestampThatFlipsAfterItsBlockWasSummedChangesTheSum(t *testing.T) {
+	format, block := logindex.NewFormat([32]byte{}), newSample(chainA, 5, 0, 3)
+	held := format.Pack(block.Block, block.LogHashes())
+	sum := format.BlockSum(held)
+	if held.Time ^= 1; format.BlockSum(held) == sum {
+		t.Error("the copy still passes for the one that was hashed")
+	}
+}
