@@ -147,13 +147,13 @@ func FuzzAFrameGivesNoMoreThanItsHeadSays(f *testing.F) {
 // A short run is written with some bytes beyond it, so each length is tried at each distance from the frame's end.
 func TestEveryStepGivesJustItsBytes(t *testing.T) {
 	const lengths = shortBytes + 3
-	literal := make([]byte, lengths)
+	literal := make([]byte, shortZeros+shortBytes)
 	for k := range literal {
 		literal[k] = byte(k + 1)
 	}
 	for zeros := range lengths {
 		for n := 1; n < lengths; n++ {
-			for _, after := range []int{0, 1, shortBytes - 1, shortBytes} {
+			for _, after := range []int{0, 1, shortBytes - 1, shortBytes, shortZeros + shortBytes} {
 				want := slices.Concat(make([]byte, zeros), literal[:n], literal[:n], literal[:after])
 				body := append(binary.AppendUvarint(nil, uint64(len(want))), byte(zeros), byte(n))
 				body = binary.LittleEndian.AppendUint32(append(append(body, literal[:n]...), copyStep, byte(n)), uint32(zeros))

@@ -55,68 +55,63 @@ func Expand(out, body []byte, visit func(receipt []byte) error) error {
 	return nil
 }
 
+// Most runs are short, and it is quicker to write so many bytes than to ask how many.
+const shortZeros, shortBytes = 32, 64
+
 // expandReceipt fills out from one offset to another, and returns the steps that are left. It may spoil what follows.
 func expandReceipt(out []byte, at, end int, steps []byte) (rest []byte, ok bool) {
+	in := 0
 	for at < end {
-		if len(steps) < 2 {
+		if len(steps)-in < 2 {
 			return nil, false
 		}
-		kind, n := int(steps[0]), int(steps[1])
-		steps = steps[2:]
-		switch kind {
-		case bloomStep:
-			if end-at < bloomBytes || len(steps) < 2*n {
+		kind, n := int(steps[in]), int(steps[in+1])
+		in += 2
+		switch {
+		case kind <= shortZeros && n <= shortBytes && len(out)-at >= shortZeros+shortBytes && len(steps)-in >= shortBytes:
+			room := (*[shortZeros + shortBytes]byte)(out[at : at+shortZeros+shortBytes])
+			*(*[shortZeros]byte)(room[:]) = [shortZeros]byte{}
+			copyShort((*[shortBytes]byte)(room[kind:]), (*[shortBytes]byte)(steps[in:in+shortBytes]))
+			at, in = at+kind+n, in+n
+		case kind == bloomStep:
+			if end-at < bloomBytes || len(steps)-in < 2*n {
 				return nil, false
 			}
-			bloom := (*[bloomBytes]byte)(out[at:])
-			*bloom = [bloomBytes]byte{}
-			for pairs := steps[:2*n]; len(pairs) >= 2; pairs = pairs[2:] {
-				bloom[pairs[0]] = pairs[1]
-			}
-			at, steps = at+bloomBytes, steps[2*n:]
-		case copyStep:
-			if end-at < n || len(steps) < 4 {
+			putBloom((*[bloomBytes]byte)(out[at:]), steps[in:in+2*n])
+			at, in = at+bloomBytes, in+2*n
+		case kind == copyStep:
+			if end-at < n || len(steps)-in < 4 {
 				return nil, false
 			}
-			from := int(binary.LittleEndian.Uint32(steps))
+			from := int(binary.LittleEndian.Uint32(steps[in:]))
 			if from > at-n {
 				return nil, false
 			}
-			put(out[at:], out[from:], n)
-			at, steps = at+n, steps[4:]
+			at, in = at+copy(out[at:], out[from:from+n]), in+4
 		default:
-			if end-at < kind+n || len(steps) < n {
+			if end-at < kind+n || len(steps)-in < n {
 				return nil, false
 			}
-			putZeros(out[at:], kind)
-			put(out[at+kind:], steps, n)
-			at, steps = at+kind+n, steps[n:]
+			if kind > 0 {
+				clear(out[at : at+kind])
+			}
+			at, in = at+kind+copy(out[at+kind:], steps[in:in+n]), in+n
 		}
 	}
-	return steps, true
+	return steps[in:], at == end
 }
 
-// Most runs are short, and it is quicker to write shortBytes than to ask how many.
-const shortBytes = 64
-
-// put copies n bytes, and may spoil those that follow them.
-func put(to, from []byte, n int) {
-	if n > shortBytes || min(len(to), len(from)) < shortBytes {
-		copy(to, from[:n])
-		return
-	}
-	t, f := (*[shortBytes]byte)(to), (*[shortBytes]byte)(from)
-	*(*[16]byte)(t[:]) = [16]byte(f[:]) // The compiler would call memmove for more.
-	*(*[16]byte)(t[16:]) = [16]byte(f[16:])
-	*(*[16]byte)(t[32:]) = [16]byte(f[32:])
-	*(*[16]byte)(t[48:]) = [16]byte(f[48:])
+// copyShort copies in quarters, since the compiler would call memmove for the whole.
+func copyShort(to, from *[shortBytes]byte) {
+	*(*[16]byte)(to[:]) = [16]byte(from[:])
+	*(*[16]byte)(to[16:]) = [16]byte(from[16:])
+	*(*[16]byte)(to[32:]) = [16]byte(from[32:])
+	*(*[16]byte)(to[48:]) = [16]byte(from[48:])
 }
 
-// putZeros is [put] for zeros.
-func putZeros(to []byte, n int) {
-	if n > shortBytes || len(to) < shortBytes {
-		clear(to[:n])
-	} else {
-		*(*[shortBytes]byte)(to) = [shortBytes]byte{}
+func putBloom(bloom *[bloomBytes]byte, pairs []byte) {
+	*bloom = [bloomBytes]byte{}
+	for k := 1; k < len(pairs); k += 2 {
+		bloom[pairs[k-1]] = pairs[k]
 	}
 }
