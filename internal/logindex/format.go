@@ -8,13 +8,11 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/meridian-network/belay/internal/base/bulk"
-	"github.com/meridian-network/belay/internal/base/hashing"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -32,9 +30,6 @@ const (
 	RecordBytes = 93 + SumBytes
 	PageEntries = 32
 	PageBytes   = PageEntries*EntryBytes + SumBytes
-
-	// So few pages take less time than waking a worker.
-	pagesPerJob, pagesWithNoJob = 64, 4
 )
 
 const (
@@ -72,9 +67,15 @@ type Packed struct {
 	Pages []byte
 	// Corrects is set if the block takes the place of a wrong reading of it.
 	Corrects bool
+	// summed is nil until its [Format.BlockSum] is asked for.
+	summed atomic.Pointer[seededSum]
 }
 
-func (p *Packed) AsCorrection() *Packed { return &Packed{p.Record, p.Pages, true} }
+type seededSum struct{ seed, sum uint64 }
+
+func (p *Packed) AsCorrection() *Packed {
+	return &Packed{Record: p.Record, Pages: p.Pages, Corrects: true}
+}
 
 func (p *Packed) equal(other *Packed) bool {
 	return p.Block == other.Block && p.Salted == other.Salted && bytes.Equal(p.Pages, other.Pages)
@@ -134,58 +135,6 @@ func (f Format) RecordSeed(chain message.ChainID) uint64 { return Sum(f.salt, ch
 // PageSeed is the seed of a block's first page. Each next page adds one.
 func (f Format) PageSeed(b *Block) uint64 { return Sum(f.RecordSeed(b.Chain)^b.Number, b.Hash[:]) }
 
-func (f Format) Pack(b Block, logHashes []common.Hash) *Packed { return f.PackAs(true, b, logHashes) }
-
-// PackLike packs a second reading so that it can be compared with the first, which may be nil.
-func (f Format) PackLike(first *Packed, b Block, logHashes []common.Hash) *Packed {
-	return f.PackAs(first == nil || first.Salted, b, logHashes)
-}
-
-// PackAs shares a large block among the cores: its fingerprints take tens of
-// milliseconds, and the block cannot be checked until they are done.
-func (f Format) PackAs(salted bool, b Block, logHashes []common.Hash) *Packed {
-	p := &Packed{Record: Record{Block: b, Kind: KindBlock, Logs: uint32(len(logHashes)), Salted: salted}}
-	p.Pages = make([]byte, p.PagesBytes())
-	pages := (len(logHashes) + PageEntries - 1) / PageEntries
-	fill := func(first int) {
-		for page := first; page < min(first+pagesPerJob, pages); page++ {
-			f.fillPage(p, page, logHashes)
-		}
-	}
-	if pages <= pagesWithNoJob {
-		fill(0)
-		return p
-	}
-	var packing sync.WaitGroup
-	for first := 0; first < pages; first += pagesPerJob {
-		bulk.Go(&packing, func() { fill(first) })
-	}
-	packing.Wait()
-	return p
-}
-
-func (f Format) fillPage(p *Packed, number int, logHashes []common.Hash) {
-	page := p.Pages[number*PageBytes:][:0]
-	at := message.Position{ChainID: p.Chain, BlockNumber: p.Number, Timestamp: p.Time}
-	var room [PageEntries]common.Hash
-	checksums := room[:copy(room[:], logHashes[number*PageEntries:])]
-	batch := hashing.NewBatch()
-	defer batch.Release()
-	batch.Checksums(checksums, func(i int) message.Position {
-		at.LogIndex = uint32(number*PageEntries + i)
-		return at
-	})
-	var inputs [PageEntries]hashing.Keyed
-	for i := range checksums {
-		f.fillInput(&inputs[i], &p.Record, &checksums[i])
-	}
-	hashing.SumKeyed(inputs[:len(checksums)])
-	for i := range checksums {
-		page = append(page, inputs[i][:EntryBytes]...)
-	}
-	binary.BigEndian.PutUint64(page[len(page):][:SumBytes], Sum(f.PageSeed(&p.Block)+uint64(number), page))
-}
-
 func (f Format) EncodeRecord(r Record) []byte {
 	if r.Salted {
 		r.Kind = kindSalted
@@ -239,8 +188,13 @@ func (f Format) readPages(r Record, from io.Reader) (*Packed, error) {
 	return p, nil
 }
 
-// BlockSum is never zero.
+// BlockSum is never zero. It reads the pages only once, as each forged check may ask for it. A bit that flips in them
+// later is found by its page's sum, and one in the record changes the seed.
 func (f Format) BlockSum(p *Packed) uint64 {
-	time := binary.BigEndian.AppendUint64(nil, p.Time)
-	return max(1, Sum(Sum(f.PageSeed(&p.Block), time), p.Pages))
+	seed, summed := Sum(f.PageSeed(&p.Block), binary.BigEndian.AppendUint64(nil, p.Time)), p.summed.Load()
+	if summed == nil || summed.seed != seed {
+		summed = &seededSum{seed, max(1, Sum(seed, p.Pages))}
+		p.summed.Store(summed)
+	}
+	return summed.sum
 }
