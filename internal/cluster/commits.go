@@ -1,8 +1,11 @@
 package cluster
 
 import (
+	"context"
 	"sync"
 	"time"
+
+	"github.com/meridian-network/belay/internal/raftlog"
 )
 
 const (
@@ -10,6 +13,8 @@ const (
 	slowCommit = 2 * time.Second
 	// retriedWithin is how soon a record that was not agreed is proposed again, if it is still wanted.
 	retriedWithin = time.Second
+	// StallAfter is how long the log may agree nothing before it counts as stalled. A halt is given up by then.
+	StallAfter = 5 * time.Second
 )
 
 // commitTimer times how long this validator has been proposing records with none agreed quickly.
@@ -43,11 +48,28 @@ func (c *commitTimer) end(began, now time.Time, agreed bool) {
 	}
 }
 
-func (c *commitTimer) slow(now time.Time) bool {
+func (c *commitTimer) slow(now time.Time) bool { return c.tryingFor(now) >= slowCommit }
+
+// tryingFor returns how long records have been proposed with none agreed quickly.
+func (c *commitTimer) tryingFor(now time.Time) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return !c.idle(now) && now.Sub(c.since) >= slowCommit
+	if c.idle(now) {
+		return 0
+	}
+	return now.Sub(c.since)
 }
+
+// Stalled reports whether this validator has been proposing records for [StallAfter], and the log has agreed none, nor any other's.
+func (r *Replica) Stalled() bool {
+	return r.commits.tryingFor(time.Now()) >= StallAfter && time.Since(r.Load().Applied) >= StallAfter
+}
+
+// Backlog says how the log's links are keeping up.
+func (r *Replica) Backlog() raftlog.Backlog { return r.log.Backlog() }
+
+// AwaitLeader is [raftlog.Log.AwaitLeader].
+func (r *Replica) AwaitLeader(ctx context.Context) (waited bool) { return r.log.AwaitLeader(ctx) }
 
 // CommitsSlowly reports whether this validator's records are taking seconds to be agreed, or are not agreed at all.
 // It is only for an operator.

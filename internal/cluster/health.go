@@ -22,6 +22,8 @@ const (
 	beatPace = 50 * time.Millisecond
 	// A peer is alive if it replied this recently. A wrong guess only doubles or delays some work.
 	aliveWithin = 400 * time.Millisecond
+	// A later reply may be behind other bytes that are coming from it. It is awaited for this long.
+	lateReplyWithin = 3 * time.Second
 )
 
 // HealthOptions say whose view it is.
@@ -35,6 +37,8 @@ type HealthOptions struct {
 	Members func() []raftlog.Member
 	Mesh    Mesh
 	Logger  *slog.Logger
+	// ArrivedWithin, unless nil, is [peer.Mesh.ArrivedWithin].
+	ArrivedWithin func(from string, lately time.Duration) bool
 	// Overloaded, unless nil, says whether clients are offering this validator more than it can do.
 	Overloaded func() bool
 	// CutOff, unless nil, says whether this validator has no quorum.
@@ -110,6 +114,7 @@ func (p *Health) relink() {
 	message := p.beat().encode()
 	for _, l := range links {
 		p.Mesh.Send(l.name, peer.Health, message)
+		l.listen()
 	}
 }
 

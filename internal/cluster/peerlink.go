@@ -19,11 +19,26 @@ type peerLink struct {
 type heard struct {
 	beat
 	at time.Time
+	// arriving says that its next reply is late, but that other bytes were coming from it at the last beat.
+	arriving bool
 	// comparison is the latest that either side could make.
 	comparison comparison
 }
 
-func (h *heard) alive() bool { return time.Since(h.at) < aliveWithin }
+func (h *heard) alive() bool {
+	silence := time.Since(h.at)
+	return silence < aliveWithin || h.arriving && silence < lateReplyWithin
+}
+
+// listen looks for signs of life of a peer whose reply is late.
+func (l *peerLink) listen() {
+	last, arrivedWithin := l.heard.Load(), l.health.ArrivedWithin
+	if silence := time.Since(last.at); arrivedWithin != nil && silence >= aliveWithin/2 && silence < lateReplyWithin {
+		next := *last
+		next.arriving = arrivedWithin(l.name, aliveWithin/2)
+		l.heard.CompareAndSwap(last, &next)
+	}
+}
 
 func newPeerLink(p *Health, member raftlog.Member) *peerLink {
 	l := &peerLink{health: p, name: member.Name, addr: member.Peer}

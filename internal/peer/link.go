@@ -38,6 +38,8 @@ const (
 	maxQueuedBytes = 64 << 20
 	// A socket that says that it has room takes this much at once.
 	maxDirectBytes = 2 << 10
+	// maxUnsentBytes is about how much may wait in the kernel, where nothing can pass it.
+	maxUnsentBytes = 32 << 10
 )
 
 var errBadFrame = errors.New("malformed frame")
@@ -48,8 +50,7 @@ type link struct {
 	dialer string // the name of the validator that opened it
 	close  func()
 	closed chan struct{}
-	// hasRoom reports whether a small write would return at once.
-	hasRoom func() bool
+	socket
 
 	// writing is held from taking frames until they are written, and guards frames.
 	writing sync.Mutex
@@ -61,12 +62,14 @@ type link struct {
 }
 
 type outbox struct {
-	messages [][]byte // the first may be the rest of one that is partly sent
+	messages [][]byte
 	bytes    int
+	begun    bool // the first message is the rest of one that is partly sent
 }
 
 func newLink(conn net.Conn, dialer string) *link {
-	l := &link{conn: conn, dialer: dialer, closed: make(chan struct{}), hasRoom: roomTest(conn), queued: latest.NewPrompt()}
+	l := &link{conn: conn, dialer: dialer, closed: make(chan struct{}), socket: socketOf(conn), queued: latest.NewPrompt()}
+	l.socket.limitUnsent(maxUnsentBytes)
 	l.close = sync.OnceFunc(func() {
 		close(l.closed)
 		go conn.Close() // TLS may wait seconds to say goodbye
@@ -94,6 +97,23 @@ func (l *link) enqueue(c Channel, message []byte) int {
 		q.messages, q.bytes = append(q.messages, message), q.bytes+len(message)
 	}
 	return l.queuedBytes()
+}
+
+// withdraw drops a channel's messages that have not begun to be sent.
+func (l *link) withdraw(c Channel) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if q := &l.queues[c]; q.begun {
+		*q = outbox{messages: [][]byte{q.messages[0]}, bytes: len(q.messages[0]), begun: true}
+	} else {
+		*q = outbox{}
+	}
+}
+
+func (l *link) queuedOn(c Channel) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.queues[c].bytes
 }
 
 func (l *link) queuedBytes() (sum int) {
@@ -153,7 +173,7 @@ func (l *link) take(frames []byte, limitBytes int) []byte {
 			} else {
 				q.messages[0], q.messages = nil, q.messages[1:]
 			}
-			q.bytes -= len(payload)
+			q.bytes, q.begun = q.bytes-len(payload), kind == framePart
 			frames = appendFrame(frames, c, kind, payload)
 		}
 	}

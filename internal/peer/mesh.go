@@ -28,11 +28,12 @@ type Channel byte
 const (
 	// Barrier carries the confirmation of reads.
 	Barrier Channel = iota
-	// Election carries the heartbeats by which voters notice a lost leader.
+	// Election carries the heartbeats by which voters notice a lost leader, and all else of the agreed log's that is
+	// small and must not wait: votes, acknowledgements and urgent proposals.
 	Election
 	// Health carries the heartbeats by which validators share the work.
 	Health
-	// Log carries the agreed log's entries, which may be large.
+	// Log carries the agreed log's entries and other proposals, which may be large.
 	Log
 	channels
 )
@@ -86,6 +87,27 @@ func (m *Mesh) Send(to string, c Channel, message []byte) {
 	if l := m.link(to); l != nil {
 		l.send(c, message)
 	}
+}
+
+// Queued returns how many bytes of a channel's messages have yet to leave for a peer.
+func (m *Mesh) Queued(to string, c Channel) int {
+	if l := m.link(to); l != nil {
+		return l.queuedOn(c)
+	}
+	return 0
+}
+
+// Withdraw drops those of them that have not begun to leave.
+func (m *Mesh) Withdraw(to string, c Channel) {
+	if l := m.link(to); l != nil {
+		l.withdraw(c)
+	}
+}
+
+// ArrivedWithin reports whether any bytes have lately come on the stream from a peer, even if they have yet to be read.
+func (m *Mesh) ArrivedWithin(from string, lately time.Duration) bool {
+	l := m.link(from)
+	return l != nil && l.receivedWithin(lately)
 }
 
 func (m *Mesh) link(name string) *link {

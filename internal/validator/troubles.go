@@ -47,6 +47,9 @@ func (v *Validator) presentTroubles(state *safety.State, status api.Status) []ap
 // ownTroubles lists this validator's. They need no agreed state.
 func (v *Validator) ownTroubles() (all []api.Trouble) {
 	kind, problem := v.unready()
+	if kind == api.TroubleSlowCommits { // The timeline names that one.
+		kind, problem = "", ""
+	}
 	// Checks go on without a leader, but nothing more is agreed.
 	if problem = cmp.Or(problem, v.log.Problem()); problem != "" {
 		all = append(all, diagnosis.Unready(cmp.Or(kind, api.TroubleNoQuorum), problem))

@@ -14,12 +14,8 @@ import (
 // The core takes a block's timestamp only from its header's RLP. The gate's branches do not hold that, which would
 // take 15 times their memory. So it is put into a record just before the record is proposed.
 
-const (
-	// A record takes no more headers once they are this long. All that follows it in the log waits for it.
-	maxRecordHeadersBytes = 512 << 10
-	// rawHeadersSlack is how many agreed blocks keep their RLP, for rivals and for peers whose state is older.
-	rawHeadersSlack = 64
-)
+// rawHeadersSlack is how many agreed blocks keep their RLP, for rivals and for peers whose state is older.
+const rawHeadersSlack = 64
 
 // withHeaders returns a record with the headers that the core needs of it. It may then report fewer blocks.
 func (w *Watcher) withHeaders(ctx context.Context, state *safety.State, record safety.Record) (_ safety.Record, err error) {
@@ -37,7 +33,7 @@ func (w *Watcher) withHeaders(ctx context.Context, state *safety.State, record s
 func (w *Watcher) addHeaders(ctx context.Context, c safety.Chain, head *safety.Head) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	whole, roomBytes := safety.Run{Parent: head.Base, Headers: head.Headers}, maxRecordHeadersBytes
+	whole, roomBytes := safety.Run{Parent: head.Base, Headers: head.Headers}, w.Batcher.RecordBytes()
 	part, err := w.leadingHeaders(ctx, c, whole, &roomBytes)
 	if err != nil {
 		return err

@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"math"
 	"time"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // entriesBeforeCheckpoint are kept in memory, so that a member that lags a little needs no checkpoint.
@@ -39,53 +36,4 @@ func (e *Engine) Compact(now time.Time, c *Checkpoint) {
 		must(m.storage.Compact(keepAfter))
 	}
 	m.checkpoint, m.writes.replace = c, true
-}
-
-// Fetch asks a validator for its checkpoint, by a connection of its own.
-type Fetch struct {
-	From, Address string
-	// Generation and Term are the asker's, and Above is how far it has applied the log.
-	Generation, Term, Above uint64
-}
-
-// fetchCheckpoint acts on the leader's word that the entries that this member needs are gone.
-func (e *Engine) fetchCheckpoint(leader string) {
-	if m := e.member; m.fetching == nil {
-		from := e.route(leader)
-		m.fetching = &Fetch{from, e.View().Addresses(e.listed)[from], m.generation, m.term, m.applied.Index}
-		e.out.Fetch = m.fetching
-	}
-}
-
-// CheckpointFor returns the checkpoint to answer a fetch with, or nil. It gives none from a later
-// term than the asker's: the asker would acknowledge it to a leader whose log may differ.
-func (e *Engine) CheckpointFor(f Fetch) *Checkpoint {
-	m := e.member
-	if m == nil || m.checkpoint == nil || f.Generation != m.generation || f.Term < m.term || f.Above >= m.checkpoint.Index {
-		return nil
-	}
-	return m.checkpoint
-}
-
-// Fetched takes the answer to a fetch, which is nil if it failed.
-func (e *Engine) Fetched(now time.Time, f *Fetch, c *Checkpoint) {
-	e.setTime(now)
-	m := e.member
-	if m == nil || m.fetching != f {
-		return
-	}
-	if m.fetching = nil; c == nil || m.state.Lead == raft.None || m.leads() {
-		return
-	}
-	m.fetched = c
-	_ = m.raft.Step(&raftpb.Message{ // it cannot fail for a follower
-		Type: raftpb.MsgSnap.Enum(), From: new(m.state.Lead), To: new(m.id), Term: new(m.term), Snapshot: c.snapshot(m.id),
-	})
-	e.drainRaft()
-	m.fetched = nil
-}
-
-// snapshot is the checkpoint as raft knows it, without its data.
-func (c *Checkpoint) snapshot(self uint64) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: new(c.Term), Index: new(c.Index), ConfState: c.Roster.confState(self)}}
 }

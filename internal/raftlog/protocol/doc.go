@@ -3,7 +3,7 @@
 // goroutine and reads no clock, so a simulation can replay a whole cluster from a seed.
 //
 // The log is replicated by go.etcd.io/raft. Voters are raft's voters, and readers are learners
-// that are never promoted and write nothing to disk. Around raft are five rules:
+// that are never promoted and write nothing to disk. Around raft are six rules:
 //
 //   - No disk is trusted, because an old one looks like a normal restart. So a raft member lives
 //     only as long as its process, and each start rejoins under a new ID (rejoin.go).
@@ -14,4 +14,6 @@
 //   - Nothing waits for a validator's own disk but its acknowledgement of entries (writes.go).
 //   - Raft's election timer is never run. Heartbeats show a lost leader sooner (peers.go),
 //     and decide who stands (election.go).
+//   - Lateness is not loss. A record is sent to each leader once (requests.go), a large one waits for room on
+//     the streams (backlog.go), and what has been fetched for a rejoin is kept (fetch.go).
 package protocol

@@ -56,7 +56,7 @@ func (e *Engine) holdsRecordsBack() bool {
 func (e *Engine) hurryRecords() {
 	for _, r := range e.requests {
 		if r.proposal != nil && r.proposal.Change == nil {
-			r.sentAt = time.Time{}
+			r.sent.at, r.sent.queuedOn = time.Time{}, ""
 		}
 	}
 }

@@ -11,8 +11,13 @@ import (
 // MaxRecordBytes bounds a record.
 const MaxRecordBytes = 4 << 20
 
-// resendTimeouts is how long a request waits before it is sent to the same leader again. A new leader gets it at once.
-const resendTimeouts = 5
+const (
+	// resendTimeouts is how long after it has left that a request counts as lost, unless the leader says that it has
+	// taken it. A new leader gets it at once.
+	resendTimeouts = 5
+	// maxTaken bounds [Status.Taken].
+	maxTaken = 1024
+)
 
 // RequestID identifies a request in the whole cluster.
 type RequestID uint64
@@ -30,8 +35,19 @@ type request struct {
 	proposal *Proposal // nil for a read
 	urgent   bool
 	began    time.Time
-	sentAt   time.Time
-	sentTerm uint64
+	sent     sending
+	// mayBeHidden is set once a checkpoint has come since it was sent. The copy that the leader
+	// says that it has taken may then never be seen in the log.
+	mayBeHidden bool
+}
+
+// sending is a request's way to one leader.
+type sending struct {
+	by, term uint64 // the raft ID of the member that sent it, and its term
+	at       time.Time
+	// queuedOn names the stream in whose queue it may still be.
+	queuedOn string
+	taken    bool
 }
 
 // appends reports whether a request, which may be nil, is for a record. Its ID is no proof: a reader can propose under any.
@@ -62,7 +78,7 @@ func (e *Engine) begin(now time.Time, p *Proposal) RequestID {
 	if p != nil {
 		p.ID = e.lastRequest
 	}
-	urgent := p != nil && p.Change == nil && e.cfg.Urgent != nil && e.cfg.Urgent(p.Record)
+	urgent := p != nil && p.Change == nil && e.cfg.Urgent(p.Record)
 	e.requests[e.lastRequest] = &request{proposal: p, urgent: urgent, began: now}
 	e.news = e.news || urgent
 	e.sendRequest(e.lastRequest)
@@ -85,7 +101,7 @@ func (e *Engine) resendRequests() {
 // sendRequest sends a request to the leader, if that is due.
 func (e *Engine) sendRequest(id RequestID) {
 	m, r := e.member, e.requests[id]
-	if m == nil || !m.serving || e.nameOf(m.state.Lead) == "" || r.sentTerm == m.term && e.now.Sub(r.sentAt) < resendTimeouts*e.cfg.Timeout {
+	if m == nil || !m.serving || e.nameOf(m.state.Lead) == "" || e.isOnItsWay(&r.sent) {
 		return
 	}
 	if r.proposal != nil && e.followed != 0 && e.followed != m.generation {
@@ -94,38 +110,96 @@ func (e *Engine) sendRequest(id RequestID) {
 	if r.proposal != nil && r.proposal.Change != nil && m.applied.Term != m.term {
 		return // A new leader would drop it, until it has committed an entry.
 	}
-	r.sentAt, r.sentTerm = e.now, m.term
+	leader, sent := e.nameOf(m.state.Lead), sending{by: m.id, term: m.term, at: e.now}
 	switch {
 	case r.proposal == nil:
 		m.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, uint64(id)))
 	case m.leads():
-		e.considerProposal(e.cfg.Name, r.proposal)
+		sent.taken = e.considerProposal(e.cfg.Name, r.proposal)
+	case r.proposal.Change != nil, r.urgent && len(r.proposal.Record) <= streamRoomBytes:
+		e.send(leader, Message{Proposal: r.proposal})
+	case e.isLarge(r.proposal) && e.queued(e.route(leader)) > streamRoomBytes:
+		return // It waits here, where it can still be canceled, or go to a new leader.
 	default:
-		e.send(e.nameOf(m.state.Lead), Message{Proposal: r.proposal})
+		sent.queuedOn = e.route(leader)
+		e.sendBulk(leader, Message{Proposal: r.proposal})
+	}
+	r.sent = sent
+}
+
+// isOnItsWay reports whether the present leader has a request, or may yet get it.
+func (e *Engine) isOnItsWay(s *sending) bool {
+	if s.by != e.member.id || s.term != e.member.term {
+		return false
+	}
+	if s.queuedOn != "" {
+		if s.at = e.now; e.queued(s.queuedOn) == 0 {
+			s.queuedOn = ""
+		}
+	}
+	return s.taken || e.now.Sub(s.at) < resendTimeouts*e.cfg.Timeout
+}
+
+// noteTaken takes the leader's word on the records that it has.
+func (e *Engine) noteTaken(from string, s *Status) {
+	m := e.member
+	if len(s.Taken) == 0 || m == nil || s.Generation != m.generation || s.ID != m.state.Lead || !e.trusts(from) {
+		return
+	}
+	for _, id := range s.Taken {
+		if r := e.requests[id]; r != nil && r.sent.term == s.Term && !r.mayBeHidden {
+			r.sent.taken, r.sent.queuedOn = true, ""
+		}
 	}
 }
 
-// considerProposal is the leader's side of a request. One that it drops is sent again.
-func (e *Engine) considerProposal(from string, p *Proposal) {
+// doubtTaken is called when a checkpoint takes the place of entries.
+func (e *Engine) doubtTaken() {
+	for _, r := range e.requests {
+		if r.sent.by != 0 {
+			r.sent.taken, r.mayBeHidden = false, true
+		}
+	}
+}
+
+// considerProposal is the leader's side of a request. It reports whether it has taken a record. What it drops is sent again.
+func (e *Engine) considerProposal(from string, p *Proposal) (taken bool) {
 	m := e.member
-	if !m.leads() || m.roster.Bootstrapping || m.proposed[p.ID] == from {
-		return
+	if !m.leads() || m.roster.Bootstrapping {
+		return false
 	}
 	var refused string
 	switch {
+	case m.proposed[p.ID] == from:
+		taken = true
 	case !e.trusts(from) && (p.Change != nil || !e.cfg.ReaderMay(p.Record)):
 		refused = from + " is a reader, and only a voter may do this"
 	case len(p.Record) > MaxRecordBytes:
 		refused = "the record is too large"
 	case p.Change != nil:
 		refused = e.considerChange(p.ID, *p.Change)
-	case e.holdsRecordsBack():
-	case m.raft.Propose(recordData(p.ID, p.Record)) == nil:
-		m.proposed[p.ID] = from // so a log that is slow is not sent the same again
+	case e.isLarge(p):
+		taken = m.backlog.add(waitingRecord{p, from, e.now})
+	default:
+		taken = e.propose(from, p)
+	}
+	if taken && from != e.cfg.Name && len(e.peer(from).taken) < maxTaken {
+		e.peer(from).taken = append(e.peer(from).taken, p.ID)
 	}
 	if refused != "" && from == e.cfg.Name {
 		e.finish(Result{ID: p.ID, Refused: refused})
 	} else if refused != "" {
 		e.send(from, Message{Refusal: &Refusal{p.ID, refused}})
 	}
+	return taken
+}
+
+// propose reports whether it has put a record into the log.
+func (e *Engine) propose(from string, p *Proposal) bool {
+	m := e.member
+	if e.holdsRecordsBack() || m.raft.Propose(recordData(p.ID, p.Record)) != nil {
+		return false
+	}
+	m.proposed[p.ID] = from // so that a second copy does not enter too
+	return true
 }

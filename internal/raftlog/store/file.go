@@ -111,8 +111,23 @@ func (w *writer) writeEntries(entries []*raftpb.Entry) error {
 }
 
 // Encode writes a log in the form of its file.
-func Encode(to io.Writer, log *protocol.Log) error {
-	w := newWriter(to)
+func Encode(to io.Writer, log *protocol.Log) error { return newWriter(to).writeLog(log) }
+
+// Signature tells a file from all others.
+type Signature = [signatureBytes]byte
+
+// HeadBytes is the length of a file up to the end of its first signature. The format's own header comes before that.
+const HeadBytes = 7 + signatureBytes
+
+// SignatureOf returns the signature of a file, of which it needs [HeadBytes].
+func SignatureOf(head []byte) Signature { return Signature(head[HeadBytes-signatureBytes:]) }
+
+// EncodeAs is [Encode] with a signature that nobody could have foreseen. It gives the same bytes each time.
+func EncodeAs(signature Signature, to io.Writer, log *protocol.Log) error {
+	return (&writer{journal: journal.NewWriter(to), signature: signature}).writeLog(log)
+}
+
+func (w *writer) writeLog(log *protocol.Log) error {
 	return errors.Join(w.writeCheckpoint(log.Checkpoint), w.writeEntries(log.Entries))
 }
 
