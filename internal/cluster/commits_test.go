@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -33,4 +34,24 @@ func TestCommitsAreSlowOnlyWhileNoProposalIsAgreedQuickly(t *testing.T) {
 			t.Errorf("after step %d, slow is not %t", k, step.slow)
 		}
 	}
+}
+
+func TestTheLogIsStalledOnlyWhileARecordWaitsAndNothingIsAgreed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := NewReplica(nil, quiet, nil)
+		want := func(stalled bool, when string) {
+			if r.Stalled() != stalled {
+				t.Errorf("%s, stalled is not %t", when, stalled)
+			}
+		}
+		time.Sleep(time.Minute)
+		want(false, "with nothing proposed")
+		r.commits.begin(time.Now())
+		time.Sleep(StallAfter / 2)
+		want(false, "soon after a proposal")
+		time.Sleep(StallAfter / 2)
+		want(true, "long after it")
+		r.Apply(nil)
+		want(false, "once another's record is agreed")
+	})
 }

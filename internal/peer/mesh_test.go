@@ -153,3 +153,22 @@ func TestSendersNeitherWaitForAPeerThatIsStuckNorLoseTheirOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestAMessageThatHasBegunToLeaveIsNotWithdrawn(t *testing.T) {
+	near, far := net.Pipe()
+	sender := newLink(near, "a")
+	sender.send(Log, make([]byte, 2*maxFrameBytes))
+	sender.send(Log, []byte("withdrawn"))
+	frames := sender.take(nil, maxQueuedBytes)
+	sender.withdraw(Log)
+	sender.send(Log, []byte("x"))
+	for sender.queuedOn(Log) > 0 {
+		frames = append(frames, sender.take(nil, maxQueuedBytes)...)
+	}
+	go func() { _, _ = near.Write(frames); sender.close() }()
+	var lengths []int
+	_ = newLink(far, "a").read(func(_ Channel, message []byte) { lengths = append(lengths, len(message)) })
+	if !slices.Equal(lengths, []int{2 * maxFrameBytes, 1}) {
+		t.Errorf("the messages that came have the lengths %v", lengths)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,6 +29,10 @@ func TestDiagnosis_ARollbackThatWaitsForAStalledDiskDoesNotBlameSettlement(t *te
 		return slices.ContainsFunc(v.status().Diagnosis, func(t api.Trouble) bool {
 			return slowCommits(t) && time.Since(t.Since) > 3*time.Second
 		})
+	})
+	waitFor(t, "the validator to be unready", func() bool {
+		node, err := v.client.Node(t.Context())
+		return err == nil && !node.Ready && strings.Contains(node.Problem, "has committed nothing")
 	})
 	v.accusesNoNode()
 	if v.namesAWaitForSettlement() {

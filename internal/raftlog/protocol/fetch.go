@@ -114,11 +114,12 @@ func (e *Engine) installKept() bool {
 		_ = m.raft.Step(message) // it cannot fail for a follower
 		e.drainRaft()
 	}
-	c := log.Checkpoint
+	c, sent := log.Checkpoint, len(e.out.Messages)
 	m.fetched = c
 	fromLeader(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), Snapshot: c.snapshot(m.id)})
 	m.fetched = nil
 	if len(log.Entries) > 0 {
+		e.out.Messages = e.out.Messages[:sent] // If only the checkpoint were acknowledged, the leader would send the entries again.
 		fromLeader(&raftpb.Message{
 			Type: raftpb.MsgApp.Enum(), LogTerm: new(c.Term), Index: new(c.Index), Entries: log.Entries, Commit: new(log.Last().Index),
 		})

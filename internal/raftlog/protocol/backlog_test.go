@@ -1,0 +1,144 @@
+package protocol_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/internal/raftlog/protocol"
+)
+
+// narrowed returns three voters whose links carry so much each way.
+func narrowed(t *testing.T, bytesPerSecond int) (w *world, leader *validator, rest []*validator) {
+	w, _ = serving(t, 3, 0)
+	w.bytesPerSecond = bytesPerSecond
+	w.run(time.Second)
+	leader, rest = w.leader()
+	clear(w.counts)
+	return w, leader, rest
+}
+
+func padded(name string, bytes int) string { return name + strings.Repeat(" ", bytes) }
+
+func TestARecordThatTakesSecondsIsSentOnce(t *testing.T) {
+	t.Parallel()
+	const recordBytes = 256 << 10
+	w, leader, rest := narrowed(t, recordBytes/2)
+	w.result(rest[0].append(padded("large", recordBytes)))
+	w.run(3 * time.Second)
+	if sent := rest[0].streamTo(leader.name).proposalBytes; sent > recordBytes*11/10 {
+		w.fail("%d bytes were proposed", sent)
+	}
+	w.wantNoElection()
+}
+
+func TestARecordThatIsLostOnANarrowLinkIsSentAgain(t *testing.T) {
+	t.Parallel()
+	w, _, rest := narrowed(t, 1<<20)
+	lost := holdBack(func(m *protocol.Message) bool { return m.Proposal != nil }, w)
+	appended := rest[0].append(padded("large", 64<<10))
+	w.await("it is lost", func() bool { return len(*lost) > 0 })
+	w.intercept = nil
+	if took := w.result(appended).took; took > 10*timeout {
+		w.fail("it took %v", took)
+	}
+}
+
+func TestARecordThatIsCanceledWhileItWaitsIsNeverSent(t *testing.T) {
+	t.Parallel()
+	const recordBytes = 128 << 10
+	for _, atLeader := range []bool{false, true} {
+		w, leader, rest := narrowed(t, recordBytes)
+		v := map[bool]*validator{false: rest[0], true: leader}[atLeader]
+		first := v.append(padded("first", recordBytes))
+		var id protocol.RequestID
+		v.step(func(now time.Time) { id = v.engine.Append(now, []byte(padded("second", recordBytes))) })
+		w.run(timeout)
+		v.engine.Cancel(id)
+		w.result(first)
+		if w.run(3 * time.Second); len(w.records) != 1 {
+			w.fail("the log has %d records", len(w.records))
+		}
+	}
+}
+
+func TestAHaltPassesABacklogOfRecords(t *testing.T) {
+	t.Parallel()
+	const recordBytes = 128 << 10
+	w, leader, _ := narrowed(t, 2*recordBytes)
+	var backlog []*outcome
+	for n := range 15 {
+		backlog = append(backlog, w.validators[n%3].append(padded(fmt.Sprint(n), recordBytes)))
+	}
+	for _, v := range w.validators {
+		w.run(time.Second)
+		if took := w.result(v.append("urgent at " + v.name)).took; took > time.Second {
+			w.fail("a halt at %s took %v", v.name, took)
+		}
+		// The links carry about half of a record in the three timeouts that one should take.
+		if said := v.engine.View().Backlog; said.WaitMS < 400 || said.RecordBytes <= recordBytes/4 || said.RecordBytes >= recordBytes {
+			w.fail("%s knows of the backlog as %+v", v.name, said)
+		}
+	}
+	for _, appended := range backlog {
+		w.result(appended)
+	}
+	if w.run(10 * time.Second); leader.engine.View().Backlog != (protocol.Backlog{}) || len(w.records) != len(backlog)+3 {
+		w.fail("the log has %d records, and the backlog is still %+v", len(w.records), leader.engine.View().Backlog)
+	}
+	w.wantNoElection()
+}
+
+// The dead voter's stream has nothing queued, but that is no room.
+func TestAHaltPassesABacklogBesideADeadVoter(t *testing.T) {
+	t.Parallel()
+	const recordBytes = 128 << 10
+	w, leader, rest := narrowed(t, 2*recordBytes)
+	kill(rest[1])
+	w.intercept = func(m *protocol.Message) bool { return m.To == rest[1].name }
+	w.run(timeout)
+	for n := range 8 {
+		leader.append(padded(fmt.Sprint(n), recordBytes))
+	}
+	w.wantAppendWithin(time.Second, rest[0])
+}
+
+func TestALeaderWhoseBytesAreArrivingIsNotLostUntilTheyStop(t *testing.T) {
+	t.Parallel()
+	w, leader, rest := narrowed(t, 3*frameBytes) // so a status waits three timeouts for a frame
+	appended := leader.append(padded("large", frameBytes))
+	rest[0].append("urgent")
+	w.result(appended)
+	w.wantNoElection()
+
+	w.bytesPerSecond = 1 << 30
+	w.run(30 * time.Second)
+	leader.pause(time.Hour)
+	w.wantAppendWithin(timeout+25*ms, rest[0])
+}
+
+// Other parts of a validator go on sending while its log is stuck.
+func TestALeaderThatSendsOnlyOtherBytesIsReplaced(t *testing.T) {
+	t.Parallel()
+	w, leader, rest := narrowed(t, 1<<30)
+	leader.pause(time.Hour)
+	w.run(timeout / 10)
+	for _, v := range rest {
+		leader.streamTo(v.name).arrivingUntil = time.Hour
+	}
+	w.wantAppendWithin(8*timeout, rest[0])
+}
+
+// As a link fills, packets are lost, and each loss holds up the stream for longer.
+func TestALinkThatHoldsUpStatusesSetsOffNoElection(t *testing.T) {
+	t.Parallel()
+	w, leader, rest := narrowed(t, 1<<20)
+	for hold := 60 * ms; w.now < 10*time.Second; hold = min(hold*5/4, 5*timeout) {
+		for _, v := range rest {
+			leader.streamTo(v.name).stoppedUntil = w.now + hold
+		}
+		w.run(hold + 5*timeout)
+	}
+	w.wantNoElection()
+}
