@@ -69,7 +69,7 @@ type outbox struct {
 
 func newLink(conn net.Conn, dialer string) *link {
 	l := &link{conn: conn, dialer: dialer, closed: make(chan struct{}), socket: socketOf(conn), queued: latest.NewPrompt()}
-	l.socket.limitUnsent(maxUnsentBytes)
+	l.limitUnsent(maxUnsentBytes)
 	l.close = sync.OnceFunc(func() {
 		close(l.closed)
 		go conn.Close() // TLS may wait seconds to say goodbye
