@@ -86,13 +86,37 @@ func TestAMemberThatIsProbedOnANarrowLinkIsSentEachEntryOnce(t *testing.T) {
 func TestAnElectionEndsNoRejoin(t *testing.T) {
 	t.Parallel()
 	w, leader, late := behindBy(t, 1<<20, 1<<19)
+	late.fetchTime = time.Second
 	w.run(5 * timeout)
-	leader.cutOff(3 * timeout / 2)
-	lost := holdBack(func(m *protocol.Message) bool { return m.Status == nil }, w) // so that all are heard, and none leads
-	w.run(3 * timeout)
-	w.intercept = nil
-	if w.awaitServing(late); w.counts["rejoining through"] != 1 || len(*lost) == 0 {
+	_, rest := w.leader()
+	w.cutBetween(leader, rest[1]) // so that it hears all, and none leads
+	w.run(4 * timeout)
+	clear(w.cut)
+	if w.awaitServing(late); w.counts["rejoining through"] != 1 {
 		w.fail("its counts are %v", w.counts)
+	}
+}
+
+func TestEntriesThatWereQueuedForAnEarlierMemberOrTermAreNotSent(t *testing.T) {
+	t.Parallel()
+	const logBytes = 2 << 20
+	for _, change := range []string{"member", "term"} {
+		w, leader, late := behindBy(t, logBytes, logBytes/4)
+		w.run(2 * timeout)
+		if change == "member" {
+			kill(late)
+			start(late)
+		} else {
+			leader.step(func(now time.Time) { leader.engine.HandOver(now) })
+		}
+		w.awaitServing(late)
+		sent := 0
+		for _, v := range w.validators {
+			sent += v.streamTo(late.name).sentBytes
+		}
+		if sent > 3*logBytes/2 {
+			w.fail("with a new %s, it was sent %d bytes", change, sent)
+		}
 	}
 }
 
