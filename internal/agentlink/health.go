@@ -2,7 +2,9 @@ package agentlink
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -40,6 +42,16 @@ func (c *Client) Check(ctx context.Context) {
 func (c *Client) ServesReceipts() bool {
 	last := c.checked.Load()
 	return last == nil || last.status.Receipts
+}
+
+// WasLate reports whether the last Check failed only by running out of time.
+func (c *Client) WasLate() bool {
+	last := c.checked.Load()
+	if last == nil {
+		return false
+	}
+	failure, ofNetwork := errors.AsType[net.Error](last.err)
+	return ofNetwork && failure.Timeout()
 }
 
 // Describe returns what the last Check found, or nil before the first.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
+	"net/http/httptrace"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/agentlink"
 	"github.com/meridian-network/belay/internal/base/hedge"
+	"github.com/meridian-network/belay/internal/base/intake"
 )
 
 const (
@@ -20,8 +23,8 @@ const (
 	minAgentWait = 100 * time.Millisecond
 	// All chains publish at once, so the more there are, the later the last of their agents is heard.
 	agentWaitPerChain, maxAgentWait = 5 * time.Millisecond, 600 * time.Millisecond
-	// If many agents are late at once, the link is probably full, and the nodes' replies are five times as long.
-	// So the nodes are asked beside only maxBesideAgents of them. Any other gets up to crowdedAgentWait more.
+	// The nodes' replies are five times as long, so a few of them can fill a link that had room.
+	// So the nodes are asked beside only maxBesideAgents late agents. Any other gets up to crowdedAgentWait more.
 	maxBesideAgents, crowdedAgentWait = 2, 2 * time.Second
 	// agentGrace is how much longer a late agent gets, once the nodes have failed.
 	agentGrace = 500 * time.Millisecond
@@ -34,21 +37,31 @@ func (l *Limits) agentWait() time.Duration {
 	return min(max(minAgentWait, time.Duration(l.chains.Load())*agentWaitPerChain), maxAgentWait)
 }
 
-// awaitTurnBesideAgent waits until the nodes may be asked for a block whose agent is late or has failed.
-func (l *Limits) awaitTurnBesideAgent(ctx context.Context, agentFailed <-chan struct{}) (end func()) {
-	select {
-	case <-agentFailed: // It needs no turn, and so takes none that is free.
-		return func() {}
-	default:
+// besideAgent is one block's leave to ask the nodes while its agent may yet serve it.
+type besideAgent struct {
+	limits   *Limits
+	transfer *intake.Transfer
+	// lateSince is when it was first asked for.
+	lateSince time.Time
+	given     bool
+}
+
+// ask is the guard of the race.
+func (b *besideAgent) ask() bool {
+	if b.lateSince.IsZero() {
+		b.lateSince = time.Now()
 	}
-	select {
-	case l.besideAgents <- struct{}{}:
-		return func() { <-l.besideAgents }
-	case <-agentFailed:
-	case <-time.After(crowdedAgentWait):
-	case <-ctx.Done():
+	hasTurn := b.limits.besideAgents.Add(1) <= maxBesideAgents || time.Since(b.lateSince) >= crowdedAgentWait
+	if b.given = hasTurn && b.transfer.MayRepeat(); !b.given {
+		b.limits.besideAgents.Add(-1)
 	}
-	return func() {}
+	return b.given
+}
+
+func (b *besideAgent) end(nodesWon bool) {
+	if b.transfer.End(nodesWon); b.given {
+		b.limits.besideAgents.Add(-1)
+	}
 }
 
 // agentConduct is how a chain's agent has served receipts.
@@ -79,31 +92,26 @@ type AgentFirst struct {
 // Only the nodes' error is returned, as nothing may be concluded from an agent's.
 func (c AgentFirst) Logs(ctx context.Context, header Header) (*Logs, error) {
 	agent := c.Agent()
-	if agent == nil || !agent.ServesReceipts() || c.agentConduct.avoided() || header.ReceiptRoot == types.EmptyReceiptsHash {
+	if agent == nil || !c.mayServe(agent) || header.ReceiptRoot == types.EmptyReceiptsHash {
 		return c.Chain.Logs(ctx, header)
 	}
 	// Once the nodes have failed, an agent that hangs must not keep their error from the caller.
 	racing, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	var agentErr, nodesErr error
-	agentFailed := make(chan struct{})
+	beside := &besideAgent{limits: c.limits, transfer: c.limits.Link.Begin()}
 	alone := c.agentConduct.receiptsTime.patience(c.limits.agentWait())
-	logs, err := hedge.First(racing, 2, alone, func(ctx context.Context, k int, wait func(time.Duration)) (logs *Logs, _ error) {
+	logs, err := hedge.Guarded(racing, 2, alone, beside.ask, func(ctx context.Context, k int, wait func(time.Duration)) (logs *Logs, _ error) {
 		if k == 0 {
-			if logs, agentErr = c.logsFrom(ctx, agent, header, alone, wait); agentErr != nil {
-				close(agentFailed)
-			}
+			logs, agentErr = c.logsFrom(ctx, agent, header, beside.transfer, alone, wait)
 			return logs, agentErr
-		}
-		defer c.limits.awaitTurnBesideAgent(ctx, agentFailed)()
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
 		}
 		if logs, nodesErr = c.Chain.Logs(ctx, header); nodesErr != nil {
 			time.AfterFunc(agentGrace, giveUp)
 		}
 		return logs, nodesErr
 	})
+	beside.end(err == nil && agentErr != nil)
 	switch {
 	case err == nil:
 		c.noteAgent(agentErr)
@@ -114,25 +122,39 @@ func (c AgentFirst) Logs(ctx context.Context, header Header) (*Logs, error) {
 	return nil, ctx.Err() // It ended before the nodes were asked.
 }
 
+// mayServe reports whether the agent is worth asking. Its status may have been lost on a narrow link, which can least afford the nodes' replies.
+func (c *Chain) mayServe(agent *agentlink.Client) bool {
+	return !c.agentConduct.avoided() && (agent.ServesReceipts() || agent.WasLate() && c.limits.Link.State().Narrow())
+}
+
+// openCounted opens one of an agent's streams, and returns the reply as which its bytes count.
+func openCounted(
+	ctx context.Context, transfer *intake.Transfer, open func(context.Context) (io.ReadCloser, error),
+) (io.ReadCloser, *intake.Reply, error) {
+	var conn net.Conn
+	stream, err := open(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn = got.Conn }}))
+	return stream, transfer.On(ctx, conn), err
+}
+
 func (c AgentFirst) logsFrom(
-	ctx context.Context, agent *agentlink.Client, header Header, alone time.Duration, wait func(time.Duration),
+	ctx context.Context, agent *agentlink.Client, header Header, transfer *intake.Transfer, alone time.Duration, wait func(time.Duration),
 ) (*Logs, error) {
 	newFlow := func() *flow {
 		return c.newFlowOf(&c.agentConduct.usualReceipts, agentBytesTotal, alone, wait, func(int) {})
 	}
-	if logs := c.logsOfDraft(ctx, header, newFlow()); logs != nil {
+	if logs := c.logsOfDraft(ctx, header, transfer, newFlow()); logs != nil {
 		return logs, nil
 	}
 	fetch := func(read func(io.Reader) (*Logs, error)) (*Logs, error) {
 		wait(alone) // An earlier stream has put the nodes off.
 		flow := newFlow()
 		defer flow.end()
-		stream, err := agent.Receipts(ctx, header.Hash)
+		stream, reply, err := openCounted(ctx, transfer, func(ctx context.Context) (io.ReadCloser, error) { return agent.Receipts(ctx, header.Hash) })
 		if err != nil {
 			return nil, err
 		}
 		defer stream.Close()
-		logs, err := read(flow.of(stream))
+		logs, err := read(flow.of(reply.Reader(stream)))
 		if err == nil {
 			readEnd(flow)
 			flow.served()
@@ -171,8 +193,11 @@ func (c *Chain) noteAgent(err error) {
 		agentBlocksTotal.Inc()
 		return
 	}
-	conduct.misses.Add(1)
-	conduct.lastMiss.Store(new(time.Now()))
+	// On a tight link a few lost packets can cost an agent the race, and the nodes' replies would then lose it more.
+	if !errors.Is(err, context.Canceled) || !c.limits.Link.State().Tight() {
+		conduct.misses.Add(1)
+		conduct.lastMiss.Store(new(time.Now()))
+	}
 	agentMissesTotal.Inc()
 	if errors.Is(err, errFalse) {
 		c.logger.Warn("the agent served false receipts", "error", err)

@@ -121,23 +121,26 @@ func TestAnAgentGetsLongerOnlyWhileManyChainsAreRead(t *testing.T) {
 
 func TestTheNodesAreAskedBesideOnlyAFewLateAgentsAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limits, failed := NewLimits(config.Tuning{}, config.Limits{}.NodeBytes()), make(chan struct{})
-		close(failed)
-		var ends []func()
-		waits := func(who string, want time.Duration, agentFailed <-chan struct{}) {
-			began := time.Now()
-			ends = append(ends, limits.awaitTurnBesideAgent(t.Context(), agentFailed))
+		limits := NewLimits(config.Tuning{}, config.Limits{}.NodeBytes())
+		var blocks []*besideAgent
+		waits := func(who string, want time.Duration) {
+			began, b := time.Now(), &besideAgent{limits: limits, transfer: limits.Link.Begin()}
+			for blocks = append(blocks, b); !b.ask(); {
+				time.Sleep(time.Millisecond)
+			}
 			if got := time.Since(began); got != want {
 				t.Errorf("the block of %s waited %v, and not %v", who, got, want)
 			}
 		}
 		for range maxBesideAgents {
-			waits("a late agent", 0, nil)
-			waits("one that has failed", 0, failed)
+			waits("a late agent", 0)
+			(&besideAgent{limits: limits}).end(true) // One whose agent has failed asks for no turn, and must free none.
 		}
-		waits("one late agent too many", crowdedAgentWait, nil)
-		ends[0]()
-		waits("a late agent, once another's has come,", 0, nil)
+		waits("one late agent too many", crowdedAgentWait)
+		blocks[0].end(true)
+		blocks[maxBesideAgents].end(true)
+		waits("a late agent, once another's has come,", 0)
+		waits("the next", crowdedAgentWait)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/base/budget"
 	"github.com/meridian-network/belay/internal/base/hedge"
+	"github.com/meridian-network/belay/internal/base/intake"
 )
 
 const (
@@ -78,11 +79,19 @@ type nodeRead[T any] func(ctx context.Context, n *Node, wait func(time.Duration)
 
 // fromAny returns what the first node able to serve it gives. number is that of the block, or zero if unknown.
 func fromAny[T any](ctx context.Context, c *Chain, number uint64, patience time.Duration, read nodeRead[T]) (T, error) {
+	return transferFromAny(ctx, c, nil, number, patience, read)
+}
+
+// transferFromAny is [fromAny] for a reply that is large enough to matter to the link, unless transfer is nil.
+func transferFromAny[T any](
+	ctx context.Context, c *Chain, transfer *intake.Transfer, number uint64, patience time.Duration, read nodeRead[T],
+) (T, error) {
 	nodes, progress := c.inOrder(number), progressOf(ctx)
 	errs, allTried := make([]error, len(nodes)), make(chan struct{})
 	var tried atomic.Int64
 	read = sparingOverdue(read)
-	result, err := hedge.First(ctx, len(nodes), patience, func(ctx context.Context, k int, wait func(time.Duration)) (result T, _ error) {
+	progress.transfer.Store(cmp.Or(transfer, c.limits.Link.Begin())) // A small reply is raced freely, but the link may be why it is late.
+	result, err := hedge.Guarded(ctx, len(nodes), patience, transfer.MayRepeat, func(ctx context.Context, k int, wait func(time.Duration)) (result T, _ error) {
 		if k > 0 {
 			hedgesTotal.Inc()
 		}
@@ -99,6 +108,7 @@ func fromAny[T any](ctx context.Context, c *Chain, number uint64, patience time.
 		}
 		return result, errs[k]
 	})
+	transfer.End(err == nil && errs[0] != nil)
 	// The nodes after the winner had less time, or were never asked.
 	for k := 0; k < len(nodes) && errs[k] != nil; k++ {
 		nodes[k].noteFailure(errs[k], err == nil)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/meridian-network/belay/internal/base/budget"
+	"github.com/meridian-network/belay/internal/base/intake"
 	"github.com/meridian-network/belay/internal/base/machine"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/message"
@@ -26,6 +27,8 @@ type Limits struct {
 	SpoolDir string
 	// Machine connects to the nodes. The default is the one that each caller's context names.
 	Machine machine.Machine
+	// Link is what all replies share. The validator's other bulk is counted in it too.
+	Link *intake.Link
 
 	maxBlockLogs int64
 	// replies is the memory for replies that are being read. Each node has an
@@ -34,8 +37,8 @@ type Limits struct {
 	clientReads, clientReadBytes int
 	// flows counts the large replies that are arriving, and so share the validator's link.
 	flows atomic.Int64
-	// besideAgents has a token for each block that the nodes are asked for while its agent may yet serve it.
-	besideAgents chan struct{}
+	// besideAgents counts the blocks that the nodes are asked for while their agents may yet serve them.
+	besideAgents atomic.Int64
 	// chains counts those that are being read.
 	chains atomic.Int64
 	// spooledBytes is what all spools together take of the disk.
@@ -58,7 +61,7 @@ func (c *Chain) keyOf(block common.Hash) blockKey { return blockKey{c.Nodes().Co
 // NewLimits returns the limits that a configuration asks for.
 func NewLimits(t config.Tuning, replyBytes int64) *Limits {
 	return &Limits{
-		besideAgents:    make(chan struct{}, maxBesideAgents),
+		Link:            new(intake.Link),
 		lists:           newHashLists(),
 		receipts:        lru.NewCache[receiptKey, Receipt](cachedReceipts),
 		freeDisk:        freeBytesBeside,

@@ -39,7 +39,7 @@ func (c *Chain) newNode(d dialer) *Node {
 	n.life, n.close = context.WithCancel(c.life)
 	d.near, d.headerMethods, d.rawHeaders = new(atomic.Bool), &n.headerMethods, &c.rawHeaders
 	d.throttle, d.upgrades, d.usual = new(throttle), new(throttle), &c.usualReceipts
-	d.machine = c.limits.Machine
+	d.machine, d.link = c.limits.Machine, c.limits.Link
 	ration, memory := rations{c.limits.newRation(), c.limits.newRation()}, c.memory
 	n.headers, n.receipts = newPool(n.life, d, ration, memory), newPool(n.life, d, ration, memory)
 	n.lookups = newPool(n.life, d, ration, memory)

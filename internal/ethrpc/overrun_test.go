@@ -14,7 +14,7 @@ func TestAReadThatRanOutOfTimeGetsLonger(t *testing.T) {
 		try := func(takes time.Duration) (ended bool) {
 			last = &Progress{Overruns: last.NextOverruns()}
 			ctx, end := WithTimeFor(WithProgress(t.Context(), last), time.Minute)
-			defer end()
+			defer end(new(error))
 			return sleep.For(ctx, takes)
 		}
 		const long = 3 * time.Minute

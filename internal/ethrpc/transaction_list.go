@@ -25,6 +25,7 @@ func (c *Chain) ListTransactions(ctx context.Context, header Header, likely int)
 	for _, n := range c.inOrder(header.Number) {
 		var list hashList
 		err := n.lookups.do(ctx, func(conn *conn) (err error) {
+			defer conn.carry(ctx, c.limits.Link.Begin())()
 			list.hashes, err = conn.transactionsOf(header.Hash, likely)
 			return err
 		})

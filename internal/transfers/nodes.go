@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/bulk"
+	"github.com/meridian-network/belay/internal/base/intake"
 	"github.com/meridian-network/belay/internal/ethrpc"
 )
 
@@ -106,8 +107,8 @@ func (r *Record) read(life context.Context, ch *chain, w *want) (size readSize, 
 	}
 	ctx, endTurn := bulk.Admit(life, class)
 	defer endTurn()
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
+	ctx, end := intake.Within(ctx, readTimeout)
+	defer end(&err)
 	nodes := r.Nodes(ch.index)
 	if w.outline == nil {
 		if w.header, err = nodes.Header(ctx, w.Block.Hash); err != nil || w.header.Block() != w.Block {

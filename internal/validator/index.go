@@ -39,7 +39,7 @@ func (v *Validator) openIndex(network *safety.Network) (*following, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the log index: %w", err)
 	}
-	filler := fill.New(fill.Options{Index: index, Archive: archived, Transport: v.transport, Peers: v.health.Peers})
+	filler := fill.New(fill.Options{Index: index, Archive: archived, Transport: v.transport, Link: v.nodeLimits.Link, Peers: v.health.Peers})
 	filler.Register(v.peerMux)
 	return &following{Sources: &ingest.Sources{Logs: match.Logs{Index: index, Filler: filler}, Opened: time.Now()}}, nil
 }

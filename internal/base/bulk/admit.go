@@ -16,9 +16,11 @@ import (
 const (
 	// turnLasts bounds a turn, as its work may be waiting for a slow node.
 	turnLasts = 250 * time.Millisecond
+	// On a tight link it is waiting for that, and further work would only take more of it from published blocks.
+	tightTurnLasts = 4 * time.Second
 	// The oldest work is admitted each oldestPace, even while published blocks take every worker.
 	oldestPace = 250 * time.Millisecond
-	// unfetchedLasts is how long a call of [NoteUnfetched] holds.
+	// unfetchedLasts is how long a call of [NoteUnfetched] or [NoteTightLink] holds.
 	unfetchedLasts = 100 * time.Millisecond
 )
 
@@ -28,8 +30,8 @@ type admission struct {
 	// turns counts the work that has been admitted, and has neither ended nor had its time.
 	turns          int
 	oldestAdmitted time.Time
-	// unfetchedUntil is as in [NoteUnfetched].
-	unfetchedUntil time.Time
+	// unfetchedUntil is as in [NoteUnfetched], and tightUntil as in [NoteTightLink].
+	unfetchedUntil, tightUntil time.Time
 }
 
 type waiter struct {
@@ -68,9 +70,25 @@ func (q *queue) awaitTurn(ctx context.Context, class Class) (_ context.Context, 
 		q.turns--
 		q.admit()
 	})
-	timer := time.AfterFunc(turnLasts, endTurn)
+	timer := q.limitTurn(time.Now().Add(tightTurnLasts), endTurn)
 	return WithTask(ctx, newTask(class, time.Now().Add(admittedGivesWay))), func() { timer.Stop(); endTurn() }
 }
+
+// limitTurn ends a turn once it has had its time, which on a tight link goes on until the latest.
+func (q *queue) limitTurn(latest time.Time, endTurn func()) *time.Timer {
+	return time.AfterFunc(turnLasts, func() {
+		q.mu.Lock()
+		goesOn := q.isTight() && time.Now().Before(latest)
+		q.mu.Unlock()
+		if goesOn {
+			q.limitTurn(latest, endTurn)
+		} else {
+			endTurn()
+		}
+	})
+}
+
+func (a *admission) isTight() bool { return time.Now().Before(a.tightUntil) }
 
 // remove reports whether the work was still waiting.
 func (a *admission) remove(w *waiter) bool {
@@ -101,7 +119,7 @@ func (q *queue) admit() {
 		switch {
 		case oldest == nil:
 			return
-		case min(time.Since(oldest.since), time.Since(q.oldestAdmitted)) >= oldestPace:
+		case min(time.Since(oldest.since), time.Since(q.oldestAdmitted)) >= oldestPace && (q.turns == 0 || !q.isTight()):
 			next, q.oldestAdmitted = oldest, time.Now()
 		case q.published.Load() > 0, time.Now().Before(q.unfetchedUntil):
 			return
@@ -124,6 +142,16 @@ func (q *queue) noteUnfetched(any bool) {
 		q.unfetchedUntil = time.Now().Add(unfetchedLasts)
 	}
 	q.admit()
+}
+
+// NoteTightLink says that the validator's link is what holds it up. A turn then lasts until its work ends, and while
+// published blocks wait, the oldest work goes one piece at a time. It must be called many times a second.
+func NoteTightLink() { processQueue().noteTightLink() }
+
+func (q *queue) noteTightLink() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.tightUntil = time.Now().Add(unfetchedLasts)
 }
 
 // Backlogged reports whether any work has waited long for its turn.

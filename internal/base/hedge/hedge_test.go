@@ -70,3 +70,27 @@ func (p place) answer(ctx context.Context, k int, wait func(time.Duration)) erro
 	}
 	return nil
 }
+
+func TestAGuardHoldsBackOnlyTheRaceOfALateAttempt(t *testing.T) {
+	const patience, allowedFrom = time.Second, 5 * time.Second
+	for name, test := range map[string]struct {
+		first place
+		want  time.Duration
+	}{
+		"silent":   {place{takes: 100}, allowedFrom},
+		"late":     {place{takes: 100, asks: new(-time.Second)}, allowedFrom},
+		"doubtful": {place{takes: 100, asks: new(time.Duration(0))}, 0},
+		"failed":   {place{takes: 2, fails: true}, 2 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began, places := time.Now(), []place{test.first, {}}
+			mayRace := func() bool { return time.Since(began) >= allowedFrom }
+			_, err := Guarded(t.Context(), 2, patience, mayRace, func(ctx context.Context, k int, wait func(time.Duration)) (int, error) {
+				return k, places[k].answer(ctx, k, wait)
+			})
+			if took := time.Since(began); err != nil || took != test.want {
+				t.Errorf("%s: it gave %v after %v", name, err, took)
+			}
+		})
+	}
+}

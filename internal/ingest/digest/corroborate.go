@@ -251,10 +251,10 @@ func (d *Digester) passOnIfSlow(ctx context.Context, addr string, wait func(time
 }
 
 // patienceFor is how long a validator gets for a hashing, before the next is asked too. In a burst each one makes it
-// wait, and two would then do it once the burst is over.
+// wait, and two would then do it once the burst is over. So does a narrow link, and the peers' are probably like this one's.
 func (d *Digester) patienceFor(class bulk.Class) time.Duration {
 	switch {
-	case class != bulk.Published && d.inBurst():
+	case class != bulk.Published && (d.inBurst() || d.Link.State().Narrow()):
 		return burstPatience
 	case class == bulk.Spare:
 		return idlePatience

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/intake"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
@@ -36,8 +37,9 @@ type validator struct {
 	resting bool
 	// lagBeats is how far behind the log it is.
 	lagBeats int
-	// hashedBytes and capacity are as in a view.
+	// hashedBytes, capacity and link are as in a view.
 	hashedBytes, capacity uint64
+	link                  intake.State
 	// running has the tasks that it has started, until a test ends them.
 	running []*task
 }
@@ -101,6 +103,7 @@ func (w *world) pass(d time.Duration) {
 			seen := w.past[max(0, len(w.past)-1-v.lagBeats)]
 			seen.team, seen.now, seen.indexed = teams[i], w.now, func(safety.Chain, api.Block) bool { return false }
 			seen.resting, seen.hashedBytes, seen.capacity = resting[i], v.hashedBytes, v.capacity
+			seen.link = v.link
 			start, work := v.plan(seen)
 			v.running, v.said = append(v.running, start...), work.encode()
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/format"
+	"github.com/meridian-network/belay/internal/base/intake"
 	"github.com/meridian-network/belay/internal/cluster"
 )
 
@@ -40,6 +41,10 @@ type work struct {
 	Pace uint64 `rlp:"optional"`
 	// Backlogged is set while published blocks or second hashings wait there for their turn.
 	Backlogged bool `rlp:"optional"`
+	// LinkRate and LinkFull are its [intake.State]. Short is set while it has a [Digester.Shortage].
+	LinkRate uint64 `rlp:"optional"`
+	LinkFull bool   `rlp:"optional"`
+	Short    bool   `rlp:"optional"`
 }
 
 // newHead is the height of such a block. It takes at most 13 bytes.
@@ -72,13 +77,14 @@ func atMost[T any](n int, list []T) []T { return list[:min(n, len(list))] }
 type team []member
 
 type member struct {
-	self             bool
-	said             []byte
-	claimed, passed  map[blockID]bool
-	busy, unreadable map[uint32]bool
-	returning        []newHead
-	backlogged       bool
-	index, pace      uint64
+	self              bool
+	said              []byte
+	claimed, passed   map[blockID]bool
+	busy, unreadable  map[uint32]bool
+	returning         []newHead
+	backlogged, short bool
+	link              intake.State
+	index, pace       uint64
 }
 
 // newMember reads what a peer has said. What cannot be read says nothing.
@@ -88,7 +94,7 @@ func newMember(encoded []byte) member {
 	return member{
 		said: encoded, claimed: setOf(w.Claimed), passed: setOf(w.Passed), busy: setOf(w.Busy),
 		unreadable: setOf(w.Unreadable), returning: w.Returning, index: w.Index, pace: w.Pace,
-		backlogged: w.Backlogged,
+		backlogged: w.Backlogged, short: w.Short, link: intake.State{Full: w.LinkFull, Rate: w.LinkRate},
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/meridian-network/belay/internal/base/intake"
 	"github.com/meridian-network/belay/internal/logindex"
 )
 
@@ -30,7 +31,8 @@ const (
 	// A block that is not pushed is pulled by whoever needs it, so pushes to a
 	// dead or slow peer are simply dropped.
 	maxPushesPerPeer = 64
-	peerTimeout      = 5 * time.Second
+	// peerTimeout bounds a small exchange, and is the span of [intake.Within] for one of a block.
+	peerTimeout = 5 * time.Second
 	// maxDiskServings keeps peers that are filling up from crowding out checks.
 	maxDiskServings = 32
 )
@@ -76,15 +78,15 @@ func (f *Filler) countPush(addr string, change int) bool {
 	return true
 }
 
-func (f *Filler) send(addr string, p *logindex.Packed) error {
-	ctx, cancel := context.WithTimeout(f.ctx, peerTimeout)
-	defer cancel()
+func (f *Filler) send(addr string, p *logindex.Packed) (err error) {
+	ctx, end := intake.Within(f.ctx, peerTimeout)
+	defer end(&err)
 	body, sizeBytes := f.index.Format.EncodeBlock(p)
 	method := http.MethodPost
 	if p.Corrects {
 		method = http.MethodPut
 	}
-	request, err := http.NewRequestWithContext(ctx, method, f.transport.URL(addr, blocksPath), body)
+	request, err := http.NewRequestWithContext(ctx, method, f.transport.URL(addr, blocksPath), intake.Sending(ctx, body))
 	if err != nil {
 		return err
 	}
@@ -101,7 +103,7 @@ func (f *Filler) send(addr string, p *logindex.Packed) error {
 }
 
 func (f *Filler) receive(w http.ResponseWriter, r *http.Request) {
-	p, err := f.index.Format.DecodeBlock(r.Body)
+	p, err := f.index.Format.DecodeBlock(f.link.Begin().On(r.Context(), nil).Reader(r.Body))
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
@@ -152,22 +154,24 @@ func (f *Filler) getWithHeader(ctx context.Context, addr, path string) (io.ReadC
 }
 
 // pull calls replying when the peer has begun to send the block.
-func (f *Filler) pull(ctx context.Context, addr string, id logindex.BlockID, replying func()) (*logindex.Packed, error) {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
+func (f *Filler) pull(
+	ctx context.Context, transfer *intake.Transfer, addr string, id logindex.BlockID, replying func(),
+) (_ *logindex.Packed, err error) {
+	ctx, end := intake.Within(ctx, peerTimeout)
+	defer end(&err)
 	body, err := f.askFor(ctx, addr, id, "")
 	if err != nil {
 		return nil, err
 	}
 	defer body.Close()
 	replying()
-	return f.index.Format.DecodeBlock(body)
+	return f.index.Format.DecodeBlock(transfer.On(ctx, nil).Reader(body))
 }
 
 // pullFromDisk returns a block as a peer's disk has it.
-func (f *Filler) pullFromDisk(ctx context.Context, addr string, id logindex.BlockID) (*logindex.Patchwork, error) {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
+func (f *Filler) pullFromDisk(ctx context.Context, addr string, id logindex.BlockID) (_ *logindex.Patchwork, err error) {
+	ctx, end := intake.Within(ctx, peerTimeout)
+	defer end(&err)
 	body, err := f.askFor(ctx, addr, id, diskQuery)
 	if err != nil {
 		return nil, err
@@ -178,7 +182,7 @@ func (f *Filler) pullFromDisk(ctx context.Context, addr string, id logindex.Bloc
 		return nil, cmp.Or(err, errOtherBlock)
 	}
 	p := &logindex.Patchwork{Record: r, Pages: make([]byte, r.PagesBytes())}
-	_, err = io.ReadFull(body, p.Pages)
+	_, err = io.ReadFull(f.link.Begin().On(ctx, nil).Reader(body), p.Pages)
 	return p, err
 }
 

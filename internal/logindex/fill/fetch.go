@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/hedge"
+	"github.com/meridian-network/belay/internal/base/intake"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/logindex"
@@ -17,6 +18,7 @@ import (
 )
 
 const (
+	// fetchTimeout is the span of [intake.Within].
 	fetchTimeout = 10 * time.Second
 	// That doubles, so many times, for a block whose receipts have timed out. Otherwise one that was read once might never be again.
 	maxTimeoutDoublings = 2
@@ -45,26 +47,27 @@ type fetched struct {
 }
 
 // fetch asks each of some peers in turn, then for the block's own object, and then the chain, and takes the first block that comes.
-func (f *Filler) fetch(ctx context.Context, c *chainFiller, purpose string, id logindex.BlockID, peers []string) (fetched, error) {
+func (f *Filler) fetch(ctx context.Context, c *chainFiller, purpose string, id logindex.BlockID, peers []string) (got fetched, err error) {
 	began, leavePeers := time.Now(), func() {}
 	if len(peers) > 0 {
 		leavePeers = f.awaitPeers(purpose)
 	}
 	defer leavePeers()
 	timeouts, _ := c.timeouts.Get(id)
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout<<min(timeouts, maxTimeoutDoublings))
-	defer cancel()
+	ctx, end := intake.Within(ctx, fetchTimeout<<min(timeouts, maxTimeoutDoublings))
+	defer end(&err)
+	transfer := f.link.Begin()
 	var failures atomic.Int64
 	asking, peersFailed := context.WithCancel(ctx)
 	defer peersFailed()
-	got, err := hedge.First(ctx, len(peers)+1, replyPatience, func(ctx context.Context, k int, wait func(time.Duration)) (got fetched, err error) {
+	got, err = hedge.Guarded(ctx, len(peers)+1, replyPatience, guard(transfer), func(ctx context.Context, k int, wait func(time.Duration)) (got fetched, err error) {
 		if k < len(peers) {
-			got, err = f.fromPeer(ctx, peers[k], id, func() { wait(transferPatience) })
+			got, err = f.fromPeer(ctx, transfer, peers[k], id, func() { wait(transferPatience) })
 			if (err != nil || !got.Answers(id)) && failures.Add(1) == int64(len(peers)) {
 				peersFailed()
 			}
 		} else {
-			if len(peers) > 0 && !sleep.Unless(ctx, peersPatience, asking.Done()) {
+			if len(peers) > 0 && !awaitPeersEnd(ctx, transfer, asking) {
 				return got, ctx.Err()
 			}
 			leavePeers()
@@ -84,6 +87,20 @@ func (f *Filler) fetch(ctx context.Context, c *chainFiller, purpose string, id l
 	}
 	fetchSeconds.WithLabelValues(purpose, got.from).Observe(time.Since(began).Seconds())
 	return got, nil
+}
+
+// guard leaves a peer alone whose reply is only sharing a full link. Asking another beside one that has sent nothing costs little.
+func guard(transfer *intake.Transfer) (mayRace func() bool) {
+	return func() bool { return !transfer.HasBegun() || !transfer.Excused() }
+}
+
+// awaitPeersEnd waits until the peers have failed, which ends asking, or have had their time. It reports whether ctx goes on.
+func awaitPeersEnd(ctx context.Context, transfer *intake.Transfer, asking context.Context) bool {
+	goesOn := sleep.Unless(ctx, peersPatience, asking.Done())
+	for goesOn && asking.Err() == nil && transfer.Excused() {
+		goesOn = sleep.Unless(ctx, peersPace, asking.Done())
+	}
+	return goesOn
 }
 
 // awaitPeers waits for a turn to ask the peers. Lanes bound each chain's fetches, but all chains
@@ -113,8 +130,8 @@ func (f *Filler) peersToAsk() []string {
 	return peers
 }
 
-func (f *Filler) fromPeer(ctx context.Context, addr string, id logindex.BlockID, replying func()) (fetched, error) {
-	p, err := f.pull(ctx, addr, id, replying)
+func (f *Filler) fromPeer(ctx context.Context, transfer *intake.Transfer, addr string, id logindex.BlockID, replying func()) (fetched, error) {
+	p, err := f.pull(ctx, transfer, addr, id, replying)
 	if err != nil {
 		return fetched{}, err
 	}
@@ -182,7 +199,7 @@ func withinRation[T any](ctx context.Context, c *chainFiller, purpose string, re
 func (c *chainFiller) logs(ctx context.Context, id logindex.BlockID, header ethrpc.Header) (*ethrpc.Logs, error) {
 	timeouts, _ := c.timeouts.Get(id)
 	logs, err := c.source.Logs(ethrpc.WithProgress(ctx, &ethrpc.Progress{Failures: timeouts}), header)
-	if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) {
+	if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) || err != nil && intake.RanOut(ctx) {
 		c.timeouts.Add(id, timeouts+1)
 	}
 	return logs, err

@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/intake"
 	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/logindex"
@@ -38,6 +39,7 @@ type Filler struct {
 	archive   *archive.Archive
 	writer    *archive.Writer
 	transport *peer.Transport
+	link      *intake.Link
 	peers     func() []string
 
 	chains sync.Map // message.ChainID to *chainFiller
@@ -125,6 +127,8 @@ type Options struct {
 	// Archive is the index's, or nil.
 	Archive   *archive.Archive
 	Transport *peer.Transport
+	// Link may be nil.
+	Link *intake.Link
 	// Peers, unless nil, lists the other live validators' addresses. It is called often, and must not block.
 	Peers func() []string
 
@@ -138,7 +142,7 @@ func New(o Options) *Filler {
 		o.Peers = func() []string { return nil }
 	}
 	f := &Filler{
-		index: o.Index, archive: o.Archive, transport: o.Transport, peers: o.Peers,
+		index: o.Index, archive: o.Archive, transport: o.Transport, link: o.Link, peers: o.Peers,
 		paces:         [...]*pace.Pace{public: pace.New(1), keyed: pace.New(1), digests: pace.New(pace.Unpaced)},
 		backfillPace:  pace.New(backfillCores),
 		urgentPace:    pace.New(urgentCores),

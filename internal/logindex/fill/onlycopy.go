@@ -279,7 +279,7 @@ func (f *Filler) copyOne(w *denials, id logindex.BlockID) (logindex.Block, error
 func (f *Filler) fromAny(peers []string, id logindex.BlockID) (_ fetched, failure error) {
 	denial := logindex.ErrNotHeld
 	for _, addr := range peers {
-		got, err := f.fromPeer(f.ctx, addr, id, func() {})
+		got, err := f.fromPeer(f.ctx, f.link.Begin(), addr, id, func() {})
 		switch {
 		case err == nil && got.Answers(id):
 			return got, nil

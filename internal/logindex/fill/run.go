@@ -15,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/internal/base/hedge"
+	"github.com/meridian-network/belay/internal/base/intake"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/logindex/archive"
@@ -46,11 +47,12 @@ func (f *Filler) runFromPeers(top logindex.BlockID, lowest uint64, keep keeper) 
 		return false
 	}
 	defer f.awaitPeers("run")() // That also bounds the runs in memory.
+	transfer := f.link.Begin()
 	pull := func(ctx context.Context, k int, wait func(time.Duration)) ([]*logindex.Packed, error) {
-		return f.pullRun(ctx, peers[k], top, lowest, func() { wait(transferPatience) })
+		return f.pullRun(ctx, transfer, peers[k], top, lowest, func() { wait(transferPatience) })
 	}
 	began := time.Now()
-	run, err := hedge.First(f.ctx, len(peers), replyPatience, pull)
+	run, err := hedge.Guarded(f.ctx, len(peers), replyPatience, guard(transfer), pull)
 	if err != nil {
 		return false
 	}
@@ -65,17 +67,17 @@ func (f *Filler) runFromPeers(top logindex.BlockID, lowest uint64, keep keeper) 
 
 // pullRun calls replying when the peer has begun to send. It returns as much of the run as is sound and linked.
 func (f *Filler) pullRun(
-	ctx context.Context, addr string, next logindex.BlockID, lowest uint64, replying func(),
-) (run []*logindex.Packed, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
+	ctx context.Context, transfer *intake.Transfer, addr string, next logindex.BlockID, lowest uint64, replying func(),
+) (run []*logindex.Packed, err error) {
+	ctx, end := intake.Within(ctx, peerTimeout)
+	defer end(&err)
 	body, err := f.askFor(ctx, addr, next, fmt.Sprint(runQuery, "=", lowest))
 	if err != nil {
 		return nil, err
 	}
 	defer body.Close()
 	replying()
-	for from := bufio.NewReaderSize(body, 1<<16); len(run) < logindex.SegmentHeights; {
+	for from := bufio.NewReaderSize(transfer.On(ctx, nil).Reader(body), 1<<16); len(run) < logindex.SegmentHeights; {
 		p, err := f.index.Format.DecodeBlock(from)
 		if err != nil || p.ID() != next {
 			break
@@ -206,9 +208,9 @@ func (f *Filler) runFromChain(c *chainFiller, child *logindex.Packed, lowest uin
 	fetchSeconds.WithLabelValues("run", "chain").Observe(time.Since(began).Seconds())
 }
 
-func (f *Filler) readSideBySide(c *chainFiller, headers []ethrpc.Header) ([]fetched, error) {
-	ctx, cancel := context.WithTimeout(f.ctx, fetchTimeout)
-	defer cancel()
+func (f *Filler) readSideBySide(c *chainFiller, headers []ethrpc.Header) (_ []fetched, err error) {
+	ctx, end := intake.Within(f.ctx, fetchTimeout)
+	defer end(&err)
 	run, failures := make([]fetched, len(headers)), make([]error, len(headers))
 	var reading sync.WaitGroup
 	for k, header := range headers {

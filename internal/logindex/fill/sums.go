@@ -77,7 +77,7 @@ func (f *Filler) fingerprint(ctx context.Context, b logindex.Block, logs *ethrpc
 // TakeCorrection replaces the index's copy of a block by a peer's, which must have a given sum.
 func (f *Filler) TakeCorrection(ctx context.Context, addr string, chain message.ChainID, b api.Block, sum uint64) error {
 	id := logindex.BlockAt(chain, b.Number, b.Hash)
-	p, err := f.pull(ctx, addr, id, func() {})
+	p, err := f.pull(ctx, f.link.Begin(), addr, id, func() {})
 	if err != nil {
 		return err
 	}

@@ -20,3 +20,5 @@ func Pace() (publishedBytes, capacity uint64) { return 0, 0 }
 func Backlogged() bool { return false }
 
 func NoteUnfetched(bool) {}
+
+func NoteTightLink() {}

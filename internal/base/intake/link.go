@@ -1,0 +1,150 @@
+// Package intake owns a validator's bytes in flight. It tells a sender that is slow from a link that is full, so that
+// lateness is not taken for loss.
+//
+// It goes by the bytes alone, and so needs to know nothing of the link or of its queues. A validator that is short of
+// CPU reads no faster either, and its link counts as full too: either way, more requests would bring no more bytes.
+//
+//	link.go       whether the link is full
+//	transfer.go   whether one read is to blame for being late, and when it may be repeated
+//	window.go     how much each connection may have on its way
+//	limit.go      when a read has failed
+//	shortage.go   what a validator that is behind is short of
+package intake
+
+import (
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// Bytes are counted by the tick. The ticks that are kept span a round of blocks.
+	tick, ticksKept = 50 * time.Millisecond, 64
+	// A tick or two can show more than the link carries, as a reader that was held up empties its buffers.
+	freakTicks = 2
+	// A reply lingers once it has been arriving for lingersAfter. On a link with room, few do.
+	lingersAfter = 25 * time.Millisecond
+	// leastTickBytes is the least that can fill a link, at 320 kbit/s.
+	leastTickBytes = 2 << 10
+	// The link has proved narrow once it was busy for steadyTicks of the last recentTicks. That holds for narrowFor.
+	steadyTicks, recentTicks = 6, 10
+	narrowFor                = 15 * time.Second
+)
+
+// Link is all that one validator receives in bulk. It is safe for concurrent use. The zero Link is ready, and a nil one is never full.
+type Link struct {
+	mu sync.Mutex
+	// ticks is a ring, in which the present one has the index number%ticksKept. It began at began.
+	ticks  [ticksKept]tally
+	number int
+	began  time.Time
+	// peak is about the most bytes that a tick has lately had.
+	peak int64
+	// narrowPeak is what that was at narrowAt, when the link last proved narrow.
+	narrowPeak int64
+	narrowAt   time.Time
+	// fair is how many bytes a transfer would have had so far, if it had always got an even share.
+	fair int64
+	// races counts the repeats that are under way, of those that began on a full link.
+	races int
+	// nextSpare is when a transfer that keeps pace may next be raced.
+	nextSpare time.Time
+	// depth is how much of the link's time the windows allow for, beyond the least. See window.go.
+	depth time.Duration
+	// roundTrips has the least to each host.
+	roundTrips map[netip.Addr]time.Duration
+}
+
+// tally is what has come in one tick.
+type tally struct {
+	bytes, lingering int64
+	// sharers counts the lingering transfers that kept pace.
+	sharers int64
+	// busy is set as the tick ends.
+	busy bool
+}
+
+func (l *Link) ago(ticks int) *tally { return &l.ticks[(l.number+ticksKept-ticks)%ticksKept] }
+
+// isBusy reports whether a tick has had about as much as any, and replies have had to wait for that.
+// One node that drips among quick ones does not make it so.
+func (l *Link) isBusy(t *tally) bool {
+	return t.bytes >= l.peak/2 && t.lingering >= max(l.peak/8, leastTickBytes)
+}
+
+// advance ends the ticks that have passed. The caller holds the lock.
+func (l *Link) advance(now time.Time) {
+	if now.Sub(l.began) >= ticksKept*tick {
+		l.ticks, l.began, l.peak = [ticksKept]tally{}, now, 0
+		l.number++
+	}
+	for ; now.Sub(l.began) >= tick; l.began = l.began.Add(tick) {
+		l.endTick()
+		l.number++
+		*l.ago(0) = tally{}
+	}
+}
+
+func (l *Link) endTick() {
+	var sizes [ticksKept]int64
+	for k := range l.ticks {
+		sizes[k] = l.ticks[k].bytes
+	}
+	slices.Sort(sizes[:])
+	l.peak = sizes[ticksKept-1-freakTicks]
+	ended := l.ago(0)
+	if ended.busy = l.isBusy(ended); ended.busy && l.isSteady() {
+		l.narrowPeak, l.narrowAt = l.peak, l.began
+	}
+	l.adjustDepth()
+}
+
+func (l *Link) isSteady() bool {
+	busy := 0
+	for k := range recentTicks {
+		if l.ago(k).busy {
+			busy++
+		}
+	}
+	return busy >= steadyTicks
+}
+
+func (l *Link) isFull() bool { return l.isBusy(l.ago(0)) || l.ago(1).busy || l.isSteady() }
+
+// sharers is how many transfers the link is divided among.
+func (l *Link) sharers() int64 { return max(1, l.ago(0).sharers, l.ago(1).sharers) }
+
+// rate is [State.Rate].
+func (l *Link) rate(now time.Time) int64 {
+	if now.Sub(l.narrowAt) >= narrowFor {
+		return 0
+	}
+	return max(l.narrowPeak, l.peak) * int64(time.Second/tick)
+}
+
+// State is how a link is at one moment.
+type State struct {
+	// Full is set while replies wait for each other, and come about as quickly as any have of late.
+	Full bool
+	// Rate is the bytes that it carries in a second. It is zero unless it has lately been full for some tenths of a second.
+	Rate uint64
+}
+
+// State says how the link is now.
+func (l *Link) State() State {
+	if l == nil {
+		return State{}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	l.advance(now)
+	return State{Full: l.isFull(), Rate: uint64(l.rate(now))}
+}
+
+// Narrow reports whether the link's rate has lately been what held its validator up.
+func (s State) Narrow() bool { return s.Rate > 0 }
+
+// Tight reports whether it is so now. A moment's burst fills any link, but does not make it tight.
+func (s State) Tight() bool { return s.Full && s.Narrow() }

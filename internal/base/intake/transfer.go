@@ -1,0 +1,194 @@
+package intake
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+)
+
+// A late read is asked of a second sender too, in case the first is to blame. On a full link it is not, and the second
+// reply would only make every read later. So a read that keeps pace with the others of the same moment is left alone.
+//
+// A link also looks full while its only senders are slow. So one such read at a time is raced all the same. If that
+// was needless, none is for sparePause times as long, which holds what is thrown away to under a tenth.
+
+const (
+	// A transfer keeps pace while it gets one part in paceParts of an even share. It is starved once it has not for starvedAfter.
+	paceParts    = 8
+	starvedAfter = 500 * time.Millisecond
+	// Lost packets starve transfers too, and races lose more packets. So that time doubles with each race, up to maxDoublings.
+	maxDoublings = 3
+	// The spare race is another's after maxSpareWait, whatever has become of it.
+	sparePause   = 10
+	maxSpareWait = 20 * time.Second
+)
+
+// Transfer is one read, from however many senders. It is safe for concurrent use.
+type Transfer struct {
+	link *Link
+
+	begun atomic.Bool
+
+	// The link's lock guards the rest. The transfer last had its share at keptPace, and has now had it up to the link's fair.
+	keptPace time.Time
+	fair     int64
+	// counted is the number of the last tick in which it was a sharer.
+	counted int
+	// races is its part of the link's.
+	races int
+	// spareBegan is zero unless it has the spare race.
+	spareBegan time.Time
+}
+
+// Begin returns a transfer.
+func (l *Link) Begin() *Transfer {
+	t := &Transfer{link: l}
+	if l != nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		t.keptPace, t.fair = time.Now(), l.fair
+	}
+	return t
+}
+
+// HasBegun reports whether any of it has come.
+func (t *Transfer) HasBegun() bool { return t.begun.Load() }
+
+// Excused reports whether the link, and not the sender, explains why the transfer is late. A nil one has no excuse.
+func (t *Transfer) Excused() bool {
+	if t == nil || t.link == nil {
+		return false
+	}
+	t.link.mu.Lock()
+	defer t.link.mu.Unlock()
+	return t.isExcused(time.Now())
+}
+
+func (t *Transfer) isExcused(now time.Time) bool {
+	t.link.advance(now)
+	return t.link.isFull() && now.Sub(t.keptPace) < starvedAfter<<min(t.link.races, maxDoublings)
+}
+
+// MayRepeat reports whether a late transfer may be asked of another sender too. The caller then does so, and calls [Transfer.End].
+func (t *Transfer) MayRepeat() bool {
+	if t == nil || t.link == nil {
+		return true
+	}
+	l := t.link
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	if t.isExcused(now) {
+		if now.Before(l.nextSpare) {
+			return false
+		}
+		t.spareBegan, l.nextSpare = now, now.Add(maxSpareWait)
+	}
+	if l.isFull() {
+		t.races++
+		l.races++
+	}
+	return true
+}
+
+// End says whether a repeat has won.
+func (t *Transfer) End(repeatWon bool) {
+	if t == nil || t.link == nil {
+		return
+	}
+	l := t.link
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.races, t.races = l.races-t.races, 0; !l.nextSpare.Equal(t.spareBegan.Add(maxSpareWait)) {
+		return
+	}
+	if l.nextSpare = time.Now(); !repeatWon {
+		l.nextSpare = l.nextSpare.Add(min(sparePause*time.Since(t.spareBegan), maxSpareWait))
+	}
+}
+
+// Reply is what one sender gives of a transfer. Only one goroutine may use it at a time. A nil one counts nothing.
+type Reply struct {
+	transfer *Transfer
+	limit    *limit
+	// conn is nil if its window cannot be set. tickBytes have come in the tick with the number tick.
+	conn      *net.TCPConn
+	tick      int
+	tickBytes int64
+	// first is when its first byte came.
+	first time.Time
+	// AtSendersPace is set while the sender is still making the reply. That it lingers then says nothing of the link.
+	AtSendersPace bool
+}
+
+// On returns the transfer's reply on a connection, which is nil if it is not known.
+// Its bytes put off the limits that [Within] has set on ctx.
+func (t *Transfer) On(ctx context.Context, conn net.Conn) *Reply {
+	r := &Reply{transfer: t, limit: limitOf(ctx), conn: tcpOf(conn)}
+	if t.link != nil {
+		r.fitWindow()
+	}
+	return r
+}
+
+// HandTo makes a reply that was read ahead a part of the transfer that now waits for it. ctx is as in [Transfer.On].
+func (r *Reply) HandTo(ctx context.Context, t *Transfer) {
+	r.transfer, r.limit, r.AtSendersPace = t, limitOf(ctx), false
+}
+
+// Count takes the bytes that have just been read.
+func (r *Reply) Count(n int) {
+	if r == nil || n == 0 {
+		return
+	}
+	t, l, bytes := r.transfer, r.transfer.link, int64(n)
+	t.begun.Store(true)
+	if r.limit.count(bytes); l == nil {
+		return
+	}
+	l.mu.Lock()
+	now := time.Now()
+	if l.advance(now); r.first.IsZero() || r.AtSendersPace {
+		r.first = now
+	}
+	l.count(t, bytes, now, now.Sub(r.first) >= lingersAfter)
+	newTick := r.tick != l.number
+	r.tick = l.number
+	l.mu.Unlock()
+	if newTick {
+		r.fitWindow()
+	}
+	r.tickBytes += bytes
+}
+
+func (l *Link) count(t *Transfer, bytes int64, now time.Time, lingers bool) {
+	present := l.ago(0)
+	present.bytes += bytes
+	l.fair += bytes / l.sharers()
+	if t.fair = min(l.fair, t.fair+paceParts*bytes); t.fair == l.fair {
+		t.keptPace = now
+	}
+	if !lingers {
+		return
+	}
+	if present.lingering += bytes; t.fair == l.fair && t.counted != l.number {
+		t.counted = l.number
+		present.sharers++
+	}
+}
+
+// Reader returns a body whose reads are counted.
+func (r *Reply) Reader(body io.Reader) io.Reader { return counted{body, r} }
+
+type counted struct {
+	io.Reader
+	reply *Reply
+}
+
+func (c counted) Read(p []byte) (int, error) {
+	n, err := c.Reader.Read(p)
+	c.reply.Count(n)
+	return n, err
+}
