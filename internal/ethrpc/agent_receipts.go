@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
-	"net/http/httptrace"
 	"sync/atomic"
 	"time"
 
@@ -127,15 +125,6 @@ func (c *Chain) mayServe(agent *agentlink.Client) bool {
 	return !c.agentConduct.avoided() && (agent.ServesReceipts() || agent.WasLate() && c.limits.Link.State().Narrow())
 }
 
-// openCounted opens one of an agent's streams, and returns the reply as which its bytes count.
-func openCounted(
-	ctx context.Context, transfer *intake.Transfer, open func(context.Context) (io.ReadCloser, error),
-) (io.ReadCloser, *intake.Reply, error) {
-	var conn net.Conn
-	stream, err := open(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn = got.Conn }}))
-	return stream, transfer.On(ctx, conn), err
-}
-
 func (c AgentFirst) logsFrom(
 	ctx context.Context, agent *agentlink.Client, header Header, transfer *intake.Transfer, alone time.Duration, wait func(time.Duration),
 ) (*Logs, error) {
@@ -149,12 +138,12 @@ func (c AgentFirst) logsFrom(
 		wait(alone) // An earlier stream has put the nodes off.
 		flow := newFlow()
 		defer flow.end()
-		stream, reply, err := openCounted(ctx, transfer, func(ctx context.Context) (io.ReadCloser, error) { return agent.Receipts(ctx, header.Hash) })
+		stream, err := transfer.Open(ctx, func(ctx context.Context) (io.ReadCloser, error) { return agent.Receipts(ctx, header.Hash) })
 		if err != nil {
 			return nil, err
 		}
 		defer stream.Close()
-		logs, err := read(flow.of(reply.Reader(stream)))
+		logs, err := read(flow.of(stream))
 		if err == nil {
 			readEnd(flow)
 			flow.served()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/format"
+	"github.com/meridian-network/belay/internal/base/intake"
 )
 
 const (
@@ -105,25 +106,30 @@ func (s *store) answer(asked *peerRequest) *peerReply {
 	return reply
 }
 
-func (r *Record) askPeer(ctx context.Context, peer string, asked *peerRequest) (*peerReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
+func (r *Record) askPeer(ctx context.Context, peer string, asked *peerRequest) (_ *peerReply, err error) {
+	ctx, end := intake.Within(ctx, peerTimeout)
+	defer end(&err)
 	body, _ := rlp.EncodeToBytes(asked) // RLP can express all these types.
-	url := r.Transport.URL(peer, peersPath)
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	var response *http.Response
+	counted, err := r.Link.Begin().Open(ctx, func(ctx context.Context) (io.ReadCloser, error) {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.Transport.URL(peer, peersPath), bytes.NewReader(body))
+		if err == nil {
+			response, err = r.Transport.Client.Do(request)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return response.Body, nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	response, err := r.Transport.Client.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
+	defer counted.Close()
 	if response.StatusCode != http.StatusOK || response.ContentLength < 0 || response.ContentLength > maxReplyBytes {
 		return nil, fmt.Errorf("the peer says %s, in %d bytes", response.Status, response.ContentLength)
 	}
 	body, reply := make([]byte, response.ContentLength), new(peerReply)
-	if _, err := io.ReadFull(response.Body, body); err != nil {
+	if _, err := io.ReadFull(counted, body); err != nil {
 		return nil, err
 	}
 	return reply, format.DecodeMessage(body, reply)

@@ -32,6 +32,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/intake"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/bucket"
 	"github.com/meridian-network/belay/internal/ethrpc"
@@ -67,6 +68,7 @@ type Options struct {
 	Peers     func() []string
 	Rank      func(ticket uint64) int
 	Transport *peer.Transport
+	Link      *intake.Link
 	Logger    *slog.Logger
 	// Archive is nil if there is none. It may be set until [Record.Run] is called.
 	Archive *bucket.Bucket

@@ -21,7 +21,7 @@ func (v *Validator) newTransfers() *transfers.Record {
 	}
 	return transfers.New(transfers.Options{
 		Dir: v.config.TransfersDir(), BudgetBytes: v.config.Tuning.TransfersBudgetMB << 20, Agreed: agreed, Nodes: nodes,
-		Peers: v.health.Peers, Rank: v.health.Rank, Transport: v.transport, Logger: v.logger,
+		Peers: v.health.Peers, Rank: v.health.Rank, Transport: v.transport, Link: v.nodeLimits.Link, Logger: v.logger,
 	}, v.peerMux)
 }
 

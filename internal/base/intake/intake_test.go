@@ -149,21 +149,24 @@ func TestWindowsKeepTheQueueShortAndTheLinkBusy(t *testing.T) {
 	onFakeClock(t, "", func(t *testing.T, l *Link) {
 		all := replies(l, 8)
 		during(time.Second, share(wide, all))
+		// The kernel's least round trip begins with a long queue in it.
+		least := 50 * time.Millisecond
 		play := func(roundTrip time.Duration) (used float64, queue time.Duration) {
 			const span = 20 * time.Second
 			during(span, func() {
 				l.mu.Lock()
-				inFlight := float64(len(all) * l.window(time.Now(), path{roundTrip: time.Millisecond, packetBytes: 1500}, 0))
+				inFlight := float64(len(all) * l.window(time.Now(), path{roundTrip: least, packetBytes: 1500}, 0))
 				l.mu.Unlock()
 				carried := min(1, inFlight/roundTrip.Seconds()/rate)
 				used += carried / float64(span/step)
-				queue = max(queue, time.Duration(inFlight/rate*float64(time.Second))-roundTrip)
+				queue = max(0, time.Duration(inFlight/rate*float64(time.Second))-roundTrip)
+				least = min(least, roundTrip+queue)
 				share(int(carried*wide), all)()
 			})
 			return used, queue
 		}
-		if used, queue := play(time.Millisecond); used < 0.99 || queue > 10*time.Millisecond {
-			t.Errorf("%.2f of the link is used, with a queue of up to %v", used, queue)
+		if used, queue := play(time.Millisecond); used < 0.99 || queue > 2*leastDepth {
+			t.Errorf("%.2f of the link is used, with a queue of %v", used, queue)
 		}
 		// The kernel goes on giving the old round trip as the least.
 		play(60 * time.Millisecond)

@@ -13,7 +13,6 @@ package intake
 
 import (
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 )
@@ -21,8 +20,8 @@ import (
 const (
 	// Bytes are counted by the tick. The ticks that are kept span a round of blocks.
 	tick, ticksKept = 50 * time.Millisecond, 64
-	// A tick or two can show more than the link carries, as a reader that was held up empties its buffers.
-	freakTicks = 2
+	// One tick can show more than the link carries, as a lost packet or a busy reader has held bytes up. So the peak is the mean of some.
+	peakTicks = 6
 	// A reply lingers once it has been arriving for lingersAfter. On a link with room, few do.
 	lingersAfter = 25 * time.Millisecond
 	// leastTickBytes is the least that can fill a link, at 320 kbit/s.
@@ -51,9 +50,8 @@ type Link struct {
 	// nextSpare is when a transfer that keeps pace may next be raced.
 	nextSpare time.Time
 	// depth is how much of the link's time the windows allow for, beyond the least. See window.go.
-	depth time.Duration
-	// roundTrips has the least to each host.
-	roundTrips map[netip.Addr]time.Duration
+	depth     time.Duration
+	distances map[netip.Addr]distance
 }
 
 // tally is what has come in one tick.
@@ -87,12 +85,14 @@ func (l *Link) advance(now time.Time) {
 }
 
 func (l *Link) endTick() {
-	var sizes [ticksKept]int64
-	for k := range l.ticks {
-		sizes[k] = l.ticks[k].bytes
+	var run int64
+	l.peak = 0
+	for k := range ticksKept {
+		if run += l.ago(k).bytes; k >= peakTicks {
+			run -= l.ago(k - peakTicks).bytes
+		}
+		l.peak = max(l.peak, run/peakTicks)
 	}
-	slices.Sort(sizes[:])
-	l.peak = sizes[ticksKept-1-freakTicks]
 	ended := l.ago(0)
 	if ended.busy = l.isBusy(ended); ended.busy && l.isSteady() {
 		l.narrowPeak, l.narrowAt = l.peak, l.began
@@ -111,6 +111,9 @@ func (l *Link) isSteady() bool {
 }
 
 func (l *Link) isFull() bool { return l.isBusy(l.ago(0)) || l.ago(1).busy || l.isSteady() }
+
+// isQuiet reports whether the link surely has no queue. Drafts can fill it, though it does not count as full.
+func (l *Link) isQuiet() bool { return l.ago(0).bytes+l.ago(1).bytes < max(l.peak/4, leastTickBytes) }
 
 // sharers is how many transfers the link is divided among.
 func (l *Link) sharers() int64 { return max(1, l.ago(0).sharers, l.ago(1).sharers) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/http/httptrace"
 	"sync/atomic"
 	"time"
 )
@@ -117,13 +118,14 @@ type Reply struct {
 	conn      *net.TCPConn
 	tick      int
 	tickBytes int64
+	clamped   atomic.Bool
 	// first is when its first byte came.
 	first time.Time
 	// AtSendersPace is set while the sender is still making the reply. That it lingers then says nothing of the link.
 	AtSendersPace bool
 }
 
-// On returns the transfer's reply on a connection, which is nil if it is not known.
+// On returns the transfer's reply on a connection, which is nil if it is not known. If it is, call [Reply.End].
 // Its bytes put off the limits that [Within] has set on ctx.
 func (t *Transfer) On(ctx context.Context, conn net.Conn) *Reply {
 	r := &Reply{transfer: t, limit: limitOf(ctx), conn: tcpOf(conn)}
@@ -181,6 +183,30 @@ func (l *Link) count(t *Transfer, bytes int64, now time.Time, lingers bool) {
 
 // Reader returns a body whose reads are counted.
 func (r *Reply) Reader(body io.Reader) io.Reader { return counted{body, r} }
+
+// Body is a reply over HTTP.
+type Body struct {
+	*Reply
+	body io.ReadCloser
+}
+
+// Open is [Transfer.On] for the body that a request gives, which must be made with the context that it is passed.
+func (t *Transfer) Open(ctx context.Context, request func(context.Context) (io.ReadCloser, error)) (*Body, error) {
+	var conn net.Conn
+	body, err := request(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn = got.Conn }}))
+	if err != nil {
+		return nil, err
+	}
+	return &Body{t.On(ctx, conn), body}, nil
+}
+
+func (b *Body) Read(p []byte) (int, error) { return counted{b.body, b.Reply}.Read(p) }
+
+// Close ends the reply.
+func (b *Body) Close() error {
+	b.End()
+	return b.body.Close()
+}
 
 type counted struct {
 	io.Reader

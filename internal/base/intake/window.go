@@ -16,7 +16,7 @@ const (
 	// With a window of fewer packets, a sender waits for delayed acknowledgements.
 	leastPackets = 3
 	unbounded    = math.MaxInt32 / 2
-	// maxHosts bounds the round trips that are remembered, as a name may keep getting new addresses.
+	// maxHosts bounds the distances that are remembered, as a name may keep getting new addresses.
 	maxHosts = 1 << 14
 )
 
@@ -24,10 +24,13 @@ const (
 // longer, or other traffic has a standing queue. They then widen at once, by enough to reach the peak again, and narrow slowly.
 func (l *Link) adjustDepth() {
 	slack := func(t *tally) bool { return !t.busy && t.lingering >= leastTickBytes }
-	if slack(l.ago(0)) && slack(l.ago(1)) {
+	switch {
+	case slack(l.ago(0)) && slack(l.ago(1)):
 		l.depth = min(maxDepth, 4*l.depth+leastDepth)
-	} else {
-		l.depth -= l.depth / 6
+	case l.ago(0).lingering > 0:
+		l.depth -= l.depth / 16
+	default:
+		l.depth /= 2
 	}
 }
 
@@ -47,36 +50,53 @@ func tcpOf(conn net.Conn) *net.TCPConn {
 	return tcp
 }
 
+// distance is the least round trip to a host, over all connections.
+type distance struct {
+	roundTrip time.Duration
+	// trusted is set once it has been seen on a quiet link. Until then it may be mostly the link's own queue.
+	trusted bool
+}
+
+// onWire returns how much of a reply's time a window should allow for. Half of a round trip drains any queue that it has in it.
+func (d distance) onWire() time.Duration {
+	if d.trusted {
+		return d.roundTrip * 5 / 4
+	}
+	return d.roundTrip / 2
+}
+
 // NotePath learns how far away a new connection's host is.
 func (l *Link) NotePath(conn net.Conn) {
 	if p, known := pathOf(tcpOf(conn)); known && l != nil {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.leastRoundTrip(p)
+		l.advance(time.Now())
+		l.noteDistance(p)
 	}
 }
 
-// leastRoundTrip goes by all connections to a host. One that was opened behind a long queue takes that for distance.
-func (l *Link) leastRoundTrip(p path) time.Duration {
-	if l.roundTrips == nil || len(l.roundTrips) > maxHosts {
-		l.roundTrips = map[netip.Addr]time.Duration{}
+func (l *Link) noteDistance(p path) distance {
+	if l.distances == nil || len(l.distances) > maxHosts {
+		l.distances = map[netip.Addr]distance{}
 	}
-	if least, known := l.roundTrips[p.host]; known && least <= p.roundTrip {
-		return least
+	d, known := l.distances[p.host]
+	if !known || p.roundTrip < d.roundTrip {
+		d.roundTrip = p.roundTrip
 	}
-	l.roundTrips[p.host] = p.roundTrip
-	return p.roundTrip
+	d.trusted = d.trusted || l.isQuiet()
+	l.distances[p.host] = d
+	return d
 }
 
 // window returns the bytes that a reply may have on a path, given what it has had in the last tick.
 // It keeps that rate, as others may be unable to use their shares.
 func (l *Link) window(now time.Time, p path, lastTickBytes int64) int {
-	roundTrip, share := l.leastRoundTrip(p), l.rate(now)/l.sharers()
+	d, share := l.noteDistance(p), l.rate(now)/l.sharers()
 	if share == 0 {
 		return unbounded
 	}
 	rate := max(share, lastTickBytes*int64(time.Second/tick))
-	return max(leastPackets*p.packetBytes, int(min(float64(rate)*(roundTrip*5/4+leastDepth+l.depth).Seconds(), unbounded)))
+	return max(leastPackets*p.packetBytes, int(min(float64(rate)*(d.onWire()+leastDepth+l.depth).Seconds(), unbounded)))
 }
 
 // fitWindow follows a reply's beginning, and each of its ticks.
@@ -89,10 +109,17 @@ func (r *Reply) fitWindow() {
 	l.mu.Lock()
 	now := time.Now()
 	l.advance(now)
-	// Unless the link has been narrow at some time, there is no window to lift either.
-	bytes, needed := l.window(now, p, r.tickBytes), !l.narrowAt.IsZero()
+	bytes := l.window(now, p, r.tickBytes)
 	l.mu.Unlock()
-	if r.tickBytes = 0; needed {
+	r.tickBytes = 0
+	r.setWindow(bytes)
+}
+
+func (r *Reply) setWindow(bytes int) {
+	if bounded := bytes < unbounded; r.clamped.Swap(bounded) || bounded {
 		clamp(r.conn, bytes)
 	}
 }
+
+// End lifts the window, for the connection's next use.
+func (r *Reply) End() { r.setWindow(unbounded) }

@@ -27,14 +27,14 @@ func TestAConnectionsWindowIsClampedWhileTheLinkIsNarrow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := new(Link)
 		p, _ := pathOf(tcpOf(conn))
-		l.leastRoundTrip(path{host: p.host}) // On a busy machine, the connection's own may be long.
-		during(time.Second, share(wide/100, []*Reply{l.Begin().On(t.Context(), conn)}))
+		l.noteDistance(path{host: p.host}) // On a busy machine, the connection's own may be long.
+		reply := l.Begin().On(t.Context(), conn)
+		during(time.Second, share(wide/100, []*Reply{reply}))
 		if got := window(); got != leastPackets*p.packetBytes {
 			t.Errorf("on a narrow link it is %d bytes", got)
 		}
-		time.Sleep(2 * narrowFor)
-		if l.Begin().On(t.Context(), conn); window() != unbounded {
-			t.Errorf("long after, it is %d bytes", window())
+		if reply.End(); window() != unbounded {
+			t.Errorf("once the reply has ended, it is %d bytes", window())
 		}
 	})
 }

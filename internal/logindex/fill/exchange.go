@@ -125,6 +125,11 @@ func (f *Filler) askFor(ctx context.Context, addr string, id logindex.BlockID, q
 	return body, err
 }
 
+// transferOf is [Filler.askFor], with the reply counted as a transfer's.
+func (f *Filler) transferOf(ctx context.Context, t *intake.Transfer, addr string, id logindex.BlockID, query string) (*intake.Body, error) {
+	return t.Open(ctx, func(ctx context.Context) (io.ReadCloser, error) { return f.askFor(ctx, addr, id, query) })
+}
+
 // get returns the body of a peer's reply, unless that is a refusal.
 func (f *Filler) get(ctx context.Context, addr, path string) (io.ReadCloser, error) {
 	body, _, err := f.getWithHeader(ctx, addr, path)
@@ -159,20 +164,20 @@ func (f *Filler) pull(
 ) (_ *logindex.Packed, err error) {
 	ctx, end := intake.Within(ctx, peerTimeout)
 	defer end(&err)
-	body, err := f.askFor(ctx, addr, id, "")
+	body, err := f.transferOf(ctx, transfer, addr, id, "")
 	if err != nil {
 		return nil, err
 	}
 	defer body.Close()
 	replying()
-	return f.index.Format.DecodeBlock(transfer.On(ctx, nil).Reader(body))
+	return f.index.Format.DecodeBlock(body)
 }
 
 // pullFromDisk returns a block as a peer's disk has it.
 func (f *Filler) pullFromDisk(ctx context.Context, addr string, id logindex.BlockID) (_ *logindex.Patchwork, err error) {
 	ctx, end := intake.Within(ctx, peerTimeout)
 	defer end(&err)
-	body, err := f.askFor(ctx, addr, id, diskQuery)
+	body, err := f.transferOf(ctx, f.link.Begin(), addr, id, diskQuery)
 	if err != nil {
 		return nil, err
 	}
@@ -182,7 +187,7 @@ func (f *Filler) pullFromDisk(ctx context.Context, addr string, id logindex.Bloc
 		return nil, cmp.Or(err, errOtherBlock)
 	}
 	p := &logindex.Patchwork{Record: r, Pages: make([]byte, r.PagesBytes())}
-	_, err = io.ReadFull(f.link.Begin().On(ctx, nil).Reader(body), p.Pages)
+	_, err = io.ReadFull(body, p.Pages)
 	return p, err
 }
 

@@ -71,13 +71,13 @@ func (f *Filler) pullRun(
 ) (run []*logindex.Packed, err error) {
 	ctx, end := intake.Within(ctx, peerTimeout)
 	defer end(&err)
-	body, err := f.askFor(ctx, addr, next, fmt.Sprint(runQuery, "=", lowest))
+	body, err := f.transferOf(ctx, transfer, addr, next, fmt.Sprint(runQuery, "=", lowest))
 	if err != nil {
 		return nil, err
 	}
 	defer body.Close()
 	replying()
-	for from := bufio.NewReaderSize(transfer.On(ctx, nil).Reader(body), 1<<16); len(run) < logindex.SegmentHeights; {
+	for from := bufio.NewReaderSize(body, 1<<16); len(run) < logindex.SegmentHeights; {
 		p, err := f.index.Format.DecodeBlock(from)
 		if err != nil || p.ID() != next {
 			break
