@@ -71,6 +71,9 @@ func (v view) isAsGoodAsOthers() bool {
 	return slices.ContainsFunc(v.team, func(m member) bool { return !m.self }) && !slices.ContainsFunc(v.team, worse)
 }
 
+// didAllItCould reports whether no other validator would have done better in this one's place.
+func (v view) didAllItCould() bool { return v.link.Full && v.isAsGoodAsOthers() }
+
 // watchShortage takes the tasks that are this validator's own and wait for room.
 func (p *planner) watchShortage(ours []*task, v view) {
 	waitedLong := func(t *task) bool { return t.onBranch && !t.digested && v.now.Sub(t.queued) >= longWait }
