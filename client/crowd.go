@@ -5,8 +5,13 @@ import (
 	"time"
 )
 
-// leastCrowd is how many held checks one frame must end, for those to be set aside.
-const leastCrowd = 256
+const (
+	// leastCrowd is how many held checks one frame must end, for those to be set aside.
+	leastCrowd = 256
+	// While new checks are being made, each frame of a crowd is followed by a rest of crowdRests times as long as it took,
+	// up to maxCrowdRest. What the callbacks set off needs the cores too, and so does whoever makes the new checks.
+	crowdRests, maxCrowdRest = 3, 20 * time.Millisecond
+)
 
 // crowd has the last results of checks that were held, when many end together, as after a halt. Their callbacks may take
 // a second in all. So another goroutine runs those, and the stream's reader goes on to the results of new checks.
@@ -53,8 +58,16 @@ func (s *stream) setCrowdAside(reports []report) (rest []report) {
 }
 
 func (s *stream) deliverCrowd(frame crowdFrame) {
-	for more := true; more; frame, more = s.crowd.next() {
+	for {
+		began := time.Now()
 		s.deliverAsOf(frame.reports, frame.received)
+		var more bool
+		if frame, more = s.crowd.next(); !more {
+			return
+		}
+		if s.flights.anySentSince(began.Add(-maxCrowdRest)) {
+			sleep(s.life, min(crowdRests*time.Since(began), maxCrowdRest))
+		}
 	}
 }
 

@@ -77,13 +77,15 @@ type flights struct {
 	held int
 	// heardAt is when the last frame came. readyAt is when the validator last showed a quorum, or began to hold checks.
 	heardAt, readyAt time.Time
+	// sentAt is when the latest flight was.
+	sentAt time.Time
 }
 
 // add gives a flight its IDs.
 func (fs *flights) add(f *flight) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	f.FirstID = fs.nextID
+	f.FirstID, fs.sentAt = fs.nextID, f.sent
 	fs.nextID, fs.open = f.ID(f.Count), append(fs.open, f)
 }
 
@@ -266,6 +268,12 @@ func (fs *flights) anyHeld() bool {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	return fs.held > 0
+}
+
+func (fs *flights) anySentSince(t time.Time) bool {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return fs.sentAt.After(t)
 }
 
 // silentSince reports whether no frame has come since some time, which may be zero for never.

@@ -37,7 +37,7 @@ func callsOf(count int, done func(api.Answer, error)) (calls []*call) {
 func TestANewChecksAnswerWaitsForNoCallbackOfACrowdThatWasHeld(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const crowd = 3 * leastCrowd
-		s, began := &stream{client: new(Client), to: new(validator)}, time.Now()
+		s, began := &stream{client: new(Client), to: new(validator), life: t.Context()}, time.Now()
 		ended, took := 0, time.Hour
 		s.flights.add(newFlight(callsOf(crowd, func(api.Answer, error) { time.Sleep(time.Millisecond); ended++ }), true, began))
 		s.flights.add(newFlight(callsOf(1, func(api.Answer, error) { took = time.Since(began) }), true, began))
@@ -48,6 +48,34 @@ func TestANewChecksAnswerWaitsForNoCallbackOfACrowdThatWasHeld(t *testing.T) {
 			t.Errorf("the new check took %v, and %d of the others ended", took, ended)
 		}
 	})
+}
+
+func TestACrowdsCallbacksLeaveTimeToNewChecksOnlyWhileThoseAreMade(t *testing.T) {
+	const frames, frameTakes = 20, leastCrowd * 10 * time.Microsecond
+	for _, busy := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &stream{client: new(Client), to: new(validator), life: t.Context()}
+			work := func(api.Answer, error) { time.Sleep(frameTakes / leastCrowd) }
+			s.flights.add(newFlight(callsOf(frames*leastCrowd, work), true, time.Now()))
+			s.mustHear(t, results(0, frames*leastCrowd, checkstream.Result{Answer: api.Answer{Reason: api.ReasonHalted}, Held: true}))
+			time.Sleep(time.Second)
+			began, want := time.Now(), frames*frameTakes
+			if busy {
+				want += (frames - 1) * crowdRests * frameTakes
+				go func() {
+					for ; t.Context().Err() == nil; sleep(t.Context(), time.Millisecond) {
+						s.flights.add(newFlight(callsOf(1, nil), true, time.Now()))
+					}
+				}()
+			}
+			for k := range frames {
+				s.mustHear(t, results(k*leastCrowd, (k+1)*leastCrowd, validResult))
+			}
+			if s.to.streamer.running.Wait(); time.Since(began) != want {
+				t.Errorf("with new checks %v, the crowd took %v, and not %v", busy, time.Since(began), want)
+			}
+		})
+	}
 }
 
 func TestRetriesTakeNoRoomFromNewChecksInAnOverload(t *testing.T) {
