@@ -2,6 +2,7 @@ package logindex
 
 import (
 	"slices"
+	"weak"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -38,11 +39,26 @@ func (x *Index) HeldSum(chain message.ChainID, b api.Block) uint64 {
 	return 0
 }
 
-// CopyMatches reports whether the index's copy of a block has a sum and so many logs, and matches some claims.
+// SummedCopy names one copy of a block. To sum a large block takes as long as a thousand checks, so it remembers the
+// copy in memory that was summed, without keeping it there.
+type SummedCopy struct {
+	Sum    uint64
+	summed weak.Pointer[Packed]
+}
+
+// HeldCopy is [Index.HeldSum], for a copy that is to be compared many times.
+func (x *Index) HeldCopy(id BlockID) SummedCopy {
+	if p := x.Whole(id); p != nil && p.Salted {
+		return SummedCopy{x.Format.BlockSum(p), weak.Make(p)}
+	}
+	return SummedCopy{}
+}
+
+// CopyMatches reports whether the index still has a copy of a block, which has so many logs and matches some claims.
 // It judges all by one copy, though that may be replaced at any time. It waits for the disk.
-func (x *Index) CopyMatches(id BlockID, sum uint64, logs uint32, claims []message.Claim) bool {
+func (x *Index) CopyMatches(id BlockID, held SummedCopy, logs uint32, claims []message.Claim) bool {
 	p := x.Whole(id)
-	if p == nil || x.Format.BlockSum(p) != sum || p.Logs != logs {
+	if p == nil || p.Logs != logs || (held.summed.Value() != p && x.Format.BlockSum(p) != held.Sum) {
 		return false
 	}
 	return !slices.ContainsFunc(claims, func(c message.Claim) bool {

@@ -70,8 +70,8 @@ type placedLog struct {
 type singleBlock struct {
 	// logs counts its logs. The first hasher and the agent agree on that.
 	logs uint32
-	// sum is that of the copy which its first hasher made. A copy that is made again may have another first hasher.
-	sum uint64
+	// first is the copy which its first hasher made. A copy that is made again may have another first hasher.
+	first logindex.SummedCopy
 	// seconds are the validators other than its first hasher, and asked counts the logs that they have been asked for.
 	seconds []hasher
 	asked   int
@@ -106,8 +106,8 @@ func (d *Digester) corroborateLogs(ctx context.Context, q question, logs []messa
 		return errBetterWhole
 	}
 	if !begun {
-		b.sum = d.Logs.Index.HeldSum(logs[0].ChainID, q.Block)
-		b.seconds = d.secondHashers(ctx, q, b.sum)
+		b.first = d.Logs.Index.HeldCopy(held.ID())
+		b.seconds = d.secondHashers(ctx, q, b.first.Sum)
 	}
 	indexes := make([]uint32, len(logs))
 	for k, at := range logs {
@@ -138,7 +138,7 @@ func (d *Digester) noteSingleLogs(q question, b singleBlock, logs []message.Posi
 		}
 	}
 	id := logindex.BlockAt(logs[0].ChainID, q.Block.Number, q.Block.Hash)
-	if !d.Logs.Index.CopyMatches(id, b.sum, b.logs, hashed) {
+	if !d.Logs.Index.CopyMatches(id, b.first, b.logs, hashed) {
 		return errHashingsDiffer
 	}
 	for _, log := range hashed {
