@@ -10,12 +10,12 @@ import (
 )
 
 const (
-	// lookPace is how often a held check is decided again though its block has not changed. A log
-	// that has not been found can turn out absent in many ways, such as by its chain passing its timestamp.
-	// One that has been found is lost only by a notice, so foundPace is just a backstop.
-	lookPace, foundPace = 500 * time.Millisecond, 5 * time.Second
-	// backstopPerCheck lengthens that backstop, as pausePerCheck does the others. A least age holds most checks for seconds.
-	backstopPerCheck = 10 * pausePerCheck
+	// A log that has not been found can turn out absent though its block has not risen, such as by its chain passing its
+	// timestamp. So once in each lookPace, its topic looks whether its [outlook] has changed.
+	lookPace = 500 * time.Millisecond
+	// Checks are also decided again for no reason, as a backstop: after lookPace, or foundPace if their logs have been
+	// found. That grows by backstopPerCheck for each check that is held, so it takes a hundredth of a core at most.
+	foundPace, backstopPerCheck = 5 * time.Second, 200 * time.Microsecond
 	// A check of a block that is further above its chain's top waits for the one maxAhead above it. That bounds the topics.
 	maxAhead = 8
 	// noChain is the chain of the topic of halted checks.
@@ -108,6 +108,27 @@ func headsOf(c safety.Chain) heads {
 	return h
 }
 
+// outlook is what could turn a log that has not been found into one that is absent.
+type outlook struct {
+	// top is the chain's newest block, unless the chain has reached the topic's.
+	top                              api.Block
+	digested, inDoubt, behind, stale bool
+}
+
+func (t topic) outlook(state *safety.State) (o outlook) {
+	if t.kind() != unfound || t.chain >= len(state.Network().Chains) {
+		return o
+	}
+	c := state.Chain(t.chain)
+	o.inDoubt, o.behind, o.stale = c.InDoubt(t.number), c.Behind(), c.Stale()
+	if t.number > c.Top() {
+		o.top = c.At(c.Top()).Block
+	} else {
+		o.digested = t.number <= c.Height(api.Finalized) || c.At(t.number).Digested
+	}
+	return o
+}
+
 // topics has an event for each topic that checks wait for, whichever queues they are in.
 type topics struct {
 	// latestState is the validator's, which no quorum has confirmed. latest has that as of now, unless a chain of it has no readings yet.
@@ -150,10 +171,14 @@ type topicEvent struct {
 	place, joined int
 	began         time.Time
 	life          *time.Timer
+	// Its checks were decided with one outlook, unless mixed is set.
+	decidedWith outlook
+	mixed       bool
 }
 
 // join returns the event of a topic, for a check that was decided on some state.
 func (all *topics) join(t topic, decidedOn *safety.State) *Event {
+	decidedWith := t.outlook(decidedOn)
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if latest := all.latestState(); latest != decidedOn && t.changed(decidedOn, latest) {
@@ -161,52 +186,49 @@ func (all *topics) join(t topic, decidedOn *safety.State) *Event {
 	}
 	e := all.open[t]
 	if e == nil {
-		e = all.begin(t, all.lifeOf(t, decidedOn))
+		e = all.begin(t)
+		e.decidedWith = decidedWith
 	}
+	e.mixed = e.mixed || decidedWith != e.decidedWith
 	e.joined++
 	all.joined[t.kind()]++
 	return &e.Event
 }
 
-// lifeOf returns how long a topic's checks wait if it does not change. During a halt, or while digesting is behind, most
-// checks are held, and to decide them all at lookPace would take every core. So they wait longer the more there are. One
-// that lacks a log waits no longer than its chain is behind. See journal/target-on-machines.md.
-func (all *topics) lifeOf(t topic, state *safety.State) time.Duration {
-	least, each, most := lookPace, backstopPerCheck, maxWait
+// backstopOf returns how long a topic's checks wait if nothing changes. During a halt, or while digesting is behind, most
+// checks are held, and to decide them all at lookPace would take the time that the blocks need.
+func (all *topics) backstopOf(t topic) time.Duration {
+	least := lookPace
 	if t.kind() == found {
 		least = foundPace
-	} else if t.kind() == unfound {
-		each, most = pausePerCheck, lagOf(state.Chain(t.chain))
 	}
-	return max(least, min(each*time.Duration(all.joined[t.kind()]), most)).Truncate(lookPace)
+	return max(least, min(backstopPerCheck*time.Duration(all.joined[t.kind()]), maxWait)).Truncate(lookPace)
 }
 
-// ring ends an event whose life is up, unless so many checks have come since it began that it is to live longer.
+// nextLook returns when to ring for a topic whose backstop is some time away.
+func (t topic) nextLook(left time.Duration) time.Duration {
+	if t.kind() == unfound {
+		return min(left, lookPace)
+	}
+	return left
+}
+
+// ring ends an event whose outlook has changed, or whose backstop has come. That is later if more checks have joined.
 func (all *topics) ring(e *topicEvent) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if left := all.lifeOf(e.topic, all.latestState()) - time.Since(e.began); left > 0 && !all.hasEnded(e) {
-		e.life.Reset(left)
+	same := !e.mixed && e.outlook(all.latestState()) == e.decidedWith
+	if left := all.backstopOf(e.topic) - time.Since(e.began); same && left > 0 && !all.hasEnded(e) {
+		e.life.Reset(e.nextLook(left))
 	} else {
 		all.end(e)
 	}
 }
 
-// lagOf returns how much newer a chain's head is than its oldest unmatched block, up to foundPace.
-func lagOf(c safety.Chain) time.Duration {
-	head := c.Height(api.LocalUnsafe)
-	if c.Matched() >= head {
-		return 0
-	}
-	oldest, newest := c.At(c.Matched()+1).Time, c.At(head).Time
-	seconds := min(newest-min(newest, oldest), uint64(foundPace/time.Second))
-	return time.Duration(seconds) * time.Second
-}
-
 // alreadyHappened is by [topic.overdue].
 var alreadyHappened = map[bool]*Event{false: {happened: true}, true: {happened: true, overdue: true}}
 
-func (all *topics) begin(t topic, life time.Duration) *topicEvent {
+func (all *topics) begin(t topic) *topicEvent {
 	if all.open == nil {
 		all.open = map[topic]*topicEvent{}
 	}
@@ -216,7 +238,7 @@ func (all *topics) begin(t topic, life time.Duration) *topicEvent {
 	list := &all.ofChain[t.chain-noChain]
 	e := &topicEvent{Event: Event{overdue: t.overdue}, topic: t, place: len(*list), began: time.Now()}
 	all.open[t], *list = e, append(*list, e)
-	e.life = time.AfterFunc(life, func() { all.ring(e) })
+	e.life = time.AfterFunc(t.nextLook(all.backstopOf(t)), func() { all.ring(e) })
 	if t.unvouched {
 		if all.unvouched = append(all.unvouched, e); len(all.unvouched) == 1 {
 			go all.watchUnvouched()

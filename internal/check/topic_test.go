@@ -116,28 +116,52 @@ func TestAHeldCheckIsWokenByItsOwnBlockAndNoOther(t *testing.T) {
 	})
 }
 
-func TestManyHeldChecksWaitLongerOnlyForAChainWhoseDigestingIsBehind(t *testing.T) {
+func TestManyChecksThatLackTheirLogsAreWokenOnlyOnceThoseMayBeAbsent(t *testing.T) {
 	withHolding(t, func(h *holding) {
-		h.change(func() {
-			h.publish(0)
-			h.now = h.now.Add(foundPace)
-			h.publish(0)
-		})
-		join := func(chain int, number uint64) *Event {
-			return h.topics.join(topic{chain: chain, number: number, level: api.CrossUnsafe}, h.state)
+		var a1 *testBlock
+		h.change(func() { a1 = h.publish(0) })
+		join := func(chain int, number uint64, decidedOn *safety.State) *Event {
+			return h.topics.join(topic{chain: chain, number: number, level: api.CrossSafe}, decidedOn)
 		}
-		for range 4 * lookPace / pausePerCheck {
-			join(0, 1)
+		for range 2 * maxWait / backstopPerCheck {
+			join(0, 3, h.state)
 		}
-		behind, upToDate := join(0, 2), join(1, 1)
+		unread, unbuilt, stalled := join(0, 1, h.state), join(1, 5, h.state), join(0, 3, h.state)
+		time.Sleep(foundPace + lookPace)
+		h.woken("while nothing has changed", false, unread, unbuilt, stalled)
+
+		before := h.state
+		h.change(func() { h.publish(1) })
+		late := join(1, 6, h.state)
+		join(1, 6, before)
 		time.Sleep(lookPace)
-		h.woken("at the usual pace", true, upToDate)
-		h.woken("while so many are held", false, behind)
-		time.Sleep(3 * lookPace)
-		h.woken("after a pause for each", true, behind)
-		alone := join(0, 2)
+		h.woken("once their chain may have passed their timestamps", true, unbuilt, late)
+		h.woken("after another chain's block", false, unread, stalled)
+
+		h.change(func() { h.apply(digestOf(0, a1)) })
+		time.Sleep(lookPace)
+		h.woken("once its block has been read, though it is below the level", true, unread)
+		h.woken("after a lower block has been read", false, stalled)
+		time.Sleep(maxWait)
+		h.woken("by the backstop", true, stalled)
+		alone := join(0, 3, h.state)
 		time.Sleep(lookPace)
 		h.woken("once few are held", true, alone)
+	})
+}
+
+func TestACheckOfSeveralComingBlocksWaitsForTheNewest(t *testing.T) {
+	withHolding(t, func(h *holding) {
+		a2 := claimOf(0, h.grow(0), 0)
+		a2.BlockNumber, a2.Timestamp = 2, a2.Timestamp+2
+		a3 := a2
+		a3.BlockNumber, a3.Timestamp = 3, a2.Timestamp+2
+		h.now = h.now.Add(4 * time.Second)
+		both := h.hold(api.ReasonNotSeen, api.CrossUnsafe, a2, a3)
+		h.grow(0)
+		h.woken("after the older block", false, both)
+		h.grow(0)
+		h.woken("after the newer", true, both)
 	})
 }
 
