@@ -186,6 +186,14 @@ func (a *Account) QueuedFor() time.Duration {
 	return time.Since(a.work.lane.queuedSince)
 }
 
+// TakeSpent returns the time that the account has been charged since the last call, lookups aside.
+func (a *Account) TakeSpent() (spent time.Duration) {
+	a.work.slots.mu.Lock()
+	defer a.work.slots.mu.Unlock()
+	spent, a.work.lane.untaken = a.work.lane.untaken, 0
+	return spent
+}
+
 // Scarce reports whether over half of what the account's class has of a resource is in use.
 func (a *Account) Scarce(r Resource) bool { return a != nil && 2*a.class.InUse(r) > a.class.holds[r] }
 

@@ -52,6 +52,8 @@ type lane struct {
 	running      int
 	waiting      int
 	begun, fresh line
+	// untaken is as in [Account.TakeSpent].
+	untaken time.Duration
 	// queuedSince is when it last came to have a waiter.
 	queuedSince time.Time
 	// index is its place among the ready lanes, if isReady.
@@ -167,7 +169,7 @@ func (q *queue) charge(l *lane, took time.Duration, now time.Time) {
 	// Without this, a stream of new addresses would hold the floor still, and always go before those who wait.
 	// It rises at half the pace of the busy lanes, so that they draw away from it.
 	q.floor += counted / time.Duration(2*max(q.busy, 1))
-	l.spent += counted
+	l.spent, l.untaken = l.spent+counted, l.untaken+took
 	if q.file(l); q.busy == 0 {
 		q.floor = max(q.floor, l.spent) // It kept nobody waiting. Otherwise those that lay idle would have a head start on a steady client.
 	}

@@ -37,7 +37,9 @@ var errNoLevel = malformed("a check needs a known minimum level")
 type checkStream struct {
 	*session
 	account *admit.Account
-	queue   check.Queue
+	// key is nil if the client has none.
+	key   *keyholder
+	queue check.Queue
 	// sequencer is set if the client has a chain's key. Its checks wait, however many a block has.
 	sequencer bool
 	// nextID is the ID that the next frame must begin with, and opening is room for its first bytes. Only the reader uses them.
@@ -61,7 +63,7 @@ type arrival struct {
 // serveChecks reads frames until the connection fails, or the client breaks the format.
 func (c *session) serveChecks() {
 	account, key := c.server.accountOf(c.caller)
-	s := &checkStream{session: c, account: account, sequencer: c.server.isSequencer(key)}
+	s := &checkStream{session: c, account: account, key: key, sequencer: c.server.isSequencer(key)}
 	client := c.server.clientOf(account, key)
 	s.queue.Open(c.server.backend, client)
 	readerStopped := make(chan struct{})
@@ -274,11 +276,13 @@ func (s *checkStream) nextFrame(ctx context.Context, out *checkstream.ResultWrit
 		return false
 	}
 	out.Reset()
-	valid, highestID := 0, uint64(0)
+	counts, highestID := answerCounts{metrics: metrics}, uint64(0)
 	for i := range results {
 		result := checkstream.Result{ID: results[i].ID, Answer: results[i].Answer, Held: results[i].Held}
-		if !result.Held {
-			valid += metrics.count(result.Answer)
+		if result.Held {
+			counts.addHeld()
+		} else {
+			counts.add(&result.Answer)
 		}
 		if result.Answer.Reason == check.Panicked.Reason {
 			result.Error = errPanicked
@@ -286,7 +290,7 @@ func (s *checkStream) nextFrame(ctx context.Context, out *checkstream.ResultWrit
 		out.Add(&result)
 		highestID = max(highestID, result.ID)
 	}
-	metrics.valid.Add(float64(valid))
+	counts.flush(s.key)
 	s.pending.Lock()
 	defer s.pending.Unlock()
 	s.moveRejected(out)

@@ -90,3 +90,6 @@ func DecodeFrame(body []byte) ([]check.Question, error) {
 	_, err := emptyExchange().decodeFrame(&frame, header, &batch)
 	return batch.Questions, err
 }
+
+// SetReserve comes before the server serves.
+func (s *Server) SetReserve(cores float64) { s.reserve.cores = cores }

@@ -52,6 +52,7 @@ type keyholder struct {
 	account, aside *admit.Account
 	revoke         context.CancelFunc
 	singles        *singles
+	allowance      allowance
 }
 
 // accountOf returns the account that a caller is served on now, and its key if that is in force.

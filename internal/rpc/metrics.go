@@ -50,13 +50,49 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	return m
 }
 
-// count counts an answer that is not valid. For a valid one it returns 1, to be added in bulk.
-func (m *metrics) count(answer api.Answer) (valid int) {
-	if answer.Verdict == api.Valid {
-		return 1
+// answerCounts counts the results that leave together. To find a counter costs as much as to decide a check.
+type answerCounts struct {
+	metrics                 *metrics
+	valid, invalid, retries int
+	// The last answers that were not valid, of which there are alike, all had a verdict and a reason.
+	alike   int
+	verdict api.Verdict
+	reason  api.Reason
+}
+
+func (c *answerCounts) add(answer *api.Answer) {
+	switch answer.Verdict {
+	case api.Valid:
+		c.valid++
+		return
+	case api.Invalid:
+		c.invalid++
+	default:
+		c.retries++
 	}
-	m.checks.WithLabelValues(string(answer.Verdict), string(answer.Reason)).Inc()
-	return 0
+	if answer.Verdict != c.verdict || answer.Reason != c.reason {
+		c.flushAlike()
+		c.alike, c.verdict, c.reason = 0, answer.Verdict, answer.Reason
+	}
+	c.alike++
+}
+
+func (c *answerCounts) addHeld() { c.retries++ }
+
+func (c *answerCounts) flushAlike() {
+	if c.alike > 0 {
+		c.metrics.checks.WithLabelValues(string(c.verdict), string(c.reason)).Add(float64(c.alike))
+	}
+}
+
+// flush comes once, after the last result. The key may be nil.
+func (c *answerCounts) flush(key *keyholder) {
+	c.flushAlike()
+	c.metrics.valid.Add(float64(c.valid))
+	if key != nil {
+		key.allowance.newRetries.Add(int64(c.retries))
+		key.allowance.newDefinite.Add(int64(c.valid + c.invalid))
+	}
 }
 
 func (m *metrics) called(method string, refusal *api.Error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/coder/websocket"
 	"github.com/valyala/fasthttp"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/api/checkstream"
 	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/internal/rpc"
@@ -190,6 +191,43 @@ func TestBatchesThatStayBehindAreRefusedUnlessTheyAreASequencers(t *testing.T) {
 	if entry.refused.Load() == 0 || entry.answered.Load() == 0 || sequencer.refused.Load() > 0 {
 		t.Errorf("the entry point had %d checks answered and %d refused, and the sequencer %d refused",
 			entry.answered.Load(), entry.refused.Load(), sequencer.refused.Load())
+	}
+}
+
+// unread says that it has seen no log.
+type unread struct{ rpctest.Backend }
+
+func (*unread) Check(_ context.Context, b *check.Batch) {
+	for i := range b.Answers {
+		b.Answers[i] = api.Answer{Verdict: api.Retry, Reason: api.ReasonNotSeen}
+	}
+}
+
+// Each client awaits its answers before it sends more, so none is ever behind.
+func TestChecksThatWaitAreRefusedWhileBlocksAreShortOfCPUUnlessTheyAreASequencers(t *testing.T) {
+	t.Parallel()
+	server := rpc.New(new(unread), rpc.Options{ShortOfCPU: func() bool { return true }})
+	server.SetReserve(1e-6)
+	door := open(t, server)
+	entry, sequencer := newTorrent(t, door.URL, keyed(rpctest.EntryKey)), newTorrent(t, door.URL, keyed(rpctest.SequencerKey))
+	entryPosts, sequencerPosts := newBarrage(t, door.URL, rpctest.EntryKey, 1), newBarrage(t, door.URL, rpctest.SequencerKey, 1)
+	eventually.Holds(t, "the entry point's frames and batches are refused", func() bool {
+		for _, to := range []*torrent{entry, sequencer} {
+			if to.open() == 0 {
+				to.send(t, time.Now())
+			}
+		}
+		if entry.refused.Load() > 0 {
+			entryPosts.due <- time.Now()
+			sequencerPosts.due <- time.Now()
+		}
+		return entryPosts.refused.Load() > frameChecks
+	})
+	entryPosts.stop()
+	sequencerPosts.stop()
+	eventually.Holds(t, "the sequencer has its answers", func() bool { return sequencer.open() == 0 })
+	if refused := sequencer.refused.Load() + sequencerPosts.refused.Load(); refused > 0 {
+		t.Errorf("%d of the sequencer's checks were refused", refused)
 	}
 }
 

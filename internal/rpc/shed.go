@@ -47,10 +47,13 @@ func (s *Server) isSequencer(key *keyholder) bool {
 // isShed reports whether to refuse a request over HTTP, before its body is read.
 // A short one is always answered, as that costs little more than a refusal.
 func (x *exchange) isShed() bool {
-	if x.caller.brief || time.Since(x.caller.conn.BehindSince()) < requestWait {
+	if x.caller.brief || x.server.isSequencer(x.key) {
 		return false
 	}
-	isOverloading := x.account.QueuedFor() > behindTooLong && !x.server.isSequencer(x.key)
+	if x.server.hasHadItsShare(x.key) {
+		return true
+	}
+	isOverloading := time.Since(x.caller.conn.BehindSince()) >= requestWait && x.account.QueuedFor() > behindTooLong
 	return isOverloading && x.server.late.Add(1)%(maxRefusedInARow+1) != 0
 }
 
@@ -103,12 +106,13 @@ type shedding struct {
 	refusalsDue latest.Prompt
 }
 
-// sheds reports whether the stream is too far behind for a frame, in reading or in deciding.
+// sheds reports whether the stream is too far behind for a frame, in reading or in deciding, or the validator
+// is in digesting.
 func (s *checkStream) sheds(frame checkstream.Span) bool {
 	if s.sequencer {
 		return false
 	}
-	return s.refuses(frame.Count, s.caller.conn.BehindSince(), time.Now()) || s.queue.Refuses()
+	return s.server.hasHadItsShare(s.key) || s.refuses(frame.Count, s.caller.conn.BehindSince(), time.Now()) || s.queue.Refuses()
 }
 
 // refuseSoon refuses a frame together with its neighbours, if those are refused too.

@@ -162,14 +162,14 @@ func (s *singles) reply(answered []*single) {
 	replies := replyWriters.Get().(*replyWriter)
 	defer replyWriters.Put(replies)
 	now, metrics := time.Now(), s.server.metrics
-	valid := 0
+	counts := answerCounts{metrics: metrics}
 	for _, one := range answered {
 		metrics.checkSeconds.Observe(now.Sub(one.arrived).Seconds())
 		if one.replyOn != nil {
-			valid += metrics.count(one.answer)
+			counts.add(&one.answer)
 		}
 	}
-	metrics.valid.Add(float64(valid))
+	counts.flush(nil) // A single call is never refused.
 	for _, one := range answered {
 		if one.replyOn == nil {
 			one.told <- struct{}{}
