@@ -115,7 +115,7 @@ func (v *Validator) foundIfAlone(cfg raftlog.Config) error {
 func (v *Validator) buildDoor(door rpc.Options) {
 	door.Registry, door.Log, door.ChainNames = v.metrics.registry, v.logger, v.chainNames
 	door.MoreMetrics = append(door.MoreMetrics, v.metrics.gauges)
-	door.Starting = func() bool { return !v.follows() }
+	door.Starting, door.ShortOfCPU = func() bool { return !v.follows() }, v.shortOfCPU
 	door.IsRevoked = func(ctx context.Context, c rpc.Credential, arrived time.Time) bool {
 		return v.settings.IsRevoked(ctx, settings.Credential(c), arrived)
 	}
