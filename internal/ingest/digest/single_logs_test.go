@@ -42,7 +42,7 @@ func TestAValidatorIsNotTheSecondHasherOfACopyThatItMadeAgain(t *testing.T) {
 		return differs
 	}
 	d.Logs.Index.Add(d.Logs.Index.Format.Pack(block, hashes))
-	d.single.blocks.Add(q, singleBlock{logs: largeLogs, first: d.Logs.Index.HeldCopy(block.ID()), seconds: []hasher{{self: true}}})
+	d.single.blocks.Add(q, singleBlock{logs: largeLogs, sum: d.Logs.Index.SumOf(block, hashes), seconds: []hasher{{self: true}}})
 	if !isCalledForged(1, "forged") {
 		t.Fatal("the peer's copy proves no forgery")
 	}
