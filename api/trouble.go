@@ -97,4 +97,5 @@ const (
 	TroubleIndexFailing        TroubleKind = "index-failing"
 	TroubleIndexOverBudget     TroubleKind = "index-over-budget"
 	TroubleDiskFilling         TroubleKind = "disk-filling"
+	TroubleOpenFiles           TroubleKind = "open-files"
 )

@@ -36,6 +36,9 @@ type Limits struct {
 	flows atomic.Int64
 	// besideAgents has a token for each block that the nodes are asked for while its agent may yet serve it.
 	besideAgents chan struct{}
+	// latePolls pays for the second requests of polls, and lateReads for those of other small calls. Clients cause some
+	// of those, and must not be able to spend what polls need.
+	latePolls, lateReads repeats
 	// chains counts those that are being read.
 	chains atomic.Int64
 	// spooledBytes is what all spools together take of the disk.

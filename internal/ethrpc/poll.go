@@ -19,6 +19,7 @@ import (
 func (n *Node) Head(ctx context.Context) (Header, error) { return n.Poll(ctx, askTimeout) }
 
 // Poll is [Node.Head] with a timeout. It notices that ctx is cancelled only once the reply is late.
+// The timeout closes a connection, so it stands still while [repeats] cannot pay for another, for up to stallTimeout.
 func (n *Node) Poll(ctx context.Context, timeout time.Duration) (Header, error) {
 	if err := ctx.Err(); err != nil {
 		return Header{}, err
@@ -120,37 +121,51 @@ type pollRace struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	spareFirst func() bool
-	// ended is closed once won and reply are set.
+	// ended is closed once the rest is set. why says what ended the race.
 	ended chan struct{}
 	won   bool
 	reply headReply
+	why   error
 }
 
 func (p poll) race(first *conn, begun chan<- *pollRace) {
 	r := &pollRace{ended: make(chan struct{})}
 	defer close(r.ended)
-	r.ctx, r.cancel = context.WithDeadline(p.ctx, p.deadline)
+	r.ctx, r.cancel = context.WithDeadline(p.ctx, p.deadline.Add(stallTimeout))
+	defer r.cancel()
 	r.spareFirst = context.AfterFunc(r.ctx, first.interrupt)
 	begun <- r
-	reply, err := askAnew(r.ctx, p.node.heads, func(c *conn) (headReply, error) {
+	late := time.Now()
+	if !p.node.heads.repeats.await(r.ctx) {
+		r.why = r.ctx.Err()
+		return
+	}
+	ctx, cancel := context.WithDeadline(r.ctx, p.deadline.Add(time.Since(late)))
+	defer cancel()
+	if r.reply, r.won = p.repeat(ctx); !r.won {
+		<-ctx.Done()
+		r.why = ctx.Err()
+	}
+}
+
+// repeat sends the second request, and reports whether its reply is to be taken for the poll's.
+func (p poll) repeat(ctx context.Context) (_ headReply, won bool) {
+	reply, err := askAnew(ctx, p.node.heads, func(c *conn) (headReply, error) {
 		p.node.repeatedHeads.Add(1)
 		return p.read(c)
 	})
 	if err != nil {
-		return
+		return reply, false
 	}
 	// A lower head shows a rewind only if it comes on the last one's connection. So that is worth waiting for.
 	last, _ := p.node.replies.latest()
 	provesLess := reply.Number < last.Number && !reply.follows(last)
-	if !provesLess || sleep.For(r.ctx, farRoundTrip-time.Since(p.asked)) {
-		r.won, r.reply = true, reply
-		r.cancel()
-	}
+	return reply, !provesLess || sleep.For(ctx, farRoundTrip-time.Since(p.asked))
 }
 
 // end takes the first request's outcome, and returns the poll's.
 func (r *pollRace) end(first *conn, reply headReply, err error) (headReply, error) {
-	interrupted, why := !r.spareFirst(), r.ctx.Err()
+	interrupted := !r.spareFirst()
 	first.spent = first.spent || interrupted
 	r.cancel()
 	<-r.ended
@@ -158,7 +173,7 @@ func (r *pollRace) end(first *conn, reply headReply, err error) (headReply, erro
 	case r.won && (interrupted || err != nil):
 		return r.reply, nil
 	case interrupted && err != nil:
-		return reply, why
+		return reply, r.why
 	}
 	return reply, err
 }

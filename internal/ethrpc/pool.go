@@ -34,6 +34,7 @@ type pool struct {
 	unraced []*pool
 
 	rations rations
+	repeats *repeats
 	memory  *budget.Account
 	// unanswered is when the oldest call began that has had no reply since, or nil.
 	unanswered atomic.Pointer[time.Time]
@@ -203,7 +204,7 @@ func (p *pool) noteTime(took time.Duration) { p.took[1].Store(p.took[0].Swap(int
 
 // ask makes a small call. A request lost in a partition sits in TCP's back-off
 // long after the partition has healed, but a short timeout would starve a slow
-// link. So a late call is raced by a second, on a new connection.
+// link. So a late call is raced by a second, on a new connection, once [repeats] can pay for that.
 func ask[T any](ctx context.Context, p *pool, call func(*conn) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
@@ -213,6 +214,9 @@ func ask[T any](ctx context.Context, p *pool, call func(*conn) (T, error)) (T, e
 	}
 	first, err := hedge.First(ctx, 2, p.lateAfter(), func(ctx context.Context, k int, _ func(time.Duration)) (o outcome, _ error) {
 		if k > 0 {
+			if !p.repeats.await(ctx) {
+				return o, ctx.Err()
+			}
 			o.result, o.err = askAnew(ctx, p, call)
 			return o, o.err
 		}
@@ -222,11 +226,13 @@ func ask[T any](ctx context.Context, p *pool, call func(*conn) (T, error)) (T, e
 	return first.result, cmp.Or(err, first.err)
 }
 
-// askAnew repeats a late call. It must not take the first's connection as that comes free. It would be cut short at once, and close it.
+// askAnew repeats a late call, which has been paid for. It must not take the first's connection as that comes free.
+// It would be cut short at once, and close it.
 func askAnew[T any](ctx context.Context, p *pool, call func(*conn) (T, error)) (T, error) {
 	p.closeIdle()
 	result, err := askOn(ctx, p, nil, call)
 	if err == nil { // Only the old connection was silent, and the node's others may be too.
+		p.repeats.refund()
 		for _, other := range p.unraced {
 			other.closeIdle()
 		}

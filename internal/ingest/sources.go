@@ -24,6 +24,8 @@ type Sources struct {
 	Opened time.Time
 
 	chains atomic.Pointer[[]digest.Chain]
+	// watchers is nil until a chain is added.
+	watchers atomic.Pointer[[]*watch.Watcher]
 }
 
 // Current returns a validator's sources. The agreed log names the chains, so they are nil until the validator has
@@ -32,7 +34,9 @@ type Current func() *Sources
 
 // Add follows one more chain. Only one goroutine may call it.
 func (s *Sources) Add(chain digest.Chain) {
+	watchers := append(slices.Clip(s.Watchers()), chain.Watcher)
 	s.chains.Store(new(append(slices.Clip(s.Chains()), chain)))
+	s.watchers.Store(&watchers)
 }
 
 // Chains returns the chains by index.
@@ -56,14 +60,12 @@ func (s *Sources) Watcher(chain int) *watch.Watcher {
 	return s.Chains()[chain].Watcher
 }
 
-// Watchers returns settlement's watcher, and then each chain's.
+// Watchers returns settlement's watcher, and then each chain's. The list is shared, as it is asked for once for each chain.
 func (s *Sources) Watchers() []*watch.Watcher {
-	chains := s.Chains()
-	all := append(make([]*watch.Watcher, 0, 1+len(chains)), s.Settlement)
-	for _, chain := range chains {
-		all = append(all, chain.Watcher)
+	if watchers := s.watchers.Load(); watchers != nil {
+		return *watchers
 	}
-	return all
+	return []*watch.Watcher{s.Settlement}
 }
 
 // Nodes implements [verdict.Readings].

@@ -35,7 +35,8 @@ const (
 	exchangeTimeout  = 30 * time.Second
 	idleTimeout      = time.Minute
 
-	maxIdleConnections = 64 // to each peer
+	// maxIdleConnections is to each peer. Each chain's new block brings some requests, and all chains may build at once.
+	maxIdleConnections = 512
 	maxHeaderBytes     = 16 << 10
 	maxBodyBytes       = 64 << 20
 )

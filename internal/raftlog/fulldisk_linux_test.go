@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -67,4 +68,37 @@ func descriptorOf(t *testing.T, path string) int {
 	}
 	t.Fatalf("%s is not open", path)
 	return 0
+}
+
+// A voter whose disk was full must open a new file for its log, and can open none.
+func TestRunningOutOfOpenFilesEndsNoVoterAndLosesNothing(t *testing.T) {
+	all := newProcesses(t, 3, 0)
+	launch(all...)
+	var l ledger
+	l.append(all[0], "before")
+	l.audit(all...)
+	short := all[0]
+	forbid := func(resource int) (allow func()) {
+		var usual unix.Rlimit
+		must(t, unix.Prlimit(short.cmd.Process.Pid, resource, nil, &usual))
+		must(t, unix.Prlimit(short.cmd.Process.Pid, resource, &unix.Rlimit{Max: usual.Max}, nil))
+		return func() { must(t, unix.Prlimit(short.cmd.Process.Pid, resource, &usual, nil)) }
+	}
+	allowWrites := forbid(unix.RLIMIT_FSIZE)
+	l.append(all[1], "during")
+	eventually(t, "the voter cannot write its log", func() bool {
+		problem, _ := tell[string](context.Background(), short, "problem", "")
+		return strings.Contains(problem, "out of open files")
+	})
+	allowFiles := forbid(unix.RLIMIT_NOFILE)
+	allowWrites()
+	select {
+	case <-short.exited:
+		t.Fatal("the voter has ended")
+	case <-time.After(2 * time.Second): // It tries again several times meanwhile.
+	}
+	allowFiles()
+	kill(all[1])
+	l.append(short, "helped")
+	l.audit(short, all[2])
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"reflect"
 	"runtime"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,6 +11,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/admit"
 	"github.com/meridian-network/belay/internal/base/bulk"
+	"github.com/meridian-network/belay/internal/base/openfiles"
 )
 
 const (
@@ -87,9 +87,7 @@ type classes struct {
 func (c *classes) init(limits Limits, registry prometheus.Registerer) {
 	// Each of the two gets a third for connections. Half of the file descriptors stay free for the validator's own use.
 	third := cmp.Or(limits.MemoryBytes, 768<<20) / 2 / 3
-	files := syscall.Rlimit{Cur: 1 << 20}
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
-	c.room = int(min(uint64(third/connectionBytes), files.Cur/4))
+	c.room = int(min(uint64(third/connectionBytes), openfiles.Limit()/4))
 	c.keyed = admit.NewClass("keyed", admit.Size{Cores: cores * keyShare, Holds: map[admit.Resource]int64{
 		admit.Memory: 2 * third, admit.Held: third, admit.Subscriptions: keyedSubscriptions, admit.Connections: int64(c.room),
 	}}, registry)

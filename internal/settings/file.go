@@ -12,6 +12,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/base/absent"
+	"github.com/meridian-network/belay/internal/base/openfiles"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/safety"
 )
@@ -86,7 +87,7 @@ func Read(cfg config.Config, last File) File {
 		} else if isUnsure {
 			f.unsure = append(f.unsure, admin.Name)
 		}
-		if admin.Name != api.MainAdmin || !cfg.Reader() {
+		if isNeeded := admin.Name != api.MainAdmin || !cfg.Reader(); isNeeded && !openfiles.RanOut(err) {
 			f.unread = append(f.unread, [2]string{admin.Name, err.Error()})
 		}
 	}

@@ -18,13 +18,13 @@ func (v *Validator) reportCounters() {
 	var counters diagnosis.Counters
 	var found []api.Trouble
 	var readAt time.Time
-	v.reportTroubles(func() []api.Trouble {
+	v.reportTroubles(v.withOpenFiles(func() []api.Trouble {
 		if now := time.Now(); now.Sub(readAt) >= countersPace {
 			totals := totalsOf(prometheus.Gatherers{v.metrics.registry, prometheus.DefaultGatherer})
 			found, readAt = counters.Observe(now, totals), now
 		}
 		return found
-	})
+	}))
 }
 
 // totalsOf sums each counter and gauge over its labels.

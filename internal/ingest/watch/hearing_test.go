@@ -84,3 +84,11 @@ func TestAChainThatWasAddedIsNotSilentUntilItsNodesHaveHadTimeToAnswer(t *testin
 		t.Error("it is never silent")
 	}
 }
+
+func TestPeersAreAskedLessOftenOfManyChainsButBeforeTheirWordIsOld(t *testing.T) {
+	for sources, want := range map[int]time.Duration{2: hearingPace, 121: hearingPace, 500: 200 * time.Millisecond, 5000: verdict.MaxLag / 4} {
+		if got := askingPace(sources); got != want {
+			t.Errorf("of %d sources they are asked every %v, and not %v", sources, got, want)
+		}
+	}
+}

@@ -54,16 +54,24 @@ func (e *Exchange) keepAskingForWord(ctx context.Context) {
 	for paced, asked := (time.Time{}), (time.Time{}); sleep.Unless(ctx, hearingPace-time.Since(paced), c.answered); {
 		c.mu.Lock()
 		if now := time.Now(); now.Sub(paced) >= hearingPace {
-			if paced = now; c.needed(asked, now) {
+			paced = now
+			switch {
+			case !c.isDue(asked, now):
+			case c.needed(asked, now):
 				asked = now
 				c.ask(ctx, &requests, now)
-			} else {
+			default:
 				c.forget(func(*polledPeer) bool { return true })
 			}
 		}
 		c.sumUp()
 		c.mu.Unlock()
 	}
+}
+
+// isDue reports whether the peers may be asked again. A notice that waits for their word is not kept to [askingPace].
+func (c *peerPoll) isDue(asked, now time.Time) bool {
+	return now.Sub(asked) >= askingPace(len(c.watchers())) || c.settlement().NeedsTelling(now)
 }
 
 // needed is given when the peers were last asked.
