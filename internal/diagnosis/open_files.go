@@ -35,7 +35,7 @@ func (f OpenFiles) Troubles(now time.Time, others []api.Trouble) (all []api.Trou
 			all = append(all, t)
 		}
 	}
-	text, wanted := "this validator may run out of open files", f.needed()
+	text, wanted := "this validator has too few open files to keep its connections, and may run out", f.needed()
 	if ranOut {
 		text = "this validator has lately run out of open files, so it could not always connect, or use its disk"
 		wanted = max(wanted, 2*f.Limit)

@@ -39,6 +39,7 @@ type Limits struct {
 	// latePolls pays for the second requests of polls, and lateReads for those of other small calls. Clients cause some
 	// of those, and must not be able to spend what polls need.
 	latePolls, lateReads repeats
+	spare                spareConnections
 	// chains counts those that are being read.
 	chains atomic.Int64
 	// spooledBytes is what all spools together take of the disk.

@@ -35,7 +35,9 @@ type pool struct {
 
 	rations rations
 	repeats *repeats
-	memory  *budget.Account
+	// spare is nil for polls, which always keep their connection.
+	spare  *spareConnections
+	memory *budget.Account
 	// unanswered is when the oldest call began that has had no reply since, or nil.
 	unanswered atomic.Pointer[time.Time]
 	// took has the times that the last two small calls took.
@@ -173,7 +175,7 @@ func (p *pool) await(ctx context.Context, idle <-chan *conn) (*conn, error) {
 }
 
 func (p *pool) release(c *conn) {
-	if !c.spent {
+	if !c.spent && (p.spare == nil || len(p.idle) < p.spare.each()) {
 		select {
 		case p.idle <- c:
 			return

@@ -20,6 +20,7 @@ import (
 	"github.com/meridian-network/belay/api/direct"
 	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/base/machine"
+	"github.com/meridian-network/belay/internal/base/openfiles"
 	"github.com/meridian-network/belay/internal/config"
 )
 
@@ -36,9 +37,11 @@ const (
 	idleTimeout      = time.Minute
 
 	// maxIdleConnections is to each peer. Each chain's new block brings some requests, and all chains may build at once.
-	maxIdleConnections = 512
-	maxHeaderBytes     = 16 << 10
-	maxBodyBytes       = 64 << 20
+	// Those to one peer may take one open file in filesPerIdleConnection.
+	maxIdleConnections, filesPerIdleConnection = 512, 32
+
+	maxHeaderBytes = 16 << 10
+	maxBodyBytes   = 64 << 20
 )
 
 // Transport is one validator's end of all its connections to peers.
@@ -73,7 +76,7 @@ func New(cluster string, files *config.TLS) (*Transport, error) {
 		DialContext:         dial,
 		DialTLSContext:      dial,
 		DisableCompression:  true,
-		MaxIdleConnsPerHost: maxIdleConnections,
+		MaxIdleConnsPerHost: int(min(maxIdleConnections, openfiles.Limit()/filesPerIdleConnection)),
 		IdleConnTimeout:     idleTimeout / 2, // so that the server never closes one under a request
 	}})
 	t.Client.Timeout = exchangeTimeout
