@@ -12,7 +12,7 @@ Testing models showed these on real processes, or found them by reading. None ha
 - A renewed certificate that peers will refuse is taken silently, and an intermediate one expires with no warning.
 - One chain's hung node stops lookups on every chain. A slow reader delays a sole voter's notice.
 - One bad record may stop every voter at every restart, and a change of voters can stick.
-- A deep reorganization of settlement, or thousands of halts, make later work slow. Running out of open files can end a voter.
+- Thousands of halts make later work slow.
 
 ## Left by the testers of the latest cures
 
