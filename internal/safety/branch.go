@@ -97,9 +97,9 @@ func (l *branch) bytes() int {
 // save returns the list of the blocks in RLP. Only one of them is unpacked at a time.
 func (l *branch) save() rlp.RawValue {
 	w := rlp.NewEncoderBuffer(nil)
-	list := w.List()
+	list, blocks := w.List(), new(unpacker)
 	for k := range l.Len() {
-		if err := rlp.Encode(w, l.slot(k).block()); err != nil {
+		if err := rlp.Encode(&w, blocks.block(l.slot(k))); err != nil {
 			panic(err) // as in mustRLP
 		}
 	}

@@ -23,8 +23,9 @@ func (t *step) rollBack(i int, first uint64, cause api.Cause) {
 	}
 	rolledBack := &fate{Cause: cause, Origin: c.name(first), Notice: t.nextNotice()}
 	gone := make([]*block, 0, c.top()-first+1)
+	var blocks unpacker
 	for n, known := first, c.known(); n <= c.top(); n++ {
-		if b := c.at(n); n <= known || b.Fate != nil {
+		if b := blocks.block(c.slot(n)); n <= known || b.Fate != nil {
 			gone = append(gone, &block{
 				Block: b.Block, Time: b.Time, Messages: b.Messages, Fate: cmp.Or(c.fateOf(b.Block), rolledBack),
 				Shown: b.Shown, ShownBy: b.ShownBy, Serial: b.Serial, Lived: b.Lived, Parent: c.slot(n - 1).id().Hash, Links: t.linksOf(i, n), Moment: t.moment, Unsure: b.Unsure,
