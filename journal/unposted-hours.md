@@ -34,6 +34,8 @@ The chains built 21,600 blocks each in under 131 s on quiet cores. At the 0.23 m
 | A notice reads each matched block once, where it made four look-ups. | Not measured. Those look-ups were most of the notice's time. |
 | The gate does not try out the record of a chain that only obeys. | Not measured. It did so at every look. The reporter still tries it. |
 
+Blocks have since been [packed to a third, and given a bound in bytes](core-costs.md#a-block-in-memory).
+
 ## What is left
 
 - Validators try out an unannounced rollback twice before it is applied. At full size that may take its notice past 10 s.

@@ -3,7 +3,7 @@ package safety
 import "fmt"
 
 // One chain that does not post keeps the blocks of all that depend on it from becoming final, and so in memory. The
-// bounds on each chain's count of blocks would let 120 chains take 40 GB. So there is a bound in bytes on them all.
+// bounds on each chain's count of blocks would let 120 chains take tens of gigabytes. So there is a bound in bytes on them all.
 //
 // Once that is reached, validators propose no new blocks for the largest chains, and those blocks get retry. All other
 // records go on: halts, voids, rollbacks, and the batches that make room again. A smaller chain goes on too, so that
