@@ -113,6 +113,51 @@ The simulator adds its own part: in one trace every push had left a validator by
 Its one run, at half the target on a busy machine, had rollbacks 200 ms after all chains published. The first notices took 45 and 83 ms, and twice 4.4 s.
 In the one of those that was traced, the announcement was applied within 15 ms, and made no notice. The dropped block had probably not been agreed yet, so that its consumers had to be refuted. [That was shown, and cured, later](bugs/announced-and-never-agreed.md).
 
+## Less work on the path
+
+By cf3234a8 a notice was again waiting for the rest of its batch, and the last chain was told 3 to 12 ms after the first.
+
+| Change | Its own gain |
+|---|---|
+| A notice's falls are written without reflection, and the rest of it once for all. | 120 pushes take 2.5 ms, where they took 4.1 (`BenchmarkPush`, three rounds on three cores of a busy Xeon). |
+| Each voter begins its pushes at another third of the notice's chains, and leaves the spared chains until last. | By arithmetic, every chain has its first copy after 33% of the pushes, where random orders took 80%. Not timed alone. |
+| A notice, its seal and a halt are published and sealed at once, and not at the end of their batch. A replica that is 512 entries behind does not do so. | Not timed alone |
+| [A height is applied in half the time.](core-costs.md#a-height) | See there. |
+
+All four were timed together, in three alternate runs of cf3234a8 and b130206c. Each had the target's load for 25 s, with agents, and a rollback of one block every 3 s. The machine had 32 virtual cores of an AMD EPYC with no AVX-512.
+All six were valid with no violation, and the simulator was late in all. The first run of cf3234a8 fell behind, and had cascades of 44 to 447 ms. It is left out here.
+
+| Median, and worst, in ms | cf3234a8 | b130206c |
+|---|---|---|
+| Between two heights: the last chain is told | 18; 28 | 13; 22 |
+| From the first chain to the last | 11; 23 | 6; 16 |
+| 200 ms after a height: the last chain is told | 53; 83 | 56; 74 |
+
+**So the last leg is halved, and a cascade during a height's digests has gained nothing.** Our guess had been that it waits while they are applied.
+
+[A patch](experiments/cascade-steps-target.patch) then noted each step, with the same load and kind of machine. That commit also has the agreed log's lane for urgent records. These are the three runs of six from which the host withheld under 40 core-seconds. None was judged.
+It withheld 150 to 1,100 from the others, whose cascades took 30 to 550 ms. In the worst of them, three had no notice within 1.5 s.
+
+| Median, and worst, in ms after the rewind, at the first validator to get there | Between heights: 12 cascades | After a height: 9 | The step's floor |
+|---|---|---|---|
+| The call arrives | 0.7; 2.1 | 0.8; 1.4 | 0.1 |
+| Its record is agreed, and next to be applied | 2.4; 8.6 | 8.3; 75 | 0.7 |
+| It is applied | 3.2; 9.5 | 12.0; 93 | 0.5 |
+| Its seal is agreed | 4.9; 17 | 19.0; 124 | 0.6 |
+| The notice is published | 5.3; 18 | 19.5; 125 | 0 |
+| The barrier is passed | 5.7; 19 | 21.4; 127 | 0.2 |
+| The first chain is told | 6.2; 19 | 21.7; 128 | 0.1 |
+| That validator has made its pushes | 8.9; 23 | 25.5; 138 | 2 |
+| The last chain is told | 14.3; 33 | 36.6; 148 | 0 |
+
+**What stands in the way.**
+
+- **Between heights, the chains read for 5 ms after one validator has written to them all.** They share a process, in which each decodes three copies and asks its gate. How much of that is the simulator's was not split off.
+- **After a height, every step waits for a core.** The record waited under 1.2 ms within its batch in eight cascades of nine. But applying it, which is 0.5 ms of work, took up to 17. The two rounds of the log took about 7 ms each, and may include a wait for the batch before.
+  So quicker applying cannot cure this. The hashing workers would have to leave the cores from an announcement's arrival until its pushes. That was not tried.
+
+The leader's loss was not timed again.
+
 ## What the gate and the log cost at the target
 
 In a profile of three validators at half the target, through rollbacks, the gate's own looks took 0.4% of the processor time. What checks ask of `verdict` took 1.5%, the agreed log and applying it 1.6%, and the barrier 1.3%. Polls took 5%. So nothing in the gate was made quicker.

@@ -1,6 +1,6 @@
 # What the core costs, in time and in memory
 
-Three problems. A notice waits behind a height's digests, which took one goroutine 40 to 85 ms to apply at 120 chains ([where the time goes](where-the-time-goes.md)).
+Three problems. Checks and notices wait behind a height's digests, which took one goroutine 40 to 85 ms to apply at 120 chains ([where the time goes](where-the-time-goes.md)).
 A restart after 6,000 halts took 13 to 57 s. And one chain that does not post kept 390 MB an hour in memory, with no bound.
 
 All figures are from two or three virtual cores of a busy Xeon, so compare only those of one table. No result of the core has changed, and no byte of a checkpoint.
@@ -39,7 +39,7 @@ To go much further, a declaration that came ahead should not be sent again, and 
 
 ## Halts
 
-Each halt and each resume copied all the halts twice, and all 4,096 acts. Both are now persistent lists. 6,000 halts and their resumes took 7.5 s, and take 0.09 (`BenchmarkManyHalts`, one run). A real restart was not timed again.
+Each halt and each resume copied all the halts twice, and all 4,096 acts. Both are now persistent lists. 6,000 halts and their resumes took 7.5 s, and take 0.09 (`BenchmarkManyHalts`, one run). Three real voters on one core, crashed together after those halts, were ready in 1.5 s.
 A halt still copies those in force, and a key still copies all the keys, of which there are at most 16,384.
 
 ## A block in memory
