@@ -3,6 +3,8 @@
 **The problem.** At the target, 1.2 million logs a second must be verified and hashed, and a deep rollback brings 11 million at once. A review measured 5.7 µs a log, which was 6.8 of 12.7 cores.
 The aim was 2 µs. Since then each block is hashed by a second validator, which took the place of hashing each log twice in one process. That second hashing was a whole reading, and so half of all hashing.
 
+[A later entry](hashing-near-the-kernel.md) has a quicker kernel for AVX2, and counts the roofline again.
+
 ## The roofline
 
 | Permutations of Keccak, for a log of 256 bytes in a receipt of its own | First hashing | Second |
