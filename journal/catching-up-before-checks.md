@@ -26,7 +26,7 @@ whether its block has been read or is in doubt, or whether its chain has a new h
 
 ## Measured
 
-Three validators follow 12 chains, with agents, each under a control group's quota of 0.22 core. At cf3234a8 that just carried 16,000 messages and as many checks a second, which is *capacity* here.
+Three validators follow 12 chains, with agents, each under a control group's quota of 0.22 core. At cf3234a8, 0.21 core just carried 16,000 messages and as many checks a second, which is *capacity* here.
 The machine was a Xeon with AVX-512, and so busy that the same program's figures varied twofold. No run was judged. *Without* and *with* are 31f7255b, which differ only in whether the share can bind.
 They took turns, and both have the outlook and others' savings, so their own capacity is higher.
 
@@ -40,7 +40,7 @@ They took turns, and both have the outlook and others' savings, so their own cap
 
 Over 100% of the checks were answered where some had been held from before the span. At 150% the spread hides any gain.
 
-Other trees that had the share gave these for the outage: level after 20 s, twice; 6 s behind after 30 s, beside 52 s behind without it; and **36 s behind after 44 s**. So that aim is missed.
+Other trees that had the share gave these for the outage: level after 20 s, twice; 6 s behind after 30 s, beside 50 s behind without it; and **36 s behind after 44 s**. So that aim is missed.
 The outlook's own gain was not timed. It is at most the 4 to 7% above, of which much remains, as checks are still decided again when their blocks come.
 
 **The price.** While a key is bound, its checks of old messages are refused with the rest. A turn's time includes its wait for a core, so a starved validator takes far less than an eighth: in two early runs at 300%, 2 and 9% of the checks were answered.

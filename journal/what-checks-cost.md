@@ -48,7 +48,7 @@ The spread between runs is larger than any gain. What the slowest waited for was
 | Span | The slowest 1% |
 |---|---|
 | Calm | 85 to 95% were valid at their first attempt, and left the client on time. In five runs they fell due 105 to 141 ms after a height, which is when its digests are applied. So they wait for a core or for the barrier's catching up. We did not tell those apart. Forgeries were under 15%. |
-| Rollback | Half or more were again valid at once, while the validators had 17 of their 18 cores busy. 2 to 40% had been refused as overloaded. |
+| Rollback | In the five valid runs, half or more were again valid at once, while the validators had 17 of their 18 cores busy. Up to 40% had been refused as overloaded. |
 | End of a halt | They **had not left the client**: its process submitted them about 400 ms late. |
 
 ## The end of a halt
