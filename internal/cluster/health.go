@@ -39,6 +39,8 @@ type HealthOptions struct {
 	Logger  *slog.Logger
 	// ArrivedWithin, unless nil, is [peer.Mesh.ArrivedWithin].
 	ArrivedWithin func(from string, lately time.Duration) bool
+	// IsFull, unless nil, is [peer.Mesh.IsFull].
+	IsFull func(to string) bool
 	// Overloaded, unless nil, says whether clients are offering this validator more than it can do.
 	Overloaded func() bool
 	// CutOff, unless nil, says whether this validator has no quorum.

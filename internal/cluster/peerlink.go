@@ -13,6 +13,7 @@ type peerLink struct {
 	health     *Health
 	name, addr string
 	heard      atomic.Pointer[heard]
+	ration     workRation
 }
 
 // heard is a peer's latest reply.
@@ -63,6 +64,9 @@ func (p *Health) closed(name string) {
 }
 
 func (l *peerLink) receive(reply beat) {
+	if reply.OmitsWork {
+		reply.Work = l.heard.Load().Work
+	}
 	now := &heard{beat: reply, at: time.Now(), comparison: l.health.compare(reply)}
 	// A late reply may be about the state that this validator had before a restart.
 	if now.comparison == unknown && reply.Life == l.health.life {

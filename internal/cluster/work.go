@@ -3,10 +3,39 @@ package cluster
 import (
 	"math"
 	"slices"
+	"sync"
+	"time"
 )
 
 // MaxWorkBytes bounds what a validator can say of its work.
 const MaxWorkBytes = math.MaxUint16
+
+// What a validator says of its work grows with its backlog, and goes ahead of the agreed log. On a narrow link it would
+// leave that no room. So for fullStreamTime after a stream was full, it gets workBytesPerBeat on average.
+const workBytesPerBeat, fullStreamTime = 1 << 10, 3 * time.Second
+
+type workRation struct {
+	mu             sync.Mutex
+	fullAt, sentAt time.Time
+}
+
+// maySendWork reports whether a reply may have so much.
+func (l *peerLink) maySendWork(bytes int) bool {
+	if bytes <= workBytesPerBeat || l.health.IsFull == nil {
+		return true
+	}
+	r, now := &l.ration, time.Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if l.health.IsFull(l.name) {
+		r.fullAt = now
+	}
+	if now.Sub(r.fullAt) < fullStreamTime && now.Sub(r.sentAt) < time.Duration(bytes)*beatPace/workBytesPerBeat {
+		return false
+	}
+	r.sentAt = now
+	return true
+}
 
 // Worker is a live validator that takes a share of the work.
 type Worker struct {
@@ -16,7 +45,8 @@ type Worker struct {
 	Work []byte
 }
 
-// SetWork says what this validator is working on, in up to [MaxWorkBytes]. The others hear it with their next heartbeat.
+// SetWork says what this validator is working on, in up to [MaxWorkBytes]. The others hear it with their next heartbeat,
+// or later over a full link.
 func (p *Health) SetWork(work []byte) { p.work.Store(work[:min(len(work), MaxWorkBytes)]) }
 
 // SetSlow says whether this validator digests more slowly than the others. If so it gives up its share, unless most are slow.

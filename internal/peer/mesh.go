@@ -104,6 +104,12 @@ func (m *Mesh) Withdraw(to string, c Channel) {
 	}
 }
 
+// IsFull reports whether the network is taking less than is being sent to a peer.
+func (m *Mesh) IsFull(to string) bool {
+	l := m.link(to)
+	return l != nil && l.raw != nil && !l.hasRoom()
+}
+
 // ArrivedWithin reports whether any bytes have lately come on the stream from a peer, even if they have yet to be read.
 func (m *Mesh) ArrivedWithin(from string, lately time.Duration) bool {
 	l := m.link(from)

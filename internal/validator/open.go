@@ -138,7 +138,8 @@ func (v *Validator) buildCluster(secret recovery.TakeoverSecret) {
 	v.confirmer = cluster.NewConfirmer(cfg.Name, v.replica, v.log.Admission, v.mesh)
 	v.health = cluster.NewHealth(cluster.HealthOptions{
 		Version: Version(), Name: cfg.Name, RPC: cfg.PublicAddress(), Replica: v.replica, Members: v.log.Members,
-		Mesh: v.mesh, Logger: v.logger, Caught: v.caught, Overloaded: v.server.Overloaded, ArrivedWithin: v.mesh.ArrivedWithin,
+		Mesh: v.mesh, Logger: v.logger, Caught: v.caught, Overloaded: v.server.Overloaded,
+		ArrivedWithin: v.mesh.ArrivedWithin, IsFull: v.mesh.IsFull,
 		CutOff:    func() bool { return time.Since(v.confirmer.Last()) > cutOffAfter },
 		DiskFails: func() bool { return v.log.DiskProblem() != "" },
 	})
