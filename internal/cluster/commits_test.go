@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/meridian-network/belay/internal/raftlog"
 )
 
 func TestCommitsAreSlowOnlyWhileNoProposalIsAgreedQuickly(t *testing.T) {
@@ -51,7 +53,7 @@ func TestTheLogIsStalledOnlyWhileARecordWaitsAndNothingIsAgreed(t *testing.T) {
 		want(false, "soon after a proposal")
 		time.Sleep(StallAfter / 2)
 		want(true, "long after it")
-		r.Apply(nil)
+		r.Apply([]raftlog.Entry{{Index: 1}})
 		want(false, "once another's record is agreed")
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
@@ -19,7 +20,7 @@ func TestAFindingIsGivenUpOnlyOnceTheLogAgreesNothing(t *testing.T) {
 			go func() {
 				for time.Since(began) < agreesFor {
 					time.Sleep(time.Second)
-					b.replica.Apply(nil)
+					b.replica.Apply([]raftlog.Entry{{Index: b.replica.Load().Index + 1}})
 				}
 			}()
 			if err := b.Submit(t.Context(), &safety.Head{}); err == nil || time.Since(began) != agreesFor+cluster.StallAfter {
