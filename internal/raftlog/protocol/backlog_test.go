@@ -142,3 +142,32 @@ func TestALinkThatHoldsUpStatusesSetsOffNoElection(t *testing.T) {
 	}
 	w.wantNoElection()
 }
+
+// The record leaves at once, as into the kernel's buffer, and the network then holds it up.
+func TestARecordThatIsStillInTheNetworkIsNotSentAgain(t *testing.T) {
+	t.Parallel()
+	const recordBytes = 8 << 10
+	w, leader, rest := narrowed(t, 1<<30)
+	rest[0].linkDelay = time.Second
+	w.result(rest[0].append(padded("large", recordBytes)))
+	if sent := rest[0].streamTo(leader.name).proposalBytes + rest[0].streamTo(rest[1].name).proposalBytes; sent >= 2*recordBytes {
+		w.fail("%d bytes were proposed", sent)
+	}
+}
+
+func TestEntriesGoRoundAStreamThatIsCutButNotOneThatIsLate(t *testing.T) {
+	t.Parallel()
+	const recordBytes = 64 << 10
+	w, leader, rest := narrowed(t, 1<<30)
+	leader.streamTo(rest[0].name).stoppedUntil = w.now + time.Second
+	w.run(5 * timeout)
+	w.result(leader.append(padded("late", recordBytes)))
+	if w.run(2 * time.Second); rest[1].streamTo(rest[0].name).sentBytes > recordBytes {
+		w.fail("the record was passed on")
+	}
+	w.cutBetween(leader, rest[0])
+	w.result(leader.append(padded("cut", recordBytes)))
+	if took := w.result(rest[0].append("small")).took; took > 25*timeout {
+		w.fail("beside a cut, a record took %v", took)
+	}
+}

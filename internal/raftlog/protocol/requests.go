@@ -47,7 +47,10 @@ type sending struct {
 	at       time.Time
 	// queuedOn names the stream in whose queue it may still be.
 	queuedOn string
-	taken    bool
+	// straightTo names the leader, if it is a large record that no voter passes on. A status after beat follows it on that stream.
+	straightTo string
+	beat       uint64
+	taken      bool
 }
 
 // appends reports whether a request, which may be nil, is for a record. Its ID is no proof: a reader can propose under any.
@@ -118,10 +121,14 @@ func (e *Engine) sendRequest(id RequestID) {
 		sent.taken = e.considerProposal(e.cfg.Name, r.proposal)
 	case r.proposal.Change != nil, r.urgent && len(r.proposal.Record) <= streamRoomBytes:
 		e.send(leader, Message{Proposal: r.proposal})
-	case e.isLarge(r.proposal) && e.queued(e.route(leader)) > streamRoomBytes:
-		return // It waits here, where it can still be canceled, or go to a new leader.
 	default:
-		sent.queuedOn = e.route(leader)
+		sent.queuedOn = e.routeBulk(leader, len(r.proposal.Record))
+		if e.isLarge(r.proposal) && e.queued(sent.queuedOn) > streamRoomBytes {
+			return // It waits here, where it can still be canceled, or go to a new leader.
+		}
+		if e.isLarge(r.proposal) && sent.queuedOn == leader {
+			sent.straightTo = leader
+		}
 		e.sendBulk(leader, Message{Proposal: r.proposal})
 	}
 	r.sent = sent
@@ -133,11 +140,20 @@ func (e *Engine) isOnItsWay(s *sending) bool {
 		return false
 	}
 	if s.queuedOn != "" {
-		if s.at = e.now; e.queued(s.queuedOn) == 0 {
+		if s.at, s.beat = e.now, e.beat; e.queued(s.queuedOn) == 0 {
 			s.queuedOn = ""
 		}
 	}
-	return s.taken || e.now.Sub(s.at) < resendTimeouts*e.cfg.Timeout
+	return s.taken || e.now.Sub(s.at) < resendTimeouts*e.cfg.Timeout || e.isInTheStream(s)
+}
+
+// isInTheStream reports whether a record may still be in the kernel or the network, as nothing that followed it has arrived.
+func (e *Engine) isInTheStream(s *sending) bool {
+	if s.straightTo == "" || !e.mayOnlyBeLate(s.straightTo) {
+		return false
+	}
+	last := e.peer(s.straightTo).status
+	return last != nil && last.YourBeat != 0 && s.beat-last.YourBeat < 1<<32
 }
 
 // noteTaken takes the leader's word on the records that it has.
