@@ -248,3 +248,11 @@ func TestSlowValidatorThatHasFetchedItsBlocksButReportsNothingIsOvertaken(t *tes
 		}
 	}
 }
+
+func TestABlockWhoseDigestMayOnlyBeWaitingForTheLogIsNotOvertaken(t *testing.T) {
+	r := newRace(t, 3, 24)
+	r.takes[1], r.logWait = time.Hour, 3*time.Second
+	if took := r.rounds(1); took < r.logWait || took > r.logWait+time.Second {
+		t.Errorf("its blocks were overtaken after %v", took)
+	}
+}

@@ -21,6 +21,7 @@ import (
 type world struct {
 	// blockLogs is how many logs each block has.
 	blockLogs uint64
+	logWait   time.Duration
 
 	t          testing.TB
 	state      *safety.State
@@ -86,7 +87,7 @@ func (w *world) publish(chain, count int) {
 // pass lets time go by, in heartbeats.
 func (w *world) pass(d time.Duration) {
 	for end := w.now.Add(d); w.now.Before(end); w.now = w.now.Add(50 * time.Millisecond) {
-		w.past = append(w.past, view{state: w.state, index: w.index})
+		w.past = append(w.past, view{state: w.state, index: w.index, logWait: w.logWait})
 		teams, resting := make([]team, len(w.validators)), make([]team, len(w.validators))
 		for i, self := range w.validators {
 			for _, v := range w.validators {
