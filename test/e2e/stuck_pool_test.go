@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -91,7 +92,10 @@ engine: {url: %q, jwt_secret_file: %q, plain_geth: true, listen: "%s:9659"}
 		}
 		return sure(engine.ParsePayload(envelope)).Transactions, nil
 	}
+	pause := 10 * time.Millisecond
 	eventually.Succeeds(t, func() error {
+		pause = min(2*pause, 5*time.Second) // A fetch ends the filling, which may take long on a busy machine.
+		time.Sleep(pause)
 		transactions, err := fetch()
 		if len(transactions) == 60e6/stuckGas {
 			return nil
