@@ -98,4 +98,5 @@ const (
 	TroubleIndexOverBudget     TroubleKind = "index-over-budget"
 	TroubleKeysInTheClear      TroubleKind = "keys-in-the-clear"
 	TroubleDiskFilling         TroubleKind = "disk-filling"
+	TroubleOpenFiles           TroubleKind = "open-files"
 )

@@ -39,13 +39,16 @@ func (c *Chain) newNode(d dialer) *Node {
 	n.life, n.close = context.WithCancel(c.life)
 	d.near, d.headerMethods, d.rawHeaders = new(atomic.Bool), &n.headerMethods, &c.rawHeaders
 	d.throttle, d.upgrades, d.usual = new(throttle), new(throttle), &c.usualReceipts
-	d.machine = c.limits.Machine
+	d.machine, d.link = c.limits.Machine, c.limits.Link
 	ration, memory := rations{c.limits.newRation(), c.limits.newRation()}, c.memory
 	n.headers, n.receipts = newPool(n.life, d, ration, memory), newPool(n.life, d, ration, memory)
 	n.lookups = newPool(n.life, d, ration, memory)
 	d.tryWebSocket = true
 	n.heads = newPool(n.life, d, ration, memory)
 	n.heads.unraced = []*pool{n.receipts, n.lookups}
+	n.heads.repeats = &c.limits.latePolls
+	c.limits.spare.share(n.life, n.headers, n.receipts, n.lookups)
+	n.headers.repeats, n.receipts.repeats, n.lookups.repeats = &c.limits.lateReads, &c.limits.lateReads, &c.limits.lateReads
 	return n
 }
 

@@ -115,7 +115,8 @@ func (v *Validator) foundIfAlone(cfg raftlog.Config) error {
 func (v *Validator) buildDoor(door rpc.Options) {
 	door.Registry, door.Log, door.ChainNames = v.metrics.registry, v.logger, v.chainNames
 	door.MoreMetrics = append(door.MoreMetrics, v.metrics.gauges)
-	door.Starting = func() bool { return !v.follows() }
+	door.Starting, door.ShortOfCPU = func() bool { return !v.follows() }, v.shortOfCPU
+	door.Place = v.place
 	door.IsRevoked = func(ctx context.Context, c rpc.Credential, arrived time.Time) bool {
 		return v.settings.IsRevoked(ctx, settings.Credential(c), arrived)
 	}
@@ -137,7 +138,7 @@ func (v *Validator) buildCluster(secret recovery.TakeoverSecret) {
 	v.confirmer = cluster.NewConfirmer(cfg.Name, v.replica, v.log.Admission, v.mesh)
 	v.health = cluster.NewHealth(cluster.HealthOptions{
 		Version: Version(), Name: cfg.Name, RPC: cfg.PublicAddress(), Replica: v.replica, Members: v.log.Members,
-		Mesh: v.mesh, Logger: v.logger, Caught: v.caught, Overloaded: v.server.Overloaded,
+		Mesh: v.mesh, Logger: v.logger, Caught: v.caught, Overloaded: v.server.Overloaded, ArrivedWithin: v.mesh.ArrivedWithin,
 		CutOff:    func() bool { return time.Since(v.confirmer.Last()) > cutOffAfter },
 		DiskFails: func() bool { return v.log.DiskProblem() != "" },
 	})

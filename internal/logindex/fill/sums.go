@@ -71,7 +71,12 @@ func (f *Filler) noteHashedOnce(reply http.Header, chain message.ChainID) {
 
 // fingerprint packs a block that this validator has hashed, for the index.
 func (f *Filler) fingerprint(ctx context.Context, b logindex.Block, logs *ethrpc.Logs) (*logindex.Packed, error) {
-	p := f.index.Format.Pack(b, logs.Hashes)
+	var p *logindex.Packed
+	if logs.Checksums != nil && logs.First == b.FirstLog() {
+		p = f.index.Format.PackChecksums(b, logs.Checksums)
+	} else {
+		p = f.index.Format.Pack(b, logs.Hashes)
+	}
 	return p, f.witness(b.Chain).Hashed(ctx, b, logs, f.index.Format.BlockSum(p))
 }
 
@@ -100,7 +105,7 @@ func (f *Filler) fingerprintOld(
 // TakeCorrection replaces the index's copy of a block by a peer's, which must have a given sum.
 func (f *Filler) TakeCorrection(ctx context.Context, addr string, chain message.ChainID, b api.Block, sum uint64) error {
 	id := logindex.BlockAt(chain, b.Number, b.Hash)
-	p, err := f.pull(ctx, addr, id, func() {})
+	p, err := f.pull(ctx, f.link.Begin(), addr, id, func() {})
 	if err != nil {
 		return err
 	}
