@@ -20,6 +20,7 @@ Testing models showed these on real processes, or found them by reading. None ha
 - The naive model of the core lacks the rule by which an index gives a dead chain its finality back.
 - A proxy that answers 500 while the sequencer's node restarts onto a lower head still causes a rollback.
 - `--forget-old-secrets` at a fresh voter, with an early backup, may drop a later `auto_halt` with no warning.
+- No second model has tried [finality's wait for a disk](bugs/no-room-anywhere.md), [the refusal of keys in the clear](bugs/overheard.md), the sum of a header's timestamp, the filling of a block from go-ethereum's pool, or the refusal of a skip with no archive.
 - No second model has tried the cures of a dead chain's last segment, of a drill's machine, of a void that asks every voter, or of a removed node's refutation.
 
 ## Left by the last checks
