@@ -45,7 +45,8 @@ func TestALateCallKeepsItsConnectionWhileOthersHaveBeenRepeatedInVain(t *testing
 		c := follow(t, "ws", n)
 		node := c.Nodes().Nodes[0]
 		c.limits.latePolls.fullAt, c.limits.lateReads.fullAt = time.Now().Add(time.Hour), time.Now().Add(time.Hour)
-		eventually(t, func() bool { _, err := call(node); return err == nil })
+		eventually(t, func() bool { _, err := node.Head(t.Context()); return err == nil })
+		eventually(t, func() bool { _, err := node.HeaderAt(t.Context(), 0); return err == nil })
 		n.with(func() {
 			n.tamper = func(_ string, reply []byte) []byte { time.Sleep(2 * patience); return reply }
 		})
