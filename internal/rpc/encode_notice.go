@@ -59,6 +59,19 @@ func prepareNotice(notice api.Notice) *preparedNotice {
 	return p
 }
 
+// marshalNotices returns some notices as JSON. Each sequencer asks for the last one whenever its stream is late.
+func marshalNotices(page []api.Notice) []byte {
+	text := []byte{'['}
+	for _, notice := range page {
+		text = append(append(text, prepareNotice(notice).whole()...), ',')
+	}
+	text[len(text)-1] = ']'
+	return text
+}
+
+// hasNoFalls picks the notices that are left to the library, which writes null for a nil list.
+func hasNoFalls(notice api.Notice) bool { return len(notice.Chains) == 0 }
+
 // textFor returns the notice as JSON. Given a chain, it lists that one alone, or none.
 func (p *preparedNotice) textFor(only *message.ChainID) []byte {
 	if only == nil {

@@ -5,8 +5,11 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
+
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
@@ -33,10 +36,29 @@ func TestANoticeIsWrittenAsTheStandardLibraryWould(t *testing.T) {
 				t.Fatalf("got %s\nwant %s, %v", got, want, err)
 			}
 		}
+		page := []api.Notice{notice, notice}[:round%3]
+		want, _ := json.Marshal(page)
+		if got, err := marshal(page); err != nil || !bytes.Equal(got, want) {
+			t.Fatalf("a page is %s, %v\nwant %s", got, err, want)
+		}
 		same(nil, notice.Chains...)
 		same(&message.ChainID{0xff})
 		for _, fall := range notice.Chains {
 			same(&fall.ChainID, fall)
 		}
+	}
+}
+
+func BenchmarkWriteAPageOfNotices(b *testing.B) {
+	block := new(api.Block)
+	page := []api.Notice{{Chains: slices.Repeat([]api.Fall{{FirstReplaced: block, LastReplaced: block, RebuildOn: block}}, 300)}}
+	for name, write := range map[string]func(any) ([]byte, error){"library": jsonv1.Marshal, "own": marshal} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if _, err := write(page); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"reflect"
+	"slices"
 	"strconv"
 
 	jsonv1 "github.com/go-json-experiment/json/v1" // It does as encoding/json does, in half the time.
@@ -19,6 +20,9 @@ const usualChainBytes = 1400
 
 // marshal returns a method's result as JSON.
 func marshal(value any) ([]byte, error) {
+	if page, ok := value.([]api.Notice); ok && len(page) > 0 && !slices.ContainsFunc(page, hasNoFalls) {
+		return marshalNotices(page), nil
+	}
 	status, ok := value.(api.Status)
 	if !ok || len(status.Chains) == 0 {
 		return jsonv1.Marshal(value)

@@ -46,6 +46,21 @@ func (p *polledPeer) slowness(now time.Time) time.Duration {
 	return max(p.took, now.Sub(cmp.Or(p.asking, now)))
 }
 
+// rests reports whether the peer is left alone for now, as its last reply was long. That names each block of settlement
+// which the log lacks. So it grows when the log is slow, and could fill the link that the log needs.
+func (p *polledPeer) rests(now time.Time, noticeWaits bool) bool {
+	// An entry takes about 90 bytes, which makes 30 kB a second. So do four chains' heights.
+	const perEntry, chainsPerEntry = 3 * time.Millisecond, 4
+	entries, longest := 0, verdict.MaxLag/2
+	for _, b := range slices.Concat(p.word.Seen, p.word.PeersSaw) {
+		entries += 1 + len(b.Way) + len(b.Others) + len(b.Through)/chainsPerEntry
+	}
+	if noticeWaits {
+		longest = verdict.MaxLag / 5
+	}
+	return now.Sub(p.asked) < min(time.Duration(entries)*perEntry, longest)
+}
+
 // keepAskingForWord asks every live validator, and often for as long as any watcher needs that.
 func (e *Exchange) keepAskingForWord(ctx context.Context) {
 	var requests sync.WaitGroup
@@ -100,10 +115,10 @@ func (c *peerPoll) peer(addr string) *polledPeer {
 	return c.peers[len(c.peers)-1]
 }
 
-// ask sends a request to each live peer that has none under way.
+// ask sends a request to each live peer that has none under way, and does not rest.
 func (c *peerPoll) ask(ctx context.Context, requests *sync.WaitGroup, now time.Time) {
 	for _, addr := range c.Health.Peers() {
-		if p := c.peer(addr); p.asking.IsZero() {
+		if p := c.peer(addr); p.asking.IsZero() && !p.rests(now, c.settlement().NeedsTelling(now)) {
 			p.asking = now
 			requests.Go(func() { c.askOne(ctx, p, now) })
 		}

@@ -1,0 +1,15 @@
+# Peers' words filled a thin link, and kept the log slow
+
+**Who found it.** A model that was drawing thin links in the simulation. It is a lead, and was not shown on real processes.
+
+**How it showed.** Six validators had links of 9 Mbit/s, and settlement had blocks of 250 ms. Replies to `/word` took 70% of every link, 14 s after the fault had ended. A cascade missed its 10 s.
+
+**The cause.** A word names each block of settlement that has been read and that the log lacks, twice. While there is any, each peer is asked twenty times a second. With a slow log a word grew from 2 to 15 kB.
+
+**The cure.** After a long word, a peer rests for as long as keeps it to about 30 kB a second. That is 500 ms at most, or 200 ms while a notice waits, since a word counts for only 1 s.
+
+**Test.** `TestAPeerWhoseWordIsLongIsAskedLessOftenButBeforeThatIsOld`. SEEDRESULT
+
+**Cost.** While settlement's blocks wait for the log, an unannounced rollback's notice can be 150 ms later.
+
+**What is left.** A word still grows with the backlog, up to 256 blocks. Sending only what has changed would end that, and needs a new format.
