@@ -37,9 +37,9 @@ At [16 µs for its system calls](idle-work.md#where-it-goes) that is 0.09 core. 
 | The list of watchers is kept. Each chain's silence made it again, twenty times a second. | 0.026 core at 300, by the profile |
 | With 32 chains or more, `belay_node` keeps its histories for 2 ms a chain, as a status keeps its nodes. | 0.017 core at 300. As 600 chains started, the histories took 0.09. |
 | Up to 512 idle connections to a peer, and not 64. All chains build at once, and each block brings requests. | 0.035 core at 300, without TLS. It costs some hundreds of open files. |
-| Beyond 125 chains, peers are asked what they hear less often: every 250 ms at most. A notice that waits is exempt. | Not timed. As 600 chains started, those replies took 0.17 core. |
-| [A peer whose word is long](bugs/long-words-fill-the-link.md) is asked less often. | By arithmetic, a tenth of the bytes. |
-| `belay_notices` writes falls as pushes do. Each sequencer asks for the last notice whenever its stream is late. | NOTICEGAIN In one overloaded rollback at 300, such replies took 0.2 core. |
+| Beyond 125 chains, peers are asked what they hear less often: every 250 ms at most. A notice that waits does not wait for that. | Not timed. As 600 chains started, those replies took 0.17 core. |
+| [A peer whose word is long](bugs/long-words-fill-the-link.md) is asked less often. | 1.0 MB/s from 2.8, in one simulated seed, which still fails. |
+| `belay_notices` writes falls as pushes do. Each sequencer asks for the last notice whenever its stream is late. | `BenchmarkWriteAPageOfNotices` takes 0.28 ms, from 1.08. In one overloaded rollback at 300, such replies took 0.2 core. |
 | A status looks for no rival of a node that is on its branch, and three like it. | Not timed. Together those took under 0.02 core at 120. |
 
 [Open files](bugs/out-of-open-files.md) and [a deep reorganization](bugs/deep-reorganization.md) have files of their own.

@@ -1,5 +1,7 @@
 # Peers' words filled a thin link, and kept the log slow
 
+**Only partly cured.**
+
 **Who found it.** A model that was drawing thin links in the simulation. It is a lead, and was not shown on real processes.
 
 **How it showed.** Six validators had links of 9 Mbit/s, and settlement had blocks of 250 ms. Replies to `/word` took 70% of every link, 14 s after the fault had ended. A cascade missed its 10 s.
@@ -8,8 +10,12 @@
 
 **The cure.** After a long word, a peer rests for as long as keeps it to about 30 kB a second. That is 500 ms at most, or 200 ms while a notice waits, since a word counts for only 1 s.
 
-**Test.** `TestAPeerWhoseWordIsLongIsAskedLessOftenButBeforeThatIsOld`. SEEDRESULT
+**Test.** `TestAPeerWhoseWordIsLongIsAskedLessOftenButBeforeThatIsOld`.
+
+**The seed still fails.** It is 6000094. In the 12 s after its fault, all words took 2.8 MB/s without the cure and 1.0 with it, of links that carry 6.6 in all. Both runs broke *recovery* at 60 s, with the log about 40 blocks of settlement behind. Why it stays behind was not traced.
+
+**A try that showed no gain.** [Passing on only once what several peers say alike](../experiments/distinct-words.patch) left 1.4 MB/s, in one run, which broke *cascade*.
 
 **Cost.** While settlement's blocks wait for the log, an unannounced rollback's notice can be 150 ms later.
 
-**What is left.** A word still grows with the backlog, up to 256 blocks. Sending only what has changed would end that, and needs a new format.
+**What is left.** A word still grows with the backlog, up to 256 blocks. Sending only what has changed would end that, and needs a new format. Most of a block's entry is the 16 blocks that lead to it, which the entries could share.
