@@ -72,6 +72,8 @@ const (
 	TroubleStalled TroubleKind = "stalled"
 	// TroubleCatchingUp: the validators are working off unread blocks, as after an outage.
 	TroubleCatchingUp TroubleKind = "catching-up"
+	// TroubleFallingBehind: unread blocks pile up, and this validator is short of CPU or bandwidth.
+	TroubleFallingBehind TroubleKind = "falling-behind"
 	// TroubleNotPosting: the chain's next batch is overdue, by the pace that it has kept.
 	TroubleNotPosting TroubleKind = "not-posting"
 	// TroubleNotFinalizing: likewise for settlement's next finalized block.

@@ -35,15 +35,20 @@ type CatchUp struct {
 }
 
 type lagsAt struct {
-	lags []time.Duration
-	at   time.Time
+	lags  []time.Duration
+	short Shortage
+	at    time.Time
 }
 
-// Observe takes the [Lags], and says how long catching up will take. A chain that is not gaining has another trouble.
-func (c *CatchUp) Observe(lags []time.Duration, now time.Time) []api.Trouble {
-	c.looks = append(c.looks, lagsAt{lags, now})
+// Observe takes the [Lags], and says how long catching up will take, or why the validators fall further behind. A chain
+// that does not gain for any other reason has another trouble.
+func (c *CatchUp) Observe(lags []time.Duration, short Shortage, now time.Time) []api.Trouble {
+	c.looks = append(c.looks, lagsAt{lags, short, now})
 	for now.Sub(c.looks[0].at) > paceWindow {
 		c.looks = c.looks[1:]
+	}
+	if trouble, falls := c.fallingBehind(); falls {
+		return []api.Trouble{trouble}
 	}
 	var behind, left time.Duration
 	for chain, lag := range lags {

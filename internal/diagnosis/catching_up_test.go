@@ -20,7 +20,7 @@ func TestCatchingUpGivesTheTimeLeftForTheSlowestChainThatGains(t *testing.T) {
 	} {
 		lags := []time.Duration{step.quick * time.Second, step.slow * time.Second, step.stuck * time.Second}
 		text := ""
-		for _, trouble := range c.Observe(lags, time.Unix(int64(second), 0)) {
+		for _, trouble := range c.Observe(lags, "", time.Unix(int64(second), 0)) {
 			text += trouble.Text
 		}
 		if !strings.Contains(text, step.want) || (text == "") != (step.want == "") {

@@ -96,3 +96,27 @@ func TestAVoidIsAdvisedThoughMostChainsEachHaveALostBlock(t *testing.T) {
 		t.Errorf("no void is advised: %s", w.advice())
 	}
 }
+
+func TestFallingBehindComesBeforeItsStallsAndExplainsASilence(t *testing.T) {
+	w := newWorld(t)
+	w.Reported = []api.Trouble{{Kind: api.TroubleFallingBehind, Advice: "Add cores."}}
+	w.Status.Chains[0].Problems = []api.Problem{{Kind: api.ProblemSilent}}
+	w.run(20*time.Second, w.reads(4, 4, 4))
+	advice := w.advice()
+	if !strings.HasPrefix(advice, "falling-behind") || !strings.Contains(advice, "slow to hear") || strings.Contains(advice, "abandon") {
+		t.Error(advice)
+	}
+}
+
+func TestAStallOfSeveralBlocksIsToldOnce(t *testing.T) {
+	w := newWorld(t)
+	for i := range w.holds {
+		w.holds[i] = heldBy(902, 1, 1)
+		w.holds[i].Lacks, w.holds[i].Void = diagnosis.Receipts, api.ChainBlock{ChainID: w.Status.Chains[i].ChainID, Block: api.Block{Number: 1}}
+	}
+	w.run(20 * time.Second)
+	w.timeline.Explain(w.now(), &w.Status)
+	if all := w.Status.Diagnosis; len(all) != 1 || strings.Count(all[0].Text, "has not been read") != 1 {
+		t.Errorf("got %+v", all)
+	}
+}

@@ -107,7 +107,10 @@ func (s stall) addTo(all []api.Trouble, status api.Status, h *Timeline) []api.Tr
 	if k < 0 {
 		k, all = len(all), append(all, api.Trouble{Kind: api.TroubleStalled, ChainID: s.Root, Since: s.since, Advice: first})
 	}
-	if all[k].Text = strings.TrimSpace(all[k].Text + " " + text); command != "" {
+	if !strings.Contains(all[k].Text, text) { // Several stalls may have one root.
+		all[k].Text = strings.TrimSpace(all[k].Text + " " + text)
+	}
+	if command != "" {
 		all[k].Advice += " Failing that, and if the other validators say the same, " + wayOut + "."
 	}
 	return all

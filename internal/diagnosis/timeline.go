@@ -256,6 +256,8 @@ func gravity(t api.Trouble) int {
 		return math.MaxInt32
 	case t.Kind == api.TroubleHalted, t.Kind == api.TroubleIgnoresHalt:
 		return math.MaxInt32 - 1
+	case t.Kind == api.TroubleFallingBehind: // It explains the stalls.
+		return math.MaxInt32 - 2
 	case t.Warning:
 		return -1
 	}

@@ -30,7 +30,7 @@ func (h *Timeline) troubles(status api.Status, present []api.Trouble) (all []api
 	all = append(all, sourceTroubles(name, status.Settlement.ChainID, status.Settlement.Source, outlook{blind: blind})...)
 	for _, c := range status.Chains {
 		derived := slices.Contains(h.derived, c.ChainID)
-		o := outlook{blind: blind, short: short, derived: derived}
+		o := outlook{blind: blind, short: short, fallsBehind: h.fallsBehind(), derived: derived}
 		switch {
 		case c.Retired && !derived:
 		case c.Abandoned || c.Retired:
@@ -177,8 +177,9 @@ var problemAdvice = map[api.ProblemKind]string{
 	api.ProblemBacklog:       "see that its posted blocks can be read, and that settlement finalizes",
 }
 
-// outlook is what decides whether undoing a chain's blocks is advised: [Timeline.blind], [Timeline.short], and its kind.
-type outlook struct{ blind, short, derived bool }
+// outlook is what decides whether undoing a chain's blocks is advised: [Timeline.blind], [Timeline.short],
+// [Timeline.fallsBehind], and its kind.
+type outlook struct{ blind, short, fallsBehind, derived bool }
 
 // sourceTroubles lists what keeps Belay from following a chain, and then its nodes that are unwell.
 func sourceTroubles(name names, id message.ChainID, source api.Source, o outlook) (all []api.Trouble) {
@@ -211,6 +212,8 @@ func cannotFollow(name names, id message.ChainID, source api.Source, problem api
 	switch {
 	case o.short && (problem.Kind == api.ProblemUnreadable || problem.Kind == api.ProblemAwaitsHashing):
 		advice = shortageAdvice + " Otherwise, " + advice
+	case o.fallsBehind && problem.Kind == api.ProblemSilent:
+		advice = "this validator is falling behind, and may only be slow to hear them. If the others say the same, " + advice
 	case problem.Kind == api.ProblemAwaitsHashing: // The block is cross-safe, and its batch is final.
 	case problem.Kind == api.ProblemAwaitsSettlement && problem.Block != nil:
 		advice += fmt.Sprintf(". Only if you know that it is not, and never will be, `%s` ends the wait", voidCommand(id, *problem.Block))

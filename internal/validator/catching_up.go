@@ -7,10 +7,11 @@ import (
 	"github.com/meridian-network/belay/internal/diagnosis"
 )
 
-// reportCatchingUp has the status give the time left while the validators work off unread blocks.
+// reportCatchingUp has the status give the time left while the validators work off unread blocks, or say what is
+// short while they fall behind.
 func (v *Validator) reportCatchingUp() {
 	var progress diagnosis.CatchUp
 	v.reportTroubles(func() []api.Trouble {
-		return progress.Observe(diagnosis.Lags(v.replica.Load().State), time.Now())
+		return progress.Observe(diagnosis.Lags(v.replica.Load().State), v.shortage(), time.Now())
 	})
 }

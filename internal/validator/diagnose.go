@@ -100,7 +100,7 @@ func (v *Validator) surveyOf(state *safety.State) (survey diagnosis.Survey) {
 			Abandoned: c.Abandoned(), Retired: c.Retired(), Forced: c.Forced() && !c.Retired(),
 		})
 	}
-	survey.Self, survey.Busy = v.Node(), bulk.Backlogged() || (v.health.Overloaded != nil && v.health.Overloaded())
+	survey.Self, survey.Busy = v.Node(), v.shortage() != "" || bulk.Backlogged() || (v.health.Overloaded != nil && v.health.Overloaded())
 	survey.CommitsSlowly = v.replica.CommitsSlowly()
 	f.describeSources(state, &status, v.logStandsStill(status) || !survey.Self.Ready)
 	v.nameChains(&status)

@@ -56,7 +56,8 @@ type Lag struct {
 	// Level says that it ended before the workload did, and OutlastedS is by how long it outlasted that event.
 	Level      bool    `json:"level"`
 	OutlastedS float64 `json:"outlasted_s"`
-	// FloorS is the bytes of the backlog at that event's end, over what the limit on links leaves beside the load.
+	// FloorS is the bytes of the backlog at that event's end, over what the limit on links leaves beside the load. It
+	// goes by Plenty, so validators that put work off can beat it.
 	FloorS float64 `json:"floor_s,omitempty"`
 }
 
