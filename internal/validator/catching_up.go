@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/base/intake"
 	"github.com/meridian-network/belay/internal/diagnosis"
 )
 
@@ -14,4 +15,16 @@ func (v *Validator) reportCatchingUp() {
 	v.reportTroubles(func() []api.Trouble {
 		return progress.Observe(diagnosis.Lags(v.replica.Load().State), v.shortage(), time.Now())
 	})
+}
+
+// shortage is for a validator that follows the chains.
+func (v *Validator) shortage() diagnosis.Shortage {
+	switch v.following.Load().digester.Shortage() {
+	case intake.OfCPU:
+		return diagnosis.ShortOfCPU
+	case intake.OfLink:
+		return diagnosis.ShortOfBandwidth
+	default:
+		return ""
+	}
 }
