@@ -1,13 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/meridian-network/belay/test/simulation/sched"
 )
 
 const (
-	packetBytes = 1500
+	// A connection sends a piece at a time, which spares events.
+	packetBytes, pieceBytes, firstWindow = 1500, 4 * packetBytes, 10 * packetBytes
 	// smallBytes is a request, or a header, with all that wraps it.
 	smallBytes = 600
 	// A connection waits from leastResend to mostResend after it has lost its only packet.
@@ -48,14 +50,17 @@ type connection struct {
 	from, to *pipe
 	// open is false once nobody wants the rest. What is in a queue by then has taken its time all the same.
 	open func() bool
-	// moved, unless nil, is called whenever some bytes have arrived.
-	moved func()
+	// moved is told of the bytes that arrive, unless it is nil.
+	moved func(bytes int)
 
-	parcels        []parcel
-	unsent, window int
+	parcels []parcel
+	// Of the parcels' bytes, flying are in a queue, and unsent have yet to be. window is the most that may fly.
+	flying, unsent, window int
 	// congested is set by the first loss, after which the window grows slowly.
 	congested bool
-	resend    time.Duration
+	// resend is how long it last waited, having nothing in flight and no room in a queue. It is waiting until then.
+	resend  time.Duration
+	waiting bool
 }
 
 type parcel struct {
@@ -69,59 +74,55 @@ func (c *connection) send(bytes int, arrive func()) {
 		arrive()
 		return
 	}
-	c.parcels, c.unsent = append(c.parcels, parcel{bytes, arrive}), c.unsent+bytes
-	if len(c.parcels) == 1 {
-		c.pump()
-	}
+	c.parcels, c.unsent, c.window = append(c.parcels, parcel{bytes, arrive}), c.unsent+bytes, cmp.Or(c.window, firstWindow)
+	c.pump()
 }
 
 func (c *connection) pump() {
-	if !c.open() {
-		c.parcels, c.unsent = nil, 0
-		return
+	for c.unsent > 0 && c.flying < c.window && !c.waiting && c.open() {
+		bytes := min(c.unsent, c.window, pieceBytes)
+		left, leaves := c.from.clears(bytes)
+		came, enters := c.to.clears(bytes)
+		if !leaves || !enters {
+			c.lose(bytes)
+			continue
+		}
+		c.from.take(bytes)
+		c.to.take(bytes)
+		c.flying, c.unsent, c.resend = c.flying+bytes, c.unsent-bytes, 0
+		sched.At(max(left, came), func() { c.deliver(bytes) })
 	}
-	if c.window == 0 {
-		c.window = 10 * packetBytes
-	}
-	bytes := min(c.window, c.unsent)
-	left, leaves := c.from.clears(bytes)
-	came, enters := c.to.clears(bytes)
-	if !leaves || !enters {
-		c.lose(bytes)
-		return
-	}
-	c.from.take(bytes)
-	c.to.take(bytes)
-	if c.resend = 0; bytes == c.window && c.congested {
-		c.window += packetBytes
-	} else if bytes == c.window {
-		c.window *= 2
-	}
-	sched.At(max(left, came), func() { c.deliver(bytes) })
 }
 
 func (c *connection) lose(bytes int) {
-	c.window, c.congested = max(bytes/2, packetBytes), true
-	if bytes > packetBytes {
-		sched.At(ms, c.pump)
+	c.window, c.congested = c.flying/2, true
+	if c.flying > 0 {
+		c.window = max(c.window, min(c.flying, packetBytes))
 		return
 	}
-	c.resend = min(max(2*c.resend, leastResend), mostResend)
-	sched.At(c.resend, c.pump)
+	if c.window = packetBytes; bytes <= packetBytes {
+		c.resend, c.waiting = min(max(2*c.resend, leastResend), mostResend), true
+		sched.At(c.resend, func() { c.waiting = false; c.pump() })
+	}
 }
 
 func (c *connection) deliver(bytes int) {
+	if c.flying -= bytes; c.congested {
+		c.window += packetBytes * bytes / max(c.window, packetBytes)
+	} else {
+		c.window += bytes
+	}
+	if c.moved != nil {
+		c.moved(bytes)
+	}
 	var whole []parcel
-	for c.unsent -= bytes; len(c.parcels) > 0 && bytes >= c.parcels[0].bytes; c.parcels = c.parcels[1:] {
+	for ; len(c.parcels) > 0 && bytes >= c.parcels[0].bytes; c.parcels = c.parcels[1:] {
 		whole, bytes = append(whole, c.parcels[0]), bytes-c.parcels[0].bytes
 	}
 	if len(c.parcels) > 0 {
 		c.parcels[0].bytes -= bytes
-		c.pump()
 	}
-	if c.moved != nil {
-		c.moved()
-	}
+	c.pump()
 	for _, p := range whole {
 		p.arrive()
 	}

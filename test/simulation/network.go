@@ -133,10 +133,12 @@ type cargo struct {
 	far     *machine
 	request int
 	reply   func() int
+	// arrived, unless nil, is told of the bytes that a narrow link brings, by the goroutine that waits for them.
+	arrived func(bytes int)
 }
 
 // connections returns those of an exchange.
-func (c cargo) connections(near *machine, open func() bool, moved func()) (there, back *connection) {
+func (c cargo) connections(near *machine, open func() bool, moved func(int)) (there, back *connection) {
 	there, back = &connection{from: &near.out, open: open, moved: moved}, &connection{to: &near.in, open: open, moved: moved}
 	if c.far != nil {
 		there.to, back.from = &c.far.in, &c.far.out
@@ -158,9 +160,10 @@ func (m *machine) exchange(ctx context.Context, again time.Duration, load cargo,
 	}
 	process, replied, over := m.process, make(chan struct{}), false
 	defer func() { over = true }()
-	var stalled *sched.Timer
-	there, back := load.connections(m, func() bool { return !over }, func() {
-		process.After(0, func() { _ = !over && stalled.Reset(stallTimeout) })
+	moved, untold := make(chan struct{}, 1), 0
+	there, back := load.connections(m, func() bool { return !over }, func(bytes int) {
+		untold += bytes
+		process.After(0, func() { sched.Select(true, sched.To(moved, struct{}{})) })
 	})
 	var send func()
 	passes := func() bool {
@@ -186,13 +189,20 @@ func (m *machine) exchange(ctx context.Context, again time.Duration, load cargo,
 		there.send(smallBytes+load.request, func() { sched.At(m.delay(), func() { serve(reply) }) })
 	}
 	send()
-	stalled = sched.NewTimer(stallTimeout)
+	stalled := sched.NewTimer(stallTimeout)
 	defer stalled.Stop()
-	switch sched.Select(false, sched.From(replied), sched.From(ctx.Done()), sched.From(stalled.C)) {
-	case 0:
-		return nil
-	case 1:
-		return ctx.Err()
+	for {
+		switch sched.Select(false, sched.From(replied), sched.From(ctx.Done()), sched.From(stalled.C), sched.From(moved)) {
+		case 0:
+			return nil
+		case 1:
+			return ctx.Err()
+		case 2:
+			return errStalled
+		}
+		if stalled.Reset(stallTimeout); load.arrived != nil {
+			load.arrived(untold)
+		}
+		untold = 0
 	}
-	return errStalled
 }

@@ -19,7 +19,7 @@ import (
 // nodes takes the place of JSON-RPC, and of checking each reply against its hash. A false one is an ErrBadReply.
 type nodes interface {
 	AskHeader(ctx context.Context, url, key string, again time.Duration) (Header, error)
-	AskReceipts(ctx context.Context, url string, block common.Hash) (*Logs, []Batch, error)
+	AskReceipts(ctx context.Context, url string, block common.Hash, arrived func(bytes int)) (*Logs, []Batch, error)
 	AskSyncStatus(ctx context.Context, url string, again time.Duration) (SafeHead, error)
 	AskRollupConfig(ctx context.Context, url string, again time.Duration) (RollupConfig, error)
 	AskSuperRoot(ctx context.Context, url string, timestamp uint64, again time.Duration) (Derivation, error)
@@ -97,11 +97,18 @@ type simulatedReceipts struct {
 	batches []Batch
 }
 
-func (c *Chain) simulatedReceipts(ctx context.Context, header Header) (simulatedReceipts, error) {
-	ctx, cancel := sched.WithTimeout(ctx, receiptsTimeout)
-	defer cancel()
-	return fromAny(ctx, c, header.Number, minReceiptsPatience, func(ctx context.Context, n *Node, _ func(time.Duration)) (r simulatedReceipts, err error) {
-		if r.logs, r.batches, err = sched.Host[nodes]().AskReceipts(ctx, n.heads.url, header.Hash); errors.Is(err, ErrBadReply) {
+func (c *Chain) simulatedReceipts(ctx context.Context, header Header) (_ simulatedReceipts, err error) {
+	ctx, end := WithTimeFor(ctx, receiptsTimeout)
+	defer end(&err)
+	transfer := c.limits.Link.Begin()
+	return transferFromAny(ctx, c, transfer, header.Number, minReceiptsPatience, func(ctx context.Context, n *Node, wait func(time.Duration)) (r simulatedReceipts, err error) {
+		// As in a flow, bytes put off asking the next node, but not for ever.
+		reply, asked := transfer.On(ctx, nil), sched.Now()
+		arrived := func(bytes int) {
+			reply.Count(bytes)
+			wait(min(minReceiptsPatience, maxReadAlone-sched.Since(asked)))
+		}
+		if r.logs, r.batches, err = sched.Host[nodes]().AskReceipts(ctx, n.heads.url, header.Hash, arrived); errors.Is(err, ErrBadReply) {
 			err = errFalse
 		}
 		return r, err
