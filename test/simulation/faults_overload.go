@@ -32,10 +32,11 @@ func (w *world) drawOverload() {
 	if w.oneIn(2) {
 		w.overload.usualLink = pipe{bytesPerSecond: w.ampleLink(), queue: pick(w, 20*ms, 50*ms)}
 	}
-	w.note("a log has %d bytes, and a link is usually %+v", w.overload.bytesPerLog, w.overload.usualLink)
+	w.note("a log has %d bytes, and a link is usually %v", w.overload.bytesPerLog, &w.overload.usualLink)
 	for _, m := range w.machines {
 		m.setLink(w.overload.usualLink)
 	}
+	w.traceLinks()
 	if mix := wanted(overloadFaults); len(mix) > 0 {
 		w.every(pick(w, 4*time.Second, 10*time.Second), func() { w.begin(pick(w, mix...)) })
 	}
@@ -53,6 +54,18 @@ func (w *world) ampleLink() (bytesPerSecond float64) {
 	return forPolls + 8*2*load/float64(len(w.machines))
 }
 
+func (w *world) traceLinks() {
+	const pace = 2 * time.Second
+	for _, m := range w.machines {
+		if m.in.narrow() {
+			could := m.in.bytesPerSecond * pace.Seconds() / 100
+			w.note("%s's link was %.0f%% full inward, and %.0f%% outward", m.name, float64(m.in.carried)/could, float64(m.out.carried)/could)
+		}
+		m.in.carried, m.out.carried = 0, 0
+	}
+	sched.At(pace, w.traceLinks)
+}
+
 func (m *machine) setLink(p pipe) { m.in, m.out = p, p }
 
 // narrowLinks leaves validators from a little more than they need to a small part of it.
@@ -68,7 +81,7 @@ func (w *world) narrowLinks(machines ...*machine) (began bool) {
 		began, m.narrowUntil = true, now()+d
 		m.setLink(narrow)
 		sched.At(d, func() { m.setLink(w.overload.usualLink) })
-		w.note("%s's link is %+v for %v", m.name, narrow, d)
+		w.note("%s's link is %v for %v", m.name, &narrow, d)
 		w.troubleFor(m.hamperFor(felt))
 	}
 	return began

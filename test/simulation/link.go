@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/meridian-network/belay/test/simulation/sched"
@@ -24,6 +25,15 @@ type pipe struct {
 	// queue is the longest that a packet waits. One that would wait longer is dropped.
 	queue     time.Duration
 	busyUntil time.Duration
+	// carried is the bytes since the trace last told of them.
+	carried int
+}
+
+func (p *pipe) String() string {
+	if !p.narrow() {
+		return "unlimited"
+	}
+	return fmt.Sprintf("%.0f kB/s, with a queue of %v", p.bytesPerSecond/1000, p.queue)
 }
 
 func (p *pipe) narrow() bool { return p != nil && p.bytesPerSecond > 0 }
@@ -40,7 +50,7 @@ func (p *pipe) clears(bytes int) (after time.Duration, fits bool) {
 
 func (p *pipe) take(bytes int) {
 	if after, _ := p.clears(bytes); p.narrow() {
-		p.busyUntil = now() + after
+		p.busyUntil, p.carried = now()+after, p.carried+bytes
 	}
 }
 
