@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,7 @@ func doorOptions(cfg *config.Config) (options rpc.Options, err error) {
 	}
 	options.Limits = rpc.Limits{MemoryBytes: cfg.LimitsInForce().ClientBytes(), PublicCores: cfg.Limits.PublicCores}
 	options.Proxies = admit.Proxies{Networks: cfg.Listen.ProxyNetworks(), Protocol: cfg.Listen.ProxyProtocol}
+	options.TrustsNetwork = cfg.InsecurePeers // Whoever is on that network can rewrite the agreed log, and so issue keys.
 	options.Sites.Origins = cfg.Listen.Origins
 	for _, address := range []string{cfg.Listen.RPC, cfg.Listen.Admin, cfg.PeerAddress(), cfg.PublicAddress()} {
 		host, _, _ := net.SplitHostPort(address)
@@ -70,4 +72,11 @@ func (r *renewable) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		}
 	}
 	return r.last, nil
+}
+
+// place returns this validator's among the voters. A reader takes the first one's.
+func (v *Validator) place() rpc.Place {
+	voters := v.replica.Load().Voters
+	own := slices.IndexFunc(voters, func(voter config.Voter) bool { return voter.Name == v.config.Name })
+	return rpc.Place{Index: max(0, own), Of: len(voters)}
 }
