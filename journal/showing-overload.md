@@ -58,7 +58,7 @@ Half the seeds keep a link of eight times the load for the whole run. The backlo
 |---|---|
 | cf3234a8, with a first form of the link | 4 of 60. In one, a single validator came to read every block. |
 | With the rules for full links | 2 of 40 |
-| With the agreed log's cures too | 1 of 120: [the validators' word](bugs/word-fills-narrow-links.md) |
+| With the agreed log's cures too | 1 of 120: [the validators' word](bugs/long-words-fill-the-link.md) |
 
 Neither range is in CI. One seed in a hundred still fails, and any change to Belay draws every simulated seed afresh, so a few seeds there would pass only by luck.
 No lower seed has a narrow link, and the old chaos seeds draw the workloads that they did.

@@ -19,3 +19,5 @@
 **Cost.** While settlement's blocks wait for the log, an unannounced rollback's notice can be 150 ms later.
 
 **What is left.** A word still grows with the backlog, up to 256 blocks. Sending only what has changed would end that, and needs a new format. Most of a block's entry is the 16 blocks that lead to it, which the entries could share.
+
+A seed draws another run after any change. Look for it with `make simulate SEED=6000000 SEEDS=1000`. A trace says how full each link is.
