@@ -33,19 +33,20 @@ Three voters as processes on two cores of a shared machine, with `tc` between th
 
 | Blocks of 200 ms, and a partition | cf3234a8 | Now |
 |---|---|---|
-| 6 chains, 30 s, on 4 Mbit/s: level again | not in 40 s, with nothing committed | within 15 s (three runs) |
+| 6 chains, 30 s, on 4 Mbit/s: level again | not in 40 s, with nothing committed | within 15 s (three runs, and within 10 s in one) |
 | Changes of leader from the partition on | 21 | 2 |
-| Halts while it catches up | none in 5 s | 0.8 to 1.6 s |
+| Halts while it catches up | none in 5 s | up to 1.9 s (two runs) |
 | 12 chains, 60 s, on 8 Mbit/s: level again; halts meanwhile | not run | within 15 s; 0.3 to 1.6 s |
 | 6 chains, 30 s, on 2 Mbit/s, of which the calm takes 1.2 | not run | within 40 s; halts took 2.6 to 4.2 s, and one failed |
 
 | A follower reboots, with an hour unposted, on 4 Mbit/s | cf3234a8 | Now |
 |---|---|---|
-| Ready again | not in 60 s, with a log of 4.3 MB; of 3.5 MB | in 20 s with 5.4 MB; in 24 s with 4.1 MB |
-| The same, cut off for 1 s in every 6 | not reached | in 23 s with 2.3 MB; in 19 s with 3.0 MB |
+| Ready again | not in 60 s, with a log of 4.3 MB; of 3.5 MB | in 20 s with 5.4 MB; in 24 s with 4.1; in 28 s with 2.5; in 17 s with 2.3 |
+| The same, cut off for 1 s in every 6 | not reached | in 23 s with 2.3 MB; in 19 s with 3.0; in 23 s with 3.4 |
 | The other two meanwhile | in one of the two runs, 16 s behind and not ready | at most 2 s behind |
 
-Those links carried 3 to 3.5 Mbit/s before the restart, and the download shares them with that. By the whole link's rate, the aim of 1.5 times the bytes' time and 5 s was met in one run of the four.
+Those links carried 3 to 3.5 Mbit/s before the restart, much of it for that hour's transfers and second hashings. The download gets only one connection's share beside them.
+By the whole link's rate, the aim of 1.5 times the bytes' time and 5 s was met in one rejoin of the seven. We did not time one on idle links.
 
 **Each rule's own gain** was measured in the engine's simulation, on links of 128 to 512 kB/s, by taking that rule out.
 
@@ -91,5 +92,6 @@ None of these was built.
 - **The leader waits for a quorum's streams only.** The other follower can fall seconds behind, and a halt through it then fails.
 - **A leader on full links looks distant,** and tries to hand over every 5 s. Each try holds records up for 200 ms. It cannot tell its own thin link from links that are all thin.
 - **The first records after an outage have their full size,** up to 512 kB, as nothing has been measured yet.
+- **Work that could wait does not yield to a rejoin,** or to a log that is backed up. Transfers and second hashings go on at full pace between peers.
 - **A download begins again** if its giver has saved a later checkpoint by the time that it is taken up, or stays away for 1.5 s. It is not paced.
 - **One election in a run of the target is not explained.** It came 355 ms into a rollback, with all cores full and no roll call. A stream's reader that waits for a processor while the ticks run on time would do that, and rule 6 covers it. A leader that was frozen for 100 ms would too, and no rule can.

@@ -10,4 +10,6 @@ Its download ran on beside the next one's, and the leader's stream still carried
 
 **Cure.** [Rules 4, 6 and 8](../full-links.md#the-rules). No disk is trusted: what is kept came from running members of the same generation, and is only in memory.
 
+**Still open.** It now ends, but took 17 to 28 s on links that other work had nearly filled. The promise is 15 s.
+
 **Tests.** `internal/raftlog/protocol/fetch_test.go`, and `TestADownloadGoesOnFromWhatHasCome`.
