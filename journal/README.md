@@ -21,6 +21,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Declared links](declared-links.md): naming a block's dependents before its receipts are read.
 - [Routes, exposure and heads](routes.md): a table for each check's route, counts that the core only stores, and what a route's level buys.
 - [A least age for a route](least-age.md): why two timestamps do not do, a cut for each age, and what 12 s buys and costs.
+- [What the core costs](core-costs.md): a height's records, many halts, a block in memory, and the bound on them all.
 
 ## The gate: when a block falls
 
@@ -56,6 +57,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [A paced read barrier](paced-barrier.md), and cheap streams between peers.
 - [Formats](formats.md): numbered rules, stopping at what a later release wrote, and the saved data of each release.
 - [Agreed settings](agreed-settings.md): the strictest limit, and credentials that most voters list.
+- [Full links](full-links.md): the agreed log, and a rejoin, when bandwidth is short.
 
 ## Restores
 
@@ -71,6 +73,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [The target on one machine](target.md): why it collapsed, what each change gave, and what is left.
 - [Where the time goes](where-the-time-goes.md): the whole target beside its limit, phase by phase, and why the last are last.
 - [The target's other shapes](other-shapes.md): the runs behind today's figures, with the ones that collapsed.
+- [The target over real links](target-over-links.md), with 600 chains and twice the load.
 - [Scaling out](scale-out.md): twice the target, what each validator repeats, and 1,200 chains.
 - [The target on separate machines](target-on-machines.md): the loops that made a slow cluster slower, six validators, and the promises at that load.
 - [Deciding a check](deciding-checks.md): one decision, a table of blocks, waiting by block, and overload.
@@ -80,6 +83,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [The TypeScript client](typescript-client.md): why not viem's own transports, and where it is simpler than the Go client.
 - [Calls that did other than they said](strict-calls.md): unknown fields, and incomplete answers.
 - [Overload, and the return of a silent chain](overload.md).
+- [Catching up comes before checks that can only wait](catching-up-before-checks.md), and [what checks cost at the target](what-checks-cost.md).
 - [Floods](floods.md): why the public waits its turn, and is not refused at once.
 - [Slots, not prices](slots.md): clients are charged the time that they take, and why not a process at idle priority.
 - [A stream of blocks](stream-of-blocks.md), and waits for a crowd.
@@ -109,6 +113,8 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Acting for a stock sequencer](stock-sequencers.md): obeying with no list of steps, a failsafe that asks at each poll, and a block with only deposits.
 - [One agreed record for each rebuild](rebuild-record.md).
 - [One order of work](one-order-of-work.md), [the cost of a log](cost-of-a-log.md), and [what 120 idle chains cost](idle-work.md).
+- [Lateness is not loss](lateness-is-not-loss.md): how a validator tells its own full link from a slow sender, and each rule's gain.
+- [Hashing near its kernel](hashing-near-the-kernel.md), and [the work for each chain](work-for-each-chain.md).
 
 ## Keeping history
 
@@ -147,6 +153,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [The entry points' load](entry-load.md): waking on time, and retrying without a storm.
 - [Cheaper entry points](cheaper-entry-points.md), and statuses.
 - [Real faults, without root](real-faults.md): partitions, slow links, kills and bad disks.
+- [Showing overload](showing-overload.md): narrow links and capped CPU, in Meridian and in the simulation.
 - [Capacity, return and history](capacity.md): finding a validator's limit, and what set it.
 - [Simulating whole clusters](simulation.md): the real validator under a seeded scheduler, and what still has a stand-in.
 - [Auditing several nodes](audit.md): one world with every arrangement, and forbidding a retry on a busy machine.

@@ -7,6 +7,30 @@ A separate model's review compared each with its replacement and with the promis
 
 A right answer now outranks time and service, so tests that demanded what a cure gives up were replaced. Changes that allow more are in bold.
 
+### Overload and speed
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestTheNodesAreAskedBesideOnlyAFewLateAgentsAtOnce` called `awaitTurnBesideAgent`. | It makes the same demands of `besideAgent.ask`, with the same waits. | That an agent which has failed needs no turn is now in `TestAGuardHoldsBackOnlyTheRaceOfALateAttempt`. |
+| `TestManyHeldChecksWaitLongerOnlyForAChainWhoseDigestingIsBehind` | `TestManyChecksThatLackTheirLogsAreWokenOnlyOnceThoseMayBeAbsent` | The rule that a chain's lag bounds a held check's pause is deleted. With many held, a check is woken within 500 ms of a change that can make its log absent, and by the backstop; with few, after 500 ms. |
+| `TestAReadThatRanOutOfTimeGetsLonger`, `TestANewChecksAnswerWaitsForNoCallbackOfACrowdThatWasHeld`, and the model's `linksTo` | They follow new signatures. | The demands are the same. |
+| `TestWhatWasReadAheadServesOnlyAHeaderWithItsRoot`, `TestAgreesWithPackageMessage`, `TestDiagnosis_ARollbackThatWaitsForAStalledDiskDoesNotBlameSettlement` and `api/compact`'s round trips | The same names | *Tightened:* they also demand a draft's checksums, batches of up to 49 logs, an unready validator, and a buffer that is full of old bytes. |
+| 17 planted defects, and one line of `scripts/guards.sh` | They quote the new text of the same lines. | Four were run again, and were caught. |
+| The core's audit of invariants unpacked each block. | It reads packed blocks as they are. | It asks the same. |
+
+### Logs that no disk takes, timestamps, and skips
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestArchive_WithNoneNoFinalizedLogIsOnlyInMemory` (marked), which demanded `valid finalized` with no room | The same name | The same faults. It demands that the block is not finalized, through a restart with the nodes gone. Once room and nodes are back it must be finalized in 10 s, and outlast those faults again. |
+| `TestDisk_LogsThatNobodyHasCostNoLevelAndInvalidateNoBlock` demanded finality with no room | The same name | The same faults. **It demands cross-safe until the chain is abandoned,** and finality within 10 s of that. The rest is unchanged. |
+| `TestCheck_AClaimWithTheTimestampThatWasMisreadIsNotValid` (marked) | The same name | The same flip and pauses. It now asks all three voters, and demands invalid afterwards. It no longer waits for the faulty voter's history to be filled. |
+| The three stories of `copiesABlockThatWasHashedOnce`, with the flip `second-timestamp` | The same, with `fetched-log-hash` | That timestamp no longer reaches the index, so a log's hash is spoiled in the same block. The demands are the same. **The faulty voter now errs only when it fills its index.** |
+| `TestDigest_TimestampThatIsMisreadInTheOldestIndexedBlockInvalidatesNothing`, with `second-timestamp` | The same, with `indexed-timestamp` | The same bit flips in the index's record, after the new check. The demands are the same. |
+| `TestAccess_AnOverheardRequestBringsBackNoRevokedKey` (marked) | The same, unmarked | It also demands that the client can issue and revoke one name twice in a row. |
+| `TestMember_WithNoArchiveAVoterThatWentOnFromASnapshotIsNotRevivedOnItsFirstMachine` (marked) | The same name; and `TestMember_WithNoArchiveASnapshotIsNotRevivedBesideAVoterThatAFirewallShowsAsDead` (marked) | The first has the same faults, and demands the refusal of the skip, no halt meanwhile, and a halt at all three afterwards. The second is the old test, with a link that refuses connections. |
+| `TestMember_AVoterThatWentOnInAnotherFolderIsNotRevivedOnItsFirst` | The same, with a link that refuses connections | With no archive the skip needs that. The demand is the same. |
+
 ### Snapshots after a restore, and a reader's credential
 
 With no archive, [a list that could be a restored cluster's is waited for](bugs/snapshots-after-a-restore.md). Six tests demanded a start from such lists.
