@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/meridian-network/belay/internal/base/intake"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 	// A full link takes only tightFetches times that many of any size, and each counts until it ends.
 	// A chain that has none under way is spared this, or two others could take the whole link for good.
 	tightFetches = 2
+	// Even the least window of a fetch queues about 15 ms of rateOfFetch. So a thin link takes fewer still, though never under two.
+	rateOfFetch = 300_000
 	// A link that is narrow or untried counts as full for the first rampUp of a burst, as it cannot yet have shown that it is.
 	rampUp = 150 * time.Millisecond
 )
@@ -47,7 +51,7 @@ func (p *planner) start(tasks []*task, as part, all *load, byChain []load, v vie
 		ofChain := &byChain[t.chain]
 		strict, most := full && ofChain.fetches > 0, maxFetches
 		if strict {
-			most = min(most, tightFetches*mostLarge)
+			most = min(most, tightFetches*mostLarge, fetchesFor(v.link))
 		}
 		switch {
 		case !ofChain.hasRoom(t, maxChainFetches, maxChainLargeFetches, strict):
@@ -63,6 +67,13 @@ func (p *planner) start(tasks []*task, as part, all *load, byChain []load, v vie
 		}
 	}
 	return started
+}
+
+func fetchesFor(link intake.State) int {
+	if !link.Narrow() {
+		return maxFetches
+	}
+	return int(max(2, link.Rate/rateOfFetch))
 }
 
 // load counts the fetches under way, those of them that are large, and those of the large ones that have lately begun.
