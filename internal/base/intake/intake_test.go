@@ -66,6 +66,14 @@ func TestALinkIsFullOnlyWhileRepliesWaitForEachOther(t *testing.T) {
 			t.Errorf("it is %+v", l.State())
 		}
 	})
+	onFakeClock(t, "it narrows, and loses packets", func(t *testing.T, l *Link) {
+		all := replies(l, 8)
+		during(time.Second, share(wide, all))
+		during(time.Second, func() { share(wide/10, all)(); l.ago(0).lossy = true })
+		if l.State() != (State{true, wide / 10 * uint64(time.Second/step)}) || l.depth > leastDepth {
+			t.Errorf("after a second it is %+v, with a depth of %v", l.State(), l.depth)
+		}
+	})
 	for name, traffic := range map[string]func(*Link) func(){
 		"a steady load of short replies": func(l *Link) func() { return func() { replies(l, 1)[0].Count(wide) } },
 		"and a node that drips beside it": func(l *Link) func() {

@@ -26,6 +26,8 @@ const (
 	lingersAfter = 25 * time.Millisecond
 	// leastTickBytes is the least that can fill a link, at 320 kbit/s.
 	leastTickBytes = 2 << 10
+	// If overflowTicks of the recent ones have lost packets, the link carries no more than it has in those.
+	overflowTicks = 3
 	// The link has proved narrow once it was busy for steadyTicks of the last recentTicks. That holds for narrowFor.
 	steadyTicks, recentTicks = 6, 10
 	narrowFor                = 15 * time.Second
@@ -61,6 +63,8 @@ type tally struct {
 	sharers int64
 	// busy is set as the tick ends.
 	busy bool
+	// lossy is set if a reply has lost a packet.
+	lossy bool
 }
 
 func (l *Link) ago(ticks int) *tally { return &l.ticks[(l.number+ticksKept-ticks)%ticksKept] }
@@ -85,6 +89,11 @@ func (l *Link) advance(now time.Time) {
 }
 
 func (l *Link) endTick() {
+	if l.lossyTicks() >= overflowTicks {
+		for k := recentTicks; k < ticksKept; k++ {
+			l.ago(k).bytes = 0
+		}
+	}
 	var run int64
 	l.peak = 0
 	for k := range ticksKept {
@@ -100,15 +109,19 @@ func (l *Link) endTick() {
 	l.adjustDepth()
 }
 
-func (l *Link) isSteady() bool {
-	busy := 0
+// lately counts the recent ticks of some kind.
+func (l *Link) lately(is func(*tally) bool) (count int) {
 	for k := range recentTicks {
-		if l.ago(k).busy {
-			busy++
+		if is(l.ago(k)) {
+			count++
 		}
 	}
-	return busy >= steadyTicks
+	return count
 }
+
+func (l *Link) lossyTicks() int { return l.lately(func(t *tally) bool { return t.lossy }) }
+
+func (l *Link) isSteady() bool { return l.lately(func(t *tally) bool { return t.busy }) >= steadyTicks }
 
 func (l *Link) isFull() bool { return l.isBusy(l.ago(0)) || l.ago(1).busy || l.isSteady() }
 

@@ -118,7 +118,9 @@ type Reply struct {
 	conn      *net.TCPConn
 	tick      int
 	tickBytes int64
-	clamped   atomic.Bool
+	// outOfOrder is nil until its path has been looked at.
+	outOfOrder *uint32
+	clamped    atomic.Bool
 	// first is when its first byte came.
 	first time.Time
 	// AtSendersPace is set while the sender is still making the reply. That it lingers then says nothing of the link.

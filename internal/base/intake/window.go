@@ -22,9 +22,12 @@ const (
 
 // adjustDepth follows each tick. If replies wait and the link is not busy, their windows may be why: a path has become
 // longer, or other traffic has a standing queue. They then widen at once, by enough to reach the peak again, and narrow slowly.
+// But if packets are being lost, that is why, and wider windows would lose more.
 func (l *Link) adjustDepth() {
 	slack := func(t *tally) bool { return !t.busy && t.lingering >= leastTickBytes }
 	switch {
+	case l.lossyTicks() > 0:
+		l.depth /= 2
 	case slack(l.ago(0)) && slack(l.ago(1)):
 		l.depth = min(maxDepth, 4*l.depth+leastDepth)
 	case l.ago(0).lingering > 0:
@@ -39,6 +42,8 @@ type path struct {
 	host        netip.Addr
 	roundTrip   time.Duration
 	packetBytes int
+	// outOfOrder counts the packets that have come after a gap.
+	outOfOrder uint32
 }
 
 // tcpOf returns nil if there is no such connection underneath.
@@ -57,10 +62,11 @@ type distance struct {
 	trusted bool
 }
 
-// onWire returns how much of a reply's time a window should allow for. Half of a round trip drains any queue that it has in it.
+// onWire returns how much of a reply's time a window should allow for. Two round trips let a distant sender speed up as
+// it would from a slow start. Half of one drains any queue that it has in it.
 func (d distance) onWire() time.Duration {
 	if d.trusted {
-		return d.roundTrip * 5 / 4
+		return 2 * d.roundTrip
 	}
 	return d.roundTrip / 2
 }
@@ -109,9 +115,12 @@ func (r *Reply) fitWindow() {
 	l.mu.Lock()
 	now := time.Now()
 	l.advance(now)
+	if r.outOfOrder != nil && p.outOfOrder > *r.outOfOrder {
+		l.ago(0).lossy = true
+	}
 	bytes := l.window(now, p, r.tickBytes)
 	l.mu.Unlock()
-	r.tickBytes = 0
+	r.tickBytes, r.outOfOrder = 0, new(p.outOfOrder)
 	r.setWindow(bytes)
 }
 

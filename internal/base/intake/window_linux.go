@@ -21,7 +21,7 @@ func pathOf(conn *net.TCPConn) (p path, known bool) {
 	remote, _ := conn.RemoteAddr().(*net.TCPAddr)
 	onSocket(conn, func(fd int) {
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-		p, known = path{remote.AddrPort().Addr(), time.Duration(info.Min_rtt) * time.Microsecond, int(info.Advmss)}, err == nil
+		p, known = path{remote.AddrPort().Addr(), time.Duration(info.Min_rtt) * time.Microsecond, int(info.Advmss), info.Rcv_ooopack}, err == nil
 	})
 	return p, known
 }
