@@ -17,7 +17,7 @@ const (
 	// turnLasts bounds a turn, as its work may be waiting for a slow node.
 	turnLasts = 250 * time.Millisecond
 	// On a tight link it is waiting for that, and further work would only take more of it from published blocks.
-	tightTurnLasts = 4 * time.Second
+	tightTurnLasts = 10 * time.Second
 	// The oldest work is admitted each oldestPace, even while published blocks take every worker.
 	oldestPace = 250 * time.Millisecond
 	// unfetchedLasts is how long a call of [NoteUnfetched] or [NoteTightLink] holds.

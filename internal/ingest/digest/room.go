@@ -69,6 +69,18 @@ func (p *planner) start(tasks []*task, as part, all *load, byChain []load, v vie
 	return started
 }
 
+// isStrained reports whether published blocks need all of a tight link: those of several chains have each taken a second.
+// One chain alone does not count, or its huge blocks could hold back every other's second hashings.
+func (p *planner) isStrained(v view) bool {
+	late := func(t *task) bool { return t.phase == fetching && v.now.Sub(t.began) >= time.Second }
+	hasLate := func(q *worklist) bool { return slices.ContainsFunc(q.tasks, late) }
+	if !v.link.Tight() {
+		return false
+	}
+	first := slices.IndexFunc(p.queues, hasLate)
+	return first >= 0 && slices.ContainsFunc(p.queues[first+1:], hasLate)
+}
+
 func fetchesFor(link intake.State) int {
 	if !link.Narrow() {
 		return maxFetches

@@ -2,9 +2,12 @@ package digest
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/intake"
+	"github.com/meridian-network/belay/internal/cluster"
+	"github.com/meridian-network/belay/internal/ethrpc"
 )
 
 var tightLink = intake.State{Full: true, Rate: 20 << 20}
@@ -83,4 +86,64 @@ func TestNoLinkIdlesWhileTheOthersAreShort(t *testing.T) {
 		t.Errorf("another's shortage is %v", short)
 	}
 	r.wantSlow("once the others are short")
+}
+
+func TestAThinLinkTakesFewerStill(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	w.validators[0].link = intake.State{Full: true, Rate: rateOfFetch}
+	w.publish(0, 20)
+	w.pass(time.Second)
+	w.wantRunning(2, "on a thin link")
+}
+
+func TestOnlyLateBlocksOfSeveralChainsTakeAllOfATightLink(t *testing.T) {
+	w := newWorld(t, 1, 2)
+	for chain, want := range []bool{false, true} {
+		w.publish(chain, 2)
+		w.pass(2 * time.Second)
+		p := &w.validators[0].planner
+		if p.isStrained(view{now: w.now, link: tightLink}) != want || p.isStrained(view{now: w.now}) {
+			t.Errorf("with %d chains late, that work which can wait is held back is not %v, or the link makes no difference", chain+1, want)
+		}
+	}
+}
+
+// narrowLink must be called on a fake clock.
+func narrowLink(t *testing.T) *intake.Link {
+	link := new(intake.Link)
+	for reply := link.Begin().On(t.Context(), nil); !link.State().Narrow(); time.Sleep(5 * time.Millisecond) {
+		reply.Count(100_000)
+	}
+	return link
+}
+
+func TestPollsThatAreLateOnANarrowLinkCallForNoCopy(t *testing.T) {
+	d, _ := digesterAlone(t, nil)
+	synctest.Test(t, func(t *testing.T) {
+		if !d.needsCopy(0, new(ethrpc.Progress)) {
+			t.Error("a validator that hears no node on an idle link asks for none")
+		}
+		if d.Link = narrowLink(t); d.needsCopy(0, new(ethrpc.Progress)) {
+			t.Error("it asks for one on a narrow link")
+		}
+	})
+}
+
+func TestANarrowLinkCarriesNoDraftOfAChainThatTrails(t *testing.T) {
+	d, _ := digesterAlone(t, nil)
+	w := newWorld(t, 1, 2)
+	w.publish(0, 2*trailsAfter)
+	d.Replica.Store(&cluster.Snapshot{State: w.state})
+	d.planner.reads = []time.Duration{beat}
+	wanted := func() [2]bool {
+		return [2]bool{d.WillBeFirst(0, 2*trailsAfter+1, 2*trailsAfter+1), d.WillBeFirst(1, 1, 2*trailsAfter+1)}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		if wanted() != [2]bool{true, true} {
+			t.Errorf("on an idle link, the drafts that are wanted are %v", wanted())
+		}
+		if d.Link = narrowLink(t); wanted() != [2]bool{false, true} {
+			t.Errorf("on a narrow link they are %v", wanted())
+		}
+	})
 }
