@@ -5,6 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/lru"
+
 	"github.com/meridian-network/belay/internal/base/intake"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/internal/ethrpc"
@@ -144,6 +146,17 @@ func TestANarrowLinkCarriesNoDraftOfAChainThatTrails(t *testing.T) {
 		}
 		if d.Link = narrowLink(t); wanted() != [2]bool{false, true} {
 			t.Errorf("on a narrow link they are %v", wanted())
+		}
+	})
+}
+
+func TestNoAuditBeginsWhileBlocksWaitForAFullLink(t *testing.T) {
+	d, _ := digesterAlone(t, nil)
+	synctest.Test(t, func(t *testing.T) {
+		d.Link, d.planner.crowded = narrowLink(t), true
+		audited := lru.NewBasicLRU[question, time.Time](1)
+		if _, wasDue := d.auditIfDue(t.Context(), question{Block: blockOf(0, 1)}, &audited); wasDue {
+			t.Error("it was made")
 		}
 	})
 }
