@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -84,6 +85,28 @@ type AgentFirst struct {
 	// receipts then need not be, which spares over half of the work. Such logs have only their hashes, as nothing else is
 	// borne out: a log's hash does not tell its topics from its data. If the hashes differ, the block is read as usual.
 	Expected func(header Header, hashes []common.Hash) bool
+	// aside is set by a [Rereader]. An agent need not have the blocks that it asks for.
+	aside bool
+}
+
+// recentBlocks is how far below its chain's head a block may be, for an agent to have it at hand.
+const recentBlocks = 64
+
+// Rereader is a [Chain] for blocks that a validator has already digested, as the log index and the record of transfers
+// read them. It asks the agent for a recent one, since that happens most in an overload, which the nodes' replies would add to.
+// A read for a client goes to the nodes, as only they have a ration.
+type Rereader struct{ *Chain }
+
+// Logs is [Chain.Logs].
+func (c Rereader) Logs(ctx context.Context, header Header) (*Logs, error) {
+	isRecentAt := func(n *Node) bool {
+		head := n.lastHead.Load()
+		return head != nil && header.Number+recentBlocks > head.header.Number
+	}
+	if IsForClient(ctx) || !slices.ContainsFunc(c.Nodes().Nodes, isRecentAt) {
+		return c.Chain.Logs(ctx, header)
+	}
+	return AgentFirst{Chain: c.Chain, aside: true}.Logs(ctx, header)
 }
 
 // Logs is [Chain.Logs]. The nodes are asked as soon as the agent fails or is late, and the first to match the header wins.
@@ -111,6 +134,8 @@ func (c AgentFirst) Logs(ctx context.Context, header Header) (*Logs, error) {
 	})
 	beside.end(err == nil && agentErr != nil)
 	switch {
+	case err == nil && c.aside && !errors.Is(agentErr, errFalse):
+		return logs, nil
 	case err == nil:
 		c.noteAgent(agentErr)
 		return logs, nil

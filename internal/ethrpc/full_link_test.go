@@ -14,6 +14,7 @@ import (
 	"github.com/meridian-network/belay/internal/base/intake"
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/test/chaintest"
 )
 
 const packetBytes, packetTime = 16 << 10, 4 * time.Millisecond
@@ -125,4 +126,20 @@ func TestAnAgentWhoseStatusIsLateIsPassedOverOnlyIfTheLinkHasRoom(t *testing.T) 
 			t.Error("on a narrow link it is passed over")
 		}
 	})
+}
+
+func TestABlockIsReadAgainFromTheAgentIfItIsRecentAndNotForAClient(t *testing.T) {
+	w := newWithAgent(t, func(w *withAgent, reply http.ResponseWriter, _ *http.Request) { reply.Write(w.frames) })
+	read := func(ctx context.Context, head uint64) {
+		w.Nodes().Nodes[0].lastHead.Store(&decodedHead{header: Header{Number: head}})
+		if logs, err := (Rereader{w.Chain}).Logs(ctx, w.header); err != nil || len(logs.Hashes) != len(w.logs.Hashes) {
+			t.Fatal(logs, err)
+		}
+	}
+	read(t.Context(), w.header.Number+recentBlocks)
+	if read(ForClient(t.Context()), w.header.Number); w.asked.Load() > 0 {
+		t.Error("the agent is asked for an old block, or for a client")
+	}
+	w.node.Hold(chaintest.Receipts)
+	read(t.Context(), w.header.Number)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/meridian-network/belay/internal/bucket"
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/transfers"
 )
@@ -15,7 +16,7 @@ func (v *Validator) newTransfers() *transfers.Record {
 	}
 	nodes := func(chain int) transfers.Nodes {
 		if chains := v.following.Load().Chains(); chain < len(chains) {
-			return chains[chain].RPC
+			return ethrpc.Rereader{Chain: chains[chain].RPC}
 		}
 		return nil
 	}

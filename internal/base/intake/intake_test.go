@@ -73,6 +73,10 @@ func TestALinkIsFullOnlyWhileRepliesWaitForEachOther(t *testing.T) {
 		if l.State() != (State{true, wide / 10 * uint64(time.Second/step)}) || l.depth > leastDepth {
 			t.Errorf("after a second it is %+v, with a depth of %v", l.State(), l.depth)
 		}
+		silent := l.Begin()
+		if during(2*starvedAfter, func() { share(wide/10, all)(); l.ago(0).lossy = true }); silent.MayRepeat() {
+			t.Error("a transfer that may only have lost its packets is raced")
+		}
 	})
 	for name, traffic := range map[string]func(*Link) func(){
 		"a steady load of short replies": func(l *Link) func() { return func() { replies(l, 1)[0].Count(wide) } },

@@ -89,7 +89,7 @@ func (l *Link) advance(now time.Time) {
 }
 
 func (l *Link) endTick() {
-	if l.lossyTicks() >= overflowTicks {
+	if l.overflows() {
 		for k := recentTicks; k < ticksKept; k++ {
 			l.ago(k).bytes = 0
 		}
@@ -120,6 +120,8 @@ func (l *Link) lately(is func(*tally) bool) (count int) {
 }
 
 func (l *Link) lossyTicks() int { return l.lately(func(t *tally) bool { return t.lossy }) }
+
+func (l *Link) overflows() bool { return l.lossyTicks() >= overflowTicks }
 
 func (l *Link) isSteady() bool { return l.lately(func(t *tally) bool { return t.busy }) >= steadyTicks }
 

@@ -20,6 +20,7 @@ const (
 	paceParts    = 8
 	starvedAfter = 500 * time.Millisecond
 	// Lost packets starve transfers too, and races lose more packets. So that time doubles with each race, up to maxDoublings.
+	// A link that overflows gets them all, and no spare race, as it has shown that it is the limit.
 	maxDoublings = 3
 	// The spare race is another's after maxSpareWait, whatever has become of it.
 	sparePause   = 10
@@ -68,8 +69,13 @@ func (t *Transfer) Excused() bool {
 }
 
 func (t *Transfer) isExcused(now time.Time) bool {
-	t.link.advance(now)
-	return t.link.isFull() && now.Sub(t.keptPace) < starvedAfter<<min(t.link.races, maxDoublings)
+	l := t.link
+	l.advance(now)
+	doublings := min(l.races, maxDoublings)
+	if l.overflows() {
+		doublings = maxDoublings
+	}
+	return l.isFull() && now.Sub(t.keptPace) < starvedAfter<<doublings
 }
 
 // MayRepeat reports whether a late transfer may be asked of another sender too. The caller then does so, and calls [Transfer.End].
@@ -82,7 +88,7 @@ func (t *Transfer) MayRepeat() bool {
 	defer l.mu.Unlock()
 	now := time.Now()
 	if t.isExcused(now) {
-		if now.Before(l.nextSpare) {
+		if now.Before(l.nextSpare) || l.overflows() {
 			return false
 		}
 		t.spareBegan, l.nextSpare = now, now.Add(maxSpareWait)

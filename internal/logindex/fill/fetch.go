@@ -67,7 +67,7 @@ func (f *Filler) fetch(ctx context.Context, c *chainFiller, purpose string, id l
 				peersFailed()
 			}
 		} else {
-			if len(peers) > 0 && !awaitPeersEnd(ctx, transfer, asking) {
+			if len(peers) > 0 && !f.awaitPeersEnd(ctx, asking) {
 				return got, ctx.Err()
 			}
 			leavePeers()
@@ -94,10 +94,11 @@ func guard(transfer *intake.Transfer) (mayRace func() bool) {
 	return func() bool { return !transfer.HasBegun() || !transfer.Excused() }
 }
 
-// awaitPeersEnd waits until the peers have failed, which ends asking, or have had their time. It reports whether ctx goes on.
-func awaitPeersEnd(ctx context.Context, transfer *intake.Transfer, asking context.Context) bool {
+// awaitPeersEnd waits until the peers have failed, which ends asking, or have had their time. On a tight link
+// that lasts until they fail, which a silent one does in peerTimeout. It reports whether ctx goes on.
+func (f *Filler) awaitPeersEnd(ctx, asking context.Context) bool {
 	goesOn := sleep.Unless(ctx, peersPatience, asking.Done())
-	for goesOn && asking.Err() == nil && transfer.Excused() {
+	for goesOn && asking.Err() == nil && f.link.State().Tight() {
 		goesOn = sleep.Unless(ctx, peersPace, asking.Done())
 	}
 	return goesOn
