@@ -107,7 +107,7 @@ An agent's receipts are a fifth of the size of a node's. When an agent is late, 
 Each is one run, and the first pair differs by a machine too. So the patient build was not kept. It would also let three agents that hang hold a block for a minute.
 There is another way in: the logs show agents as unreachable once their status times out on the full link, and by reading, such an agent is passed over.
 
-**What to try next** is one rule in place of those timers: while a validator's link is busy with receipts, ask the nodes for no block whose agent is still sending. Polls and agents' statuses also need room beside the receipts.
+This has since been [cured](lateness-is-not-loss.md). **What to try next** was one rule in place of those timers: while a validator's link is busy with receipts, ask the nodes for no block whose agent is still sending. Polls and agents' statuses also need room beside the receipts.
 On one machine the loop hardly shows in profiles. But `target-hot-chain` read 44 GB from nodes there, beside 102 from agents, and [its collapse](other-shapes.md) may be of this kind.
 
 ## A wrong answer that was a wrong clock
