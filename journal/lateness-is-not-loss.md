@@ -32,6 +32,7 @@ The workloads are those in `workloads/overload`, with `--scale-limits 0.56` for 
 | Outage, no agents | 78 s behind after 50 s | level after 19 to 20 s, in four runs |
 | Outage, agents | 52 s behind after 50 s | level after 7 to 10 s, in three |
 | Outage on half a core each, which is 72% used | not run | level after 7 and 8 s; 25 s in a run whose simulator was starved |
+| The leader is lost, and returns with an empty disk | not run | at most 5 s behind |
 | A rollback five blocks deep | not run | level after 11 s; with agents, never behind |
 | Links of 124 Mbit/s: useful logs a second, where the calm would carry 17,700 | not run | 22,200 |
 | Links of 62 Mbit/s, where it would carry 8,900 | not run | 8,700 and 11,200 |
@@ -40,7 +41,7 @@ The workloads are those in `workloads/overload`, with `--scale-limits 0.56` for 
 | A halt in those four | 1.0 s on the CPU | at most 1.3 s |
 | Receipts' bytes that are wasted while behind | 91%; 67% on the CPU | 14 to 19% after an outage; 27 to 39% on the CPU, and at 62 and 35 Mbit/s |
 | 25 Mbit/s for a load of 13, and an outage of 15 s | 30 s behind for good, at 12f1ce31 | 3 s behind after 21 s; halts in 0.7 s |
-| 5 Mbit/s for a load of 4.4, beside the peers' traffic | no halt for 15 s, at 12f1ce31 | halts in 1.3 to 3.8 s, with [the log's changes](full-links.md); it stays behind |
+| 5 Mbit/s for a load of 4.4, beside the peers' traffic | no halt for 15 s, at 12f1ce31 | halts in 0.7 to 3.8 s, in two runs, with [the log's changes](full-links.md); it stays behind |
 
 Useful work can pass the calm's, as second hashings wait. Wasted bytes include those still on their way, audits, and blocks that the record of transfers reads again.
 
@@ -65,7 +66,12 @@ After the outage it fell from 32% to 14%, with audits passed over too.
 
 ### The cost in the calm
 
-COST
+A mutex is taken for each read of a socket, and one `getsockopt` is made for each reply in each 50 ms. That was not measured alone. These are one run each, and none had a violation.
+
+| | cf3234a8 | Now |
+|---|---|---|
+| `one-slow-link-forgery.yaml`: worst cascade; freshness p99; check p99, in ms | 1,169; 1,089; 2,858 | 1,172; 1,078; 2,945 |
+| `far-apart.yaml` at a quarter of its load, for 44 s with no history: the same | 1,309; 1,302; 168 | 1,345; 1,264; 142 |
 
 ## What failed
 
