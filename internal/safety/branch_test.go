@@ -81,7 +81,7 @@ func sameBlocks(t *testing.T, l *branch, want []*block) (packed int) {
 		if got, want := read(l.slot(k)), read(slot{whole: b}); !reflect.DeepEqual(got, want) {
 			t.Fatalf("block %d has %v, and not %v", k, got, want)
 		}
-		if got := restored.slot(k); got.id() != b.Block || !slices.Equal(got.reach().heights(), b.Reach) {
+		if got := restored.slot(k); got.id() != b.Block || !slices.Equal(got.block().Reach, b.Reach) {
 			t.Fatalf("block %d is restored as %+v", k, got.block())
 		}
 		if size += l.slot(k).bytes(); l.slot(k).packed != nil {

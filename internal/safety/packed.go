@@ -46,18 +46,6 @@ func (r reach) on(chain int) uint64 {
 	return r.base[chain] + uint64(r.rises[chain])
 }
 
-// heights returns the Reach, which the caller must not change.
-func (r reach) heights() []uint64 {
-	if len(r.rises) == 0 {
-		return r.base
-	}
-	heights := make([]uint64, len(r.base))
-	for j := range heights {
-		heights[j] = r.on(j)
-	}
-	return heights
-}
-
 // escapes returns a chain on which the reach goes beyond a cut, or -1.
 func (r reach) escapes(cut Cut) int {
 	if len(r.rises) == 0 {
@@ -137,15 +125,36 @@ func (b *block) isPlain() bool {
 
 // block takes time for every chain, if it must unpack.
 func (s slot) block() *block {
-	p := s.packed
+	if s.packed == nil {
+		return s.whole
+	}
+	return new(unpacker).block(s)
+}
+
+// unpacker reads many blocks in turn, in the same memory. A block and its Reach last only until the next is read.
+type unpacker struct {
+	last    block
+	heights []uint64
+}
+
+func (u *unpacker) block(s slot) *block {
+	p, r := s.packed, s.reach()
 	if p == nil {
 		return s.whole
 	}
-	return &block{
+	u.last = block{
 		Block: p.Block, Time: p.time, Messages: p.messages, Logs: p.logs, Serial: p.serial, ShownBy: p.shownBy,
 		Digested: p.digested, Shown: p.shown, Lived: p.lived, WasSafe: p.wasSafe, Returned: p.returned,
-		Reach: s.reach().heights(), Sources: s.sources(),
+		Reach: r.base, Sources: s.sources(),
 	}
+	if len(r.rises) > 0 {
+		u.heights = append(u.heights[:0], r.base...)
+		for j, rise := range r.rises {
+			u.heights[j] += uint64(rise)
+		}
+		u.last.Reach = u.heights
+	}
+	return &u.last
 }
 
 // The rest read one field, with no need to unpack the block.
