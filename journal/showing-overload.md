@@ -21,7 +21,7 @@ Only a run with limits reads the validators' metrics, so other runs cost what th
 ## The runs
 
 Each figure is one run, on 2 to 4 cores of a busy Xeon with AVX-512, often beside another run. The simulator was 10 to 70 ms late in most, so checks' times are left out.
-*After* has [the rules for full links](full-links.md), at the commit that is named.
+*After* has [the rules for full links](lateness-is-not-loss.md), at the commit that is named.
 
 | Workload | cf3234a8 | After |
 |---|---|---|

@@ -7,7 +7,7 @@ It called chains stalled and unreadable, with one sentence several times over, a
 
 **The cause.** The diagnosis knew only whether hashing had a backlog. Nothing measured the link. And any one chain's gain counted as catching up.
 
-**The cure.** The digester now knows [what is short](../full-links.md). The trouble `falling-behind` names that, if all of these hold:
+**The cure.** The digester now knows [what is short](../lateness-is-not-loss.md). The trouble `falling-behind` names that, if all of these hold:
 
 - Some chain's unread blocks span 10 s.
 - The worst chain has not gained over 2 s in the last 10.
