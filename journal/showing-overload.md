@@ -21,7 +21,7 @@ Only a run with limits reads the validators' metrics, so other runs cost what th
 ## The runs
 
 Each figure is one run, on 2 to 4 cores of a busy Xeon with AVX-512, often beside another run. The simulator was 10 to 70 ms late in most, so checks' times are left out.
-*After* has [the rules for full links](full-links.md), at the commit that is named.
+*After* has [the rules for full links](lateness-is-not-loss.md), at the commit that is named.
 
 | Workload | cf3234a8 | After |
 |---|---|---|
@@ -39,7 +39,7 @@ Each figure is one run, on 2 to 4 cores of a busy Xeon with AVX-512, often besid
 | `cpu-300` | 9,400 useful logs/s, 67% wasted, halts 1.0 s | 71ae7874: 12,400, 56%, halts 1.7 s |
 
 With 71ae7874, a leader alone on 20 Mbit/s held nobody up. An outage of 10 s, with regions 30 ms apart and links half full, was over after 6 s.
-The workloads with a burst, a lost leader or a long halt were not run whole, nor was `make overload`.
+`link-loss`, twice as wide, stayed level after the cures. The other workloads with a burst, a lost leader or a long halt were not run whole, nor was `make overload`.
 
 **The reviews' capacity no longer holds.** Two validators now read each block. So 10,000 messages a second take 210 to 225 Mbit/s of each, where 12f1ce31 took 115, and with agents 70, where it took 45.
 The workloads keep the reviews' widths. Without agents, "80% of capacity" is thus over 90% full, and the outage's backlog needs 164 s. Those runs fail until fewer bytes are sent. `--scale-limits 2` is as full as the reviews' case was.
@@ -49,7 +49,7 @@ Every block of its timestamp waited for it. With a queue of 2 s there were 25 re
 
 ## Drawn overload
 
-**Chaos seeds from 800000** starve one validator, and then all, of each resource. Two ran at cf3234a8, and broke no promise, though a halt took 9 s. Their events last at most 10 s, so they show less than the workloads do.
+**Chaos seeds from 800000** starve one validator, and then all, of each resource. Two ran at cf3234a8, and broke no promise, though a halt took 9 s. A third passed after the cures. Their events last at most 10 s, so they show less than the workloads do.
 
 **The simulation's seeds from 6000000** give each validator a pipe each way, with a rate and a queue. A connection sends more and more until a queue overflows, and then half as much. A slow processor runs one goroutine at a time, and each step takes up to 2 ms.
 Half the seeds keep a link of eight times the load for the whole run. The backlog of a storm then needs 7 s, so a recovery of over 20 s is Belay's doing.
