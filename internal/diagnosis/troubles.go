@@ -174,9 +174,8 @@ var problemAdvice = map[api.ProblemKind]string{
 	api.ProblemUnknownSource: "if the cluster had that chain, put a validator's *.memory.chains file that lists it back, " +
 		"run `belay recover`, and add the chain before you confirm. Only if it never had, void the block",
 	api.ProblemAwaitsHashing: "start any validator that is down, and see that a node serves the block's receipts",
-	api.ProblemAwaitsDisk: "make room on any one validator's disk, or mend the archive, and restart no validator until then. " +
-		"If no node will ever serve the block again, and every validator has restarted, abandon the chain",
-	api.ProblemBacklog: "see that its posted blocks can be read, and that settlement finalizes",
+	api.ProblemAwaitsDisk:    "make room on any one validator's disk, or mend the archive, and restart no validator until then",
+	api.ProblemBacklog:       "see that its posted blocks can be read, and that settlement finalizes",
 }
 
 // outlook is what decides whether undoing a chain's blocks is advised: [Timeline.blind], [Timeline.short], and its kind.
@@ -213,7 +212,10 @@ func cannotFollow(name names, id message.ChainID, source api.Source, problem api
 	switch {
 	case o.short && (problem.Kind == api.ProblemUnreadable || problem.Kind == api.ProblemAwaitsHashing):
 		advice = shortageAdvice + " Otherwise, " + advice
-	case problem.Kind == api.ProblemAwaitsHashing, problem.Kind == api.ProblemAwaitsDisk: // The block is cross-safe, and its batch is final.
+	case problem.Kind == api.ProblemAwaitsHashing: // The block is cross-safe, and its batch is final.
+	case problem.Kind == api.ProblemAwaitsDisk:
+		advice += fmt.Sprintf(". If no node will ever serve the block again, and every validator has restarted, `%s` gives its logs up",
+			giveUpCommand(id, o.derived))
 	case problem.Kind == api.ProblemAwaitsSettlement && problem.Block != nil:
 		advice += fmt.Sprintf(". Only if you know that it is not, and never will be, `%s` ends the wait", voidCommand(id, *problem.Block))
 	case problem.Kind == api.ProblemAwaitsNextBlock && !o.derived:
@@ -231,6 +233,14 @@ func cannotFollow(name names, id message.ChainID, source api.Source, problem api
 		advice += fmt.Sprintf(". Failing that, `%s` makes the block invalid, so that the chain can rebuild", voidCommand(id, *problem.Block))
 	}
 	return api.Trouble{Kind: api.TroubleKind(problem.Kind), ChainID: id, Text: text, Advice: sentence("%s", advice)}
+}
+
+// giveUpCommand ends the wait for a dead chain's logs. A derived chain cannot be abandoned.
+func giveUpCommand(id message.ChainID, derived bool) string {
+	if derived {
+		return fmt.Sprintf("belay chains retire %v --reason TEXT", id)
+	}
+	return abandonCommand(id, false)
 }
 
 func abandonCommand(id message.ChainID, force bool) string {
