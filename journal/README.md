@@ -191,6 +191,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [A newcomer's walk](newcomer.md): a third, with a join token, restores on new machines, and an agent on go-ethereum.
 - [Trying ages and streams](trying-ages-and-streams.md): a crowd that kept returning to a paused validator, a relayer that stuck, and what held.
 - [Breaking the cures for stopped clocks, second hashings and skips](breaking-clocks-hashings-and-skips.md): seven holes that were mended.
+- [Trying to break the cures for unsaved logs, overheard keys and stuck pools](breaking-saved-logs-and-keys.md): one piece of wrong advice, and what held.
 
 ## Runs and bugs
 

@@ -9,6 +9,8 @@ A right answer now outranks time and service, so tests that demanded what a cure
 
 ### Overload and speed
 
+[A second model](breaking-saved-logs-and-keys.md) checked this table and the next. Two tests give up what their cures give up: finality with no disk, and a held check's wake on a timer.
+
 | Old | New | Why it is as strict, or where it is not |
 |---|---|---|
 | `TestTheNodesAreAskedBesideOnlyAFewLateAgentsAtOnce` called `awaitTurnBesideAgent`. | It makes the same demands of `besideAgent.ask`, with the same waits. | That an agent which has failed needs no turn is now in `TestAGuardHoldsBackOnlyTheRaceOfALateAttempt`. |
@@ -16,6 +18,7 @@ A right answer now outranks time and service, so tests that demanded what a cure
 | `TestAReadThatRanOutOfTimeGetsLonger`, `TestANewChecksAnswerWaitsForNoCallbackOfACrowdThatWasHeld`, and the model's `linksTo` | They follow new signatures. | The demands are the same. |
 | `TestWhatWasReadAheadServesOnlyAHeaderWithItsRoot`, `TestAgreesWithPackageMessage`, `TestDiagnosis_ARollbackThatWaitsForAStalledDiskDoesNotBlameSettlement` and `api/compact`'s round trips | The same names | *Tightened:* they also demand a draft's checksums, batches of up to 49 logs, an unready validator, and a buffer that is full of old bytes. |
 | 17 planted defects, and one line of `scripts/guards.sh` | They quote the new text of the same lines. | Four were run again, and were caught. |
+| The simulation's receipts had their own stand-in for a reply. | They use the product's transfers. In a world with no index files, a block always counts as saved. | Old seeds' faults and judges are unchanged, but each plays differently. |
 | The core's audit of invariants unpacked each block. | It reads packed blocks as they are. | It asks the same. |
 
 ### Logs that no disk takes, timestamps, and skips
