@@ -192,6 +192,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Trying ages and streams](trying-ages-and-streams.md): a crowd that kept returning to a paused validator, a relayer that stuck, and what held.
 - [Breaking the cures for stopped clocks, second hashings and skips](breaking-clocks-hashings-and-skips.md): seven holes that were mended.
 - [Trying to break the cures for unsaved logs, overheard keys and stuck pools](breaking-saved-logs-and-keys.md): one piece of wrong advice, and what held.
+- [Trying to break the quicker log and core](breaking-the-quicker-log.md): upgrades under faults, and states compared between releases.
 
 ## Runs and bugs
 
