@@ -21,7 +21,7 @@ A voter that restarted on such links [never came back](bugs/rejoin-starts-over.m
 3. **All that is small passes bulk:** votes, acknowledgements, raft's heartbeats and urgent proposals. They share the heartbeats' channel, which 12f1ce31 already reads with the same handler. The kernel holds 32 kB that nothing can pass, where it held 128.
 4. **What has become useless is withdrawn** from the stream's queue, at a new term or a new member. A repeated probe has no entries. Bulk does not go round a stream that is only late.
 5. **The leader says how long records wait, and how large one should be** to cross its links in 300 ms. Records shrink to that, down to 32 kB. The later validators' turns, and overtaking, wait that much longer. The batcher gives up only once the log has agreed nothing for 5 s.
-6. **Bytes are a sign of life.** Before a peer is given up, the kernel is asked when data last came from it. That also covers a reader that waits for a processor. And a peer gets twice as long as the network has lately held up a status. Both end at seven timeouts, as before.
+6. **Bytes are a sign of life.** Before a peer is given up, the kernel is asked when data last came from it. That also covers a reader that waits for a processor. And a peer gets twice as long as the network has lately held up a status. Both end at seven timeouts, as before, and the second [at 2 s](bugs/a-lone-voter-claimed-a-quorum.md).
 7. **On a full stream the list of work gets 20 kB/s.**
 8. **A rejoin keeps what it has.** A member that stops before it has served leaves its committed log to the next, in memory. A download goes on from its last byte, and belongs to the engine, so there is one at a time.
 

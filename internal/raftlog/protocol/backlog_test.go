@@ -171,3 +171,27 @@ func TestEntriesGoRoundAStreamThatIsCutButNotOneThatIsLate(t *testing.T) {
 		w.fail("beside a cut, a record took %v", took)
 	}
 }
+
+func TestAVoterWhoseLinksOnceHeldUpStatusesSoonFindsThatItsQuorumIsGone(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 0)
+	w.longTimeout, w.bytesPerSecond = 500*ms, 1<<20
+	start(w.validators...)
+	w.awaitServing(w.validators...)
+	leader, rest := w.leader()
+	clear(w.counts)
+	for hold := 300 * ms; hold < 1800*ms; hold = hold * 5 / 4 {
+		for _, v := range rest {
+			v.streamTo(leader.name).stoppedUntil = w.now + hold
+		}
+		w.run(hold + w.longTimeout)
+	}
+	w.wantNoElection()
+	for _, v := range rest {
+		v.losePower()
+	}
+	w.run(2200 * ms)
+	if status := leader.engine.Status(); status.Led() {
+		w.fail("it still claims a quorum")
+	}
+}
