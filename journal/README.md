@@ -74,6 +74,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Where the time goes](where-the-time-goes.md): the whole target beside its limit, phase by phase, and why the last are last.
 - [The target's other shapes](other-shapes.md): the runs behind today's figures, with the ones that collapsed.
 - [The target over real links](target-over-links.md), with 600 chains and twice the load.
+- [Peak beside 12f1ce31](peak-beside-12f1ce31.md): what is quicker, and what the proofs cost.
 - [Scaling out](scale-out.md): twice the target, what each validator repeats, and 1,200 chains.
 - [The target on separate machines](target-on-machines.md): the loops that made a slow cluster slower, six validators, and the promises at that load.
 - [Deciding a check](deciding-checks.md): one decision, a table of blocks, waiting by block, and overload.

@@ -7,12 +7,10 @@
 
 Testing models showed these on real processes, or found them by reading. None has a marked test yet.
 
-- **Overload outlasts its cause.** On links that are half full, an outage of 20 s leaves validators behind for good. On full links the voters lose their leader, and no halt gets through. A rejoin over a thin link starts again and again.
 - One cut-off voter silences the alerts. A restart clears the alert for a chain that does not post, and the count of messages consumed in a halt can fall.
 - A renewed certificate that peers will refuse is taken silently, and an intermediate one expires with no warning.
 - One chain's hung node stops lookups on every chain. A slow reader delays a sole voter's notice.
 - One bad record may stop every voter at every restart, and a change of voters can stick.
-- Thousands of halts make later work slow.
 
 ## Left by the testers of the latest cures
 
@@ -20,7 +18,8 @@ Testing models showed these on real processes, or found them by reading. None ha
 - The naive model of the core lacks the rule by which an index gives a dead chain its finality back.
 - A proxy that answers 500 while the sequencer's node restarts onto a lower head still causes a rollback.
 - `--forget-old-secrets` at a fresh voter, with an early backup, may drop a later `auto_halt` with no warning.
-- No second model has tried [finality's wait for a disk](bugs/no-room-anywhere.md), [the refusal of keys in the clear](bugs/overheard.md), the sum of a header's timestamp, the filling of a block from go-ethereum's pool, or the refusal of a skip with no archive.
+- [The cures for unsaved logs and overheard keys](breaking-saved-logs-and-keys.md) and [the quicker log](breaking-the-quicker-log.md) each leave leads. The filling of a block from go-ethereum's pool, and the sum of a header's timestamp, were only read.
+- No second model has tried the last rules for [full links](lateness-is-not-loss.md#what-is-left), the reserved share of checks, or the bound on the state.
 - No second model has tried the cures of a dead chain's last segment, of a drill's machine, of a void that asks every voter, or of a removed node's refutation.
 
 ## Left by the last checks

@@ -1,0 +1,11 @@
+# With 1,200 chains, three validators fall behind and stay there
+
+**Open.** It has no test, as it needs about ten machines.
+
+**Who found it.** A model, in [a run on separate machines](../target-over-links.md) at a62ece5c.
+
+**How it showed.** The load was `workloads/many-chains.yaml`, with no readers. Blocks were 1 to 2 s late in the calm, and cleared the first deep rollback in about 12 s. After the second they did not catch up.
+The leader was killed at 81 s, and returned with an empty disk. From about 135 s no block became cross-unsafe. No answer was wrong.
+
+**The cause** was not traced. Each validator had 5 to 6 busy cores of 8, up to 8 GB, and 16,700 open files of the 20,000 allowed. One lost 2.2 cores to its host, and logged hundreds of nodes as not answering.
+Its link carried only 50 MB/s. [Late polls start copies](late-polls-start-copies.md), which may be a part of it. [The work for each chain](../work-for-each-chain.md) lists what still grows with the square of the chains.
