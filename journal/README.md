@@ -72,6 +72,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 
 - [The target on one machine](target.md): why it collapsed, what each change gave, and what is left.
 - [Where the time goes](where-the-time-goes.md): the whole target beside its limit, phase by phase, and why the last are last.
+- [The target, after the work on overload](the-target-after-overload.md): the same table again, why runs differ a hundredfold, and what stands in the way.
 - [The target's other shapes](other-shapes.md): the runs behind today's figures, with the ones that collapsed.
 - [The target over real links](target-over-links.md), with 600 chains and twice the load.
 - [Peak beside 12f1ce31](peak-beside-12f1ce31.md): what is quicker, and what the proofs cost.

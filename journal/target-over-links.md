@@ -6,7 +6,7 @@ On one machine the simulator competes with the validators, and loopback hides th
 
 1. Now that lateness is not taken for loss, does the target hold with a machine for each validator, and what do its links carry?
 2. What breaks next: at 600 and 1,200 chains, and at twice the target on six validators?
-3. Where does the time go now, and why do runs differ a hundredfold? That takes one machine of 32 cores. [The answer](where-the-time-goes.md) has its own entry.
+3. Where does the time go now, and why do runs differ a hundredfold? That takes one machine of 32 cores. [The answer](the-target-after-overload.md) has its own entry.
 
 The first takes nine machines of 8 cores: three validators, three for the chains and their agents, two for the entry points, and one for settlement and the judge. Twice the target takes sixteen.
 

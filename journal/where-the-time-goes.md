@@ -4,6 +4,8 @@ The question for a borrowed machine: in a whole run of `target.yaml`, what do th
 
 **In the calm they wait for each other's steps, with half of the cores idle. In a rollback the cores are full, and hashing gets a third of them.** No validator is the straggler.
 
+[A later entry](the-target-after-overload.md) measures it again. The patch now applies to that entry's commit.
+
 ## How it was measured
 
 Each column is one whole run of 5256c82e, with agents and 6 cores a validator. The machine had 32 virtual cores of an AMD EPYC of family 26, and 62 GB.
