@@ -20,7 +20,7 @@ No answer or notice was wrong in any run.
 ## The machines
 
 Each was a virtual AMD EPYC of family 25, with AVX-512 and 8 cores. They were 2 ms apart, through tunnels that use a validator's own cores. One stream carried 57 to 380 MB/s.
-Their clocks were up to 85 ms apart, and the judge allowed 100 or 150. **They are a poor instrument:** their hosts withheld up to 3.5 cores of a machine, on average over a run.
+Their clocks were 27 to 116 ms apart, always within the 100 or 150 that the judge allowed. **They are a poor instrument:** their hosts withheld up to 3.5 cores of a machine, on average over a run.
 
 ```sh
 bin/meridian run WORKLOAD --agents --out DIR --hosts hosts.yaml --host NAME --start TIME --gather   # on every machine
