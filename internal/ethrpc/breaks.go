@@ -17,7 +17,9 @@ import (
 //   - Without that header, both heads came on one connection, which a restart would have closed.
 //
 // A restart may also be too quick for any clock to show. So a head on a new connection is after a break if any call
-// since the last head has found its connection cut, or refused.
+// since the last head has found its connection cut, or refused. A proxy keeps its connections open meanwhile, and
+// words its errors as it likes. So any head is after a break if a poll has been answered with anything else, unless
+// that only said to slow down.
 //
 // See journal/doubts.md.
 
@@ -94,6 +96,13 @@ func (h *headReplies) note(reply headReply) {
 		reply.datedAfter = known
 	}
 	h.last = reply
+}
+
+// noteNoHead follows a reply that had no head.
+func (h *headReplies) noteNoHead() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.breaks++
 }
 
 func (h *headReplies) latest() (last headReply, breaks uint64) {

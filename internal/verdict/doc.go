@@ -5,7 +5,7 @@
 // in doubt, which is all that an answer needs. Whatever cannot be taken back goes through the [Gate]. Read gate.go
 // first, and then bounds.go, which has every time that a promise rests on.
 //
-//	what nodes have shown   branch.go, reading.go, nodes.go, frozen.go, recorded.go, safe_heads.go, fork.go
+//	what nodes have shown   branch.go, reading.go, nodes.go, frozen.go, fading.go, recorded.go, safe_heads.go, fork.go
 //	what peers have seen    relay.go, low_head_peers.go
 //	which record is next    rule.go for a chain, and rule_settlement.go
 //	new blocks              new_blocks.go
@@ -15,7 +15,7 @@
 //	a batch differs         off_branch.go, resume.go
 //	a notice's moment       moment.go, retraction.go
 //	what is no proof        doubt.go, current.go, sequencer.go, warning.go, hearing.go
-//	a message and its log   finding.go, proof.go, successor.go; hope.go and failure.go for a derived chain
+//	a message and its log   finding.go, proof.go, successor.go, tie.go; hope.go and failure.go for a derived chain
 //	when messages begin     fork_time.go, for a derived chain
 //	after a restore         restored.go, takeover.go
 //	for an operator         node_state.go

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/known"
 )
 
@@ -54,4 +55,28 @@ func TestLowHead_ANodeThatReturnsFromALongLowHeadUndoesNoConsumer(t *testing.T) 
 	v.endpoints[n.A].Lag(nil)
 	n.A.Add()
 	v.shows("cross-unsafe", b1)
+}
+
+// The node restarts between two polls, and has lost its last block. Its proxy keeps every connection open, and only
+// answers a few polls with an error.
+func TestLowHead_ARestartBehindAProxyIsOnlyADoubt(t *testing.T) {
+	n, v := alone(t)
+	a1, b1 := n.pair()
+	v.shows("cross-unsafe", b1)
+
+	node := v.endpoints[n.A]
+	node.Tamper(chaintest.Heads, func(string) string {
+		return `{"jsonrpc":"2.0","id":null,"error":{"code":-32603,"message":"upstream connect error"}}`
+	})
+	node.Lag(a1.Parent)
+	for node.Faulted() < 2 {
+		time.Sleep(lookPace)
+	}
+	node.Heal()
+	v.outlasts(30*time.Second, b1)
+	v.withholds(a1.Message(0), b1.Message(0))
+	node.Lag(nil)
+	n.A.Add()
+	v.shows("cross-unsafe", b1)
+	v.told()
 }

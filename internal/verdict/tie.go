@@ -1,0 +1,70 @@
+package verdict
+
+import (
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/safety"
+)
+
+// A message that names an unbuilt block waits until its source has passed its timestamp. The source's agreed branch
+// never does if the source has left a posted block that rests on the consumer: it is sent back only to a sound one.
+// So it is enough then that the branch which the source went to has passed that timestamp. Whatever that branch has,
+// the batch displaces.
+//
+// Example: A1 is posted, and names B6 at its own timestamp. B1 is posted, and consumes from A1. B's nodes show B1',
+// and B2' with a later timestamp. A1 falls, and B1 with it.
+
+// Tie is the suspicion that one consumer and one source wait for each other so. The zero Tie is ready for use.
+type Tie struct {
+	// left is about the first posted block that the source has left.
+	left Suspicion
+	// passedBy is a block of the other branch that is later than the consumer.
+	passedBy api.Block
+	// revision is settlement's when the suspicion arose.
+	revision uint64
+}
+
+// Suspected reports whether the last look found such a tie, proven or not.
+func (t *Tie) Suspected() bool { return t.left.raised() }
+
+// Blocks returns the posted block that the source has left, and the one by which it has passed the consumer.
+func (t *Tie) Blocks() (left, passedBy api.Block) { return t.left.About, t.passedBy }
+
+// Look reports whether the tie is proven. The evidence is that for a sending back: the source's nodes are off the
+// posted block and settlement's hold its batch, both late and moving. Nor may a further batch be unrecorded.
+func (t *Tie) Look(consumer safety.Link, timestamp uint64, c safety.Chain, nodes *Nodes, settlement Settlement, now time.Time) bool {
+	agreed, s := AgreedChain(c), &t.left
+	left, _ := nodes.leftAndPassed(agreed, timestamp, lastReplies)
+	undisputed := !c.Stale() && !c.Pending() && !c.Abandoned()
+	suspected := left != noBlock && undisputed && settlement.hearing(lastReplies, time.Time{}).tiesWith(&consumer, c, left.Number)
+	if !suspected || t.revision != settlement.Agreed.Revision {
+		*t = Tie{revision: settlement.Agreed.Revision}
+	}
+	if !suspected {
+		return false
+	}
+	s.note(left, now)
+	w, moved := s.evidence(MaxLag, now), s.Since.Add(MaxLag)
+	left, t.passedBy = nodes.leftAndPassed(agreed, timestamp, nodes.moving(w, moved))
+	stillPosted := settlement.HeadStands(settlement.moving(w, moved)) && settlement.IsRecorded(w)
+	tied := left == s.About && s.hearing(settlement, now).tiesWith(&consumer, c, left.Number)
+	return tied && stillPosted && s.Proven(now, nodes, settlement.Nodes)
+}
+
+// leftAndPassed returns the first posted block that the nodes have left, and the first block on top of its rival
+// that is later than a timestamp. Both are zero unless there are both.
+func (n *Nodes) leftAndPassed(agreed Agreed, timestamp uint64, w Window) (left, passedBy api.Block) {
+	shown, _ := n.Concurred(agreed, w)
+	rival := shown.rival(agreed)
+	if rival.Number <= agreed.Final || rival.Number > agreed.Firm {
+		return noBlock, noBlock
+	}
+	// A childless rival may only be a sibling, by way of which the chain goes back.
+	for number := rival.Number + 1; shown.spans(number); number++ {
+		if shown.headers[number-shown.first].Time > timestamp {
+			return agreed.At(rival.Number), shown.At(number)
+		}
+	}
+	return noBlock, noBlock
+}
