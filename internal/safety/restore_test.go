@@ -30,6 +30,7 @@ func TestARestoredClusterFinalizesWhatWasFinalized(t *testing.T) {
 		"abandoned while catching up", "abandoned before settlement was read", "finalized again while dead", "a finalized block waits for an abandoned chain",
 		"an order is withheld", "voided one of two rivals", "finalized while dead, from cross-unsafe", "a block is reprieved",
 		"a backup's partial digest completed a block", "no other restore came between",
+		"finalized from the index", "a digest from the index is refused",
 	}
 	checkHistories(t, *histories/10, wanted, func(t *rapid.T, counts map[string]int) {
 		h := newHistory(t, map[string]int{})
@@ -94,6 +95,9 @@ func (h *history) catchUpInTrouble(l *learner, from backup) {
 	l.learn(math.MaxInt)
 	h.finalizesWhatWasCrossSafe(l, from)
 	h.finalizesWhatWasCrossUnsafe(l, from)
+	if h.oneIn(2) {
+		h.consultTheIndex(l)
+	}
 	l.dead = 0
 	for _, chain := range forced {
 		l.deliverNow(l.observeReadmit(chain))

@@ -57,6 +57,7 @@ func simulate(seed uint64, trace io.Writer) *result {
 	w.foundCluster()
 	w.beginStorm()
 	w.drawOrdinaryFaults()
+	w.drawTangles()
 	w.drawRoutes()
 	w.drawLastingHalt()
 	w.drawIndexFaults()
