@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
@@ -107,5 +108,17 @@ func TestReplicasThatStayOnASiblingInvalidateNoBlockAboveIt(t *testing.T) {
 		} else {
 			s.want(top, 0)
 		}
+	}
+}
+
+// Block 3 consumed from another chain, which has rolled back at the same time. That chain's notice comes first.
+func TestAnOrderToRebuildOnADroppedBlockDoesNotBeginItsWaitAgain(t *testing.T) {
+	s := newStepScene(t, modelBlockTime, 0)
+	s.head = s.rebuilt(2)
+	s.givesNothing(MaxLag, "while settlement's node may trail")
+	s.apply(&safety.Refutation{Block: s.blocks[3].Block(), Reason: api.ReasonMalformed})
+	s.apply(s.gives(2 * RivalLasts))
+	if s.state.Chain(0).Has(s.blocks[2].Block()) {
+		t.Error("block 2 has not fallen")
 	}
 }

@@ -14,6 +14,9 @@ const firstTangleSeed, tangleSeeds = 600_000, 100_000
 // tangledWithin bounds the block times of those chains, and the wait for their batches.
 const tangledWithin = 2 * time.Second
 
+// staysOff is how long a chain stays off a posted block that is tied. That outlasts a cascade's time.
+const staysOff = 18 * time.Second
+
 var tangleFaults = []fault{
 	{"tangle: two chains leave posted blocks that wait for each other", (*world).leaveTied},
 	{"tangle: two chains drop blocks that their rivals rest on", (*world).dropCrosswise},
@@ -75,7 +78,7 @@ func (w *world) postNext(ends ...*block) {
 // leaveTied has one chain name an unbuilt block of another, at its own timestamp. That chain's block consumes from it, or
 // does the same. Both are posted, and their chains leave them before they build again.
 func (w *world) leaveTied() bool {
-	return w.inOneSlot(func(a, b *block) {
+	return now()+staysOff < w.storm.lasts && w.inOneSlot(func(a, b *block) {
 		nameUnbuilt := func(consumer, source *block) {
 			w.forge(consumer, source).BlockNumber += 1000
 			consumer.consumed[0].farAhead = true
@@ -98,7 +101,8 @@ func (w *world) leaveTied() bool {
 		sched.At(idle, func() {
 			for _, left := range leaving {
 				if !w.storm.over && w.dropSentAnd(left, func(*block) {}) {
-					left.chain.offBranchUntil = max(left.chain.offBranchUntil, now()+w.duration(30*time.Second))
+					left.chain.offBranchUntil = max(left.chain.offBranchUntil, now()+staysOff)
+					w.storm.endsAt = max(w.storm.endsAt, now()+staysOff)
 					w.count("path: a chain leaves a posted block that is tied")
 				}
 			}
