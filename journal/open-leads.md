@@ -15,8 +15,6 @@ Testing models showed these on real processes, or found them by reading. None ha
 ## Left by the testers of the latest cures
 
 - A reader's `belay doctor` fails on a node of settlement that has since been replaced.
-- The naive model of the core lacks the rule by which an index gives a dead chain its finality back.
-- A proxy that answers 500 while the sequencer's node restarts onto a lower head still causes a rollback.
 - `--forget-old-secrets` at a fresh voter, with an early backup, may drop a later `auto_halt` with no warning.
 - [The cures for unsaved logs and overheard keys](breaking-saved-logs-and-keys.md) and [the quicker log](breaking-the-quicker-log.md) each leave leads. The filling of a block from go-ethereum's pool, and the sum of a header's timestamp, were only read.
 - No second model has tried the last rules for [full links](lateness-is-not-loss.md#what-is-left), the reserved share of checks, or the bound on the state.
@@ -29,7 +27,6 @@ Testing models showed these on real processes, or found them by reading. None ha
 - Simulated seed 1000811101142 has a late notice with no listed cause, and 1000811101265 a slow recovery that did not come again. Seed 1000812100019 was not traced.
 - The simulation's judge calls a right `finalized` wrong, if a derived chain has left the block for a moment and batched it again.
 - A simulated seed can go otherwise in a search on starved cores than in its replay.
-- Meridian does not name `early-freeze`, by which over half of the seeds of `make regressions` that were run fail.
 
 ## Left by the speed work and the agreed settings
 
@@ -72,7 +69,6 @@ Testing models showed these on real processes, or found them by reading. None ha
 ## By reading
 
 - A chain may leave a block, post another, and return, all unseen and within a second. A consumer of that other block [could then fall](bugs/refuted-by-a-newer-block.md), if settlement's nodes trail and its batch is slow to be read.
-- Two chains may each leave a posted block that names a block above the other's top, and wait for each other.
 - `awaitsSources` holds back all of a derived chain's new blocks while a source is silent.
 - A halt that was never acknowledged, on a voter that was rightly skipped, halts every chain when that voter returns.
 - Blocks that stay unlinked below a hole count against a leaving voter, and never for those that stay. Beside a low disk, that may refuse a replacement.

@@ -27,6 +27,6 @@ They did not come with the work on overload. On a noisy EPYC with AVX-512, three
 | `stock-peak`: check p99 | 127; 115; 74 | 85; 84; 78 |
 | Its worst cascade | 1,945; 1,911; 1,894 | 1,916; 1,901; 1,896 |
 
-`fan-out`'s rollback at 55 s sometimes takes one more second, in both. That was not traced.
+`fan-out`'s rollback at 55 s sometimes takes one more second, in both. That was [traced and cured later](bugs/second-rollback-waited-twice.md).
 
 The OP Stack's single calls, JSON batches and the stream were not timed again.

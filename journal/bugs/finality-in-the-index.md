@@ -19,6 +19,6 @@ A drill may finalize other blocks, on a fork. So it leaves a note in its index, 
 
 **Cost.** One optional field of a digest, under rules 4. Such a block's timestamp comes from the index, as no header is left, and it counts no messages.
 
-**What is left.** A staging copy that was restored without `--drill` leaves no note, and nor did a drill of 12f1ce31. The core's naive model and the simulation's judge have no rule for these digests.
+**What is left.** A staging copy that was restored without `--drill` leaves no note, and nor did a drill of 12f1ce31. The simulation's judge has no rule for these digests.
 
-**Tests.** `test/stories/restore_indexed_finality_test.go`, and `TestADigestFromTheIndexIsTakenOnlyOfABlockThatMayHaveBeenFinal`. The finder's case holds on real processes.
+**Tests.** `test/stories/restore_indexed_finality_test.go`, and `TestADigestFromTheIndexIsTakenOnlyOfABlockThatMayHaveBeenFinal`. The core's naive model has the rule too, in `model_was_final_test.go`: in 200 histories it finalized 116 such blocks and refused 335, just as the core did. The finder's case holds on real processes.

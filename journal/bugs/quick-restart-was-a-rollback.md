@@ -12,6 +12,16 @@
 
 **Cost.** A real rewind at the very moment of such a cut gets no notice until the chain builds. That was so over a WebSocket already, as `C-cut-socket`.
 
+## A proxy that keeps its connections open
+
+**Who found it.** A model that tested that cure. A proxy answered a few polls with an error while its node restarted onto a lower head, and the consumers fell.
+
+**The cause.** Only the statuses from 502 up were a sign, and only if the next head came on a new connection.
+
+**The cure.** Any answer to a poll that is not a head is a break, on any connection, unless it says to slow down. `TestLowHead_ARestartBehindAProxyIsOnlyADoubt` fails without it.
+
+**Cost.** A node that gives such an error in the middle of a real rewind gets no notice until its chain builds. That is `C-cut-socket`.
+
 ## A node that answers all along (open)
 
 That is `low-head-returns`. Its replies are those of a rewind, until it returns. [A trial](../experiments/no-low-heads.patch) never takes a low head for a rollback. These are single runs of three voters.
@@ -22,3 +32,5 @@ That is `low-head-returns`. Its replies are those of a rewind, until it returns.
 | as its chain has rewound, and builds nothing | A notice after 10.0 s | No notice |
 
 The trial makes every rewind that pauses miss the 10 s, with no fault at all. So it was left out. An operator gets the same by marking no sequencer.
+
+To ask whether the node still serves the block by its hash parts nothing either. One way of rewinding keeps the block and another deletes it, and so it is with restarts. [The two histories](../two-histories.md#the-two-wrong-answers) stand.

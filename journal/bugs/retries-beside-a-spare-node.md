@@ -1,6 +1,6 @@
 # Forged logs get retry up to a poll before a chain's replicas are frozen
 
-**Who found it.** `make regressions` at f4a7ef0d. Chaos seeds 460113 and 460070 each broke `no-retry-for-a-spare-node` (P45) once. It is Belay's bug, and is open. No answer was wrong.
+**Who found it.** `make regressions` at f4a7ef0d. Chaos seeds 460113 and 460070 each broke `no-retry-for-a-spare-node` (P45) once. It was Belay's bug, and [is cured](early-freeze.md). No answer was wrong.
 
 **How it showed.** A sequencer died at 60 s. Its replicas were healthy until their head had stood for 8 s. Just before that, a forged log got `retry/unconfirmed`. The same validator still called real logs of that chain valid afterwards. Neither history shows a stall then.
 
@@ -31,7 +31,7 @@ events:
 - {at: 11s, do: kill, node: chain-0, disk: keep, for: 10s}
 ```
 
-**A cure to try.** Hold such a check while its nodes may have frozen, but have not surely done so. Say invalid if a new head comes, and retry once they have frozen. That costs those checks up to a poll's time. To undo cec0f97d would bring the wrong answer back. `TestNode_AForgeryIsInvalidUntilItsNodeHasFrozen` is marked for it.
+**A cure to try.** Hold such a check while its nodes may have frozen, but have not surely done so. Say invalid if a new head comes, and retry once they have frozen. That costs those checks up to a poll's time. To undo cec0f97d would bring the wrong answer back.
 
 ## Seed 8056: Meridian lost count of its checks
 

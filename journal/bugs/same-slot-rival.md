@@ -15,6 +15,8 @@
 
 So about one plain notice in six would miss the 10 s, and more where settlement's blocks take time to arrive. The bug needs a proposer that equivocates, a node that trails, and a chain that drops a block which it has sent. The trial was left out.
 
+A wait for that block, but for 8 s at most, would keep the 10 s. It was not built. It cures nothing, as the rival may be shown later still, and it takes the usual notice from 1.4 s to about 5. [The two histories](../two-histories.md#the-two-wrong-answers) stand.
+
 **Settlement with no slots** already gets that wait, once two of its blocks have come within 2 s of each other. `TestSettlementsNextBlockIsDueAfterItsLeastGapWhateverIsConfigured` shows the rule.
 Taking the gaps' greatest common divisor in place of the least would add only chains whose gaps are uneven and never short. It was not built: one odd gap, as after a genesis, would slow every later notice.
 

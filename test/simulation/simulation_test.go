@@ -67,6 +67,18 @@ func TestSimulation(t *testing.T) {
 		wantOften(t, report, []string{"path: a chain shows a dropped branch, and builds nothing"})
 	})
 
+	t.Run("so do those whose chains' judgments wait for each other", func(t *testing.T) {
+		t.Parallel()
+		for fault, path := range map[string]string{
+			"tangle: two chains leave": "path: a chain leaves a posted block that is tied",
+			"tangle: two chains drop":  "path: two chains drop blocks crosswise",
+		} {
+			report := string(run(t, "-only", fault, "-seed", fmt.Sprint(firstTangleSeed), "-seeds", "20", "-cores", cores))
+			t.Log("\n" + report)
+			wantMostlyClean(t, report, 16)
+			wantOften(t, report, []string{path})
+		}
+	})
 	t.Run("so do those whose chains say that blocks are unsent", func(t *testing.T) {
 		t.Parallel()
 		report := string(run(t, "-seed", fmt.Sprint(firstWordSeed), "-seeds", "60", "-cores", cores))

@@ -1,0 +1,23 @@
+# Checks got retry just before a chain's nodes counted as frozen
+
+**Who found it.** `make regressions`, first [for forgeries](retries-beside-a-spare-node.md), and then for every check. It failed 14 of the 17 seeds that [last failed](../last-checks.md).
+
+**How it showed.** A sequencer dies. Its replicas are healthy until their head has stood for 8 s. Checks got retry up to 0.2 s sooner, which broke *Nodes*.
+
+**The cause.** A head counts for answers until its timestamp is 8 s old, and it arrives after its timestamp. For an invalid answer it counts from the poll before the one that showed it.
+
+**No answer is safe in that gap.** In one history the clocks are right, and the block took 0.3 s to arrive. In the other they are 2 s slow, the node trails by 2.3 s, and the block was dropped at once. At 8.1 s the first forbids retry, and the second forbids valid.
+
+| Option | Result |
+|---|---|
+| Count the head from its arrival | Not built. It spends the 2 s that the promise keeps for slow clocks. |
+| Have the judges allow the retry | Not built. The promise does not. |
+| Hold the check until the nodes move or have surely frozen | Chosen. |
+
+**The cure.** Such nodes are *fading* ([`fading.go`](../../internal/verdict/fading.go)). A check that is unconfirmed, and needs them, waits, and is then decided afresh with a new read barrier. If a block has come it gets its answer.
+So a chain that misses exactly three blocks, or a settlement that misses three slots, now costs a wait and no retry. Nodes whose head was old when it came do not fade.
+
+**Cost.** Those checks wait for as long as the head took to arrive, and at most 2.25 s, even with no `wait`. A JSON batch waits with them. Where no block comes, the client gets the same retry that much later.
+Calls other than checks, such as for heads, do not wait.
+
+**Tests.** `TestNode_NoCheckGetsRetryUntilItsNodeHasFrozen`, `TestAForgeryGetsNoRetryUntilItsNodeHasFrozen` and `TestOnlyHealthyNodesFade`. [The seeds](../regressions.md) have the counts.

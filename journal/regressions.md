@@ -1,0 +1,3 @@
+# The chaos seeds that once failed
+
+See below.
