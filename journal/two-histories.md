@@ -36,6 +36,7 @@ Here Belay gives the notice, and is wrong in the second history. To wait would m
 |---|---|---|
 | `idle-source` | A is idle on A5, which lacks the log that B names. | A has replaced A5 by A5', which has it. Its nodes froze on A5. |
 | `C-idle-source` | A5 was rolled back, B then consumed from it, and A builds nothing. | A has built A5' with the same log, from which B drew. Its nodes froze on A4. |
+| A declaration that is agreed after an announcement | B drew on A5 before A dropped it. Belay never had A5. | A went back to A5 unseen, and built on it. B drew on it then. |
 | `sequencer-off-pace` | A's sequencer runs 20 s behind, and A5 lacks the log. | It is on time, and replaced A5 long ago by a block with the log. Its nodes trail by 20 s. |
 | `C-slow-source` | A5 lacks the log, and its receipts take 11 s to be read again. | A5 has it, and a bit flipped in the first reading. |
 

@@ -63,16 +63,17 @@ func (e *Evidence) needsFadingNodes(q *Question) bool {
 }
 
 // awaitFade returns the event for such a check. It happens once those nodes have each moved or frozen.
+// Nodes that fade in turn get no longer than one does.
 func (c *Checker) awaitFade(e *Evidence) *Event {
 	f := e.fade.value
 	if f.event != nil {
 		return f.event
 	}
 	f.event = &Event{round: new(Round), polls: true}
-	readings := e.Readings
+	readings, began := e.Readings, time.Now()
 	go func() {
 		for _, i := range f.sources {
-			for readings.Nodes(i).Fading(time.Now()) {
+			for time.Since(began) < verdict.MaxFade && readings.Nodes(i).Fading(time.Now()) {
 				time.Sleep(fadePace)
 			}
 		}

@@ -9,24 +9,23 @@ import "time"
 // Example: A5 has a timestamp of 0 s, and reaches the nodes at 0.3 s. They fade from 8 s to 8.3 s. A check at 8.1 s
 // gets its answer if they show A6 by 8.3 s, and otherwise retry then.
 
-// maxFade is how long after its timestamp a healthy node is first seen to show a block, at most.
-const maxFade = rounding + maxUnwatched
+// MaxFade is how long after its timestamp a healthy node is first seen to show a block, at most.
+const MaxFade = rounding + maxUnwatched
 
 // MayFadeSoon reports whether any node may be fading at some time, or within MaxLag after it.
 func (n *Nodes) MayFadeSoon(now time.Time) bool {
 	return n.any(lastReplies, func(r *Reading) bool {
 		left := n.frozenAt(r).Sub(now)
-		return left > 0 && left <= maxFade+MaxLag
+		return left > 0 && left <= MaxFade+MaxLag
 	})
 }
 
 // Fading reports whether too few nodes count for every answer, and enough would but that they are fading.
-// That lasts for maxFade at most, unless they move.
 func (n *Nodes) Fading(now time.Time) bool {
 	forAnyAnswer := Window{Since: now.Add(-MaxLag), Now: now, ForAnswer: true, forInvalid: true}
 	return n.Silent(forAnyAnswer) && n.Concur(Lately(now), func(r *Reading) bool {
 		frozen := n.frozenAt(r)
-		earliest := frozen.Add(-maxFade)
+		earliest := frozen.Add(-MaxFade)
 		fades := now.Before(frozen) && !now.Before(earliest) && !n.isStale(&r.stay, earliest)
 		return fades || n.Heard(r, forAnyAnswer)
 	})

@@ -39,7 +39,7 @@ func TestOnlyHealthyNodesFade(t *testing.T) {
 		fades           bool
 	}{
 		"a healthy node":      {lateBy: MaxLag, fades: true},
-		"one that trails":     {lateBy: maxFade + MaxLag},
+		"one that trails":     {lateBy: MaxFade + MaxLag},
 		"one that has died":   {lateBy: MaxLag, unheard: MaxLag + tick},
 		"one that is current": {lateBy: -MaxLag},
 	} {

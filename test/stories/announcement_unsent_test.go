@@ -5,6 +5,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // announcesUnsent demands the outcome of an announcement of blocks that the batcher never had.
@@ -102,4 +103,20 @@ func TestAnnouncement_AConsumerFallsAtOnceWithADeclaredBlockThatWasNeverAgreed(t
 			v.told("rollback A1: B0")
 		})
 	}
+}
+
+// The same, but the announcement is agreed first, as it can be while validators are behind. A then builds nothing.
+func TestAnnouncement_AConsumerFallsInTimeThoughItsDeclarationIsAgreedAfterTheAnnouncement(t *testing.T) {
+	if known.Bug(t, "C-idle-source", `LATE: B1 is invalid only after`) {
+		return
+	}
+	n, v := alone(t)
+	a1 := n.A.Head().Child(hello)
+	b1 := n.B.Head().Child(consume(a1.Message(0)))
+	announcesUnsent(t, v.sequencerOf(n.A), a1, a1, api.OutcomeRolledBack)
+	links := []api.ChainBlock{{ChainID: n.A.ID, Block: a1.Block}}
+	declaration := api.Declaration{Block: b1.Block, Messages: 1, Links: links, NextNotice: 1}
+	must(t, v.sequencerOf(n.B).DeclareLinks(t.Context(), n.B.ID, declaration))
+	n.B.Move(b1)
+	v.showsInTime(cascadeTime, "invalid", b1, "A's next blocks", func() { n.ticks(n.A) })
 }
