@@ -111,7 +111,7 @@ These are one valid run each of b67309ec, with no violation, on an EPYC with AVX
 | `target-hot-chain` | 1,024 | 1,573 | 83.3% | 169 | 12.0 |
 | `target-block-times` | 509 | 372 | 95.3% | 104 | 11.2 |
 
-A week of history, and blocks of 200 ms, were not run.
+[Blocks of 200 ms, and a week of history,](interfaces-beside-12f1ce31.md) were tried at peak.
 
 ## What stands in the way
 
