@@ -12,6 +12,7 @@ import (
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/eventually"
 	"github.com/meridian-network/belay/test/proctest"
+	"github.com/meridian-network/belay/test/s3test"
 )
 
 func TestWhyTakesABlockAsTheOtherCommandsPrintIt(t *testing.T) {
@@ -54,8 +55,11 @@ func TestWithNoQuorumTheCommandsSayRetry(t *testing.T) {
 }
 
 func TestAfterACrashBesideADeadVoterStatusNamesTheWayOut(t *testing.T) {
-	n := newNetwork(t)
+	n, store := newNetwork(t), s3test.Start(t)
 	c := newCluster(t, load(t, n.shortFile(t)).Network, 3)
+	for _, name := range c.voters {
+		c.edit(name, func(cfg *config.Config) { cfg.Archive = &store.Archive })
+	}
 	c.start("v0", "v1", "v2")
 	for _, name := range []string{"v0", "v1", "v2"} {
 		outcome{0, "All is well."}.eventuallyOf(t, c.at(name, "status")...)
@@ -65,7 +69,7 @@ func TestAfterACrashBesideADeadVoterStatusNamesTheWayOut(t *testing.T) {
 	c.kill("v1")
 	must(t, os.Remove(raftlog.MemberNotePath(recovery.LogConfig(load(t, c.path("v1")))))) // Its machine has rebooted.
 	c.start("v1")
-	outcome{exitRetry, "`belay members skip v2`"}.eventuallyOf(t, c.at("v0", "status")...)
+	outcome{exitRetry, "Or run `belay members skip v2`"}.eventuallyOf(t, c.at("v0", "status")...)
 	outcome{exitFailed, "v0 is running"}.of(t, c.at("v0", "members", "skip", "v0")...)
 	outcome{0, "has a quorum"}.eventuallyOf(t, c.at("v0", "members", "skip", "v2")...)
 	c.awaitHalts("v1", "precious")

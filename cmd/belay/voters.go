@@ -116,7 +116,7 @@ func skipVotersCommand() *cobra.Command {
 A voter that has crashed cannot tell its disk from an old copy, so with no quorum it waits
 for every other. This gives your word that no running voter's disk was emptied or put back.
 If one was, halts and notices may be lost. Most voters must be running.
-With no archive, NAME's address must refuse connections. Otherwise use 'belay recover'.
+The cluster's archive must have a copy of its log. With none, use 'belay recover'.
 NAME stays a voter, and rejoins when it is started.`,
 		Example: "  belay members skip validator-2 --config belay.yaml",
 		Args:    cobra.MinimumNArgs(1),

@@ -38,6 +38,12 @@ func (s *Store) NotedChains(ctx context.Context, key [32]byte) (ids []message.Ch
 
 const skipsFolder = "skips"
 
+// HasCopy reports whether the store has any copy of a cluster's log.
+func (s *Store) HasCopy(ctx context.Context, key [32]byte) (bool, error) {
+	l, err := s.folderOf(key).list(ctx)
+	return len(l.series) > 0, err
+}
+
 // NoteSkip records that the voters are about to go on from a history, and to skip one of them.
 func (s *Store) NoteSkip(ctx context.Context, history uint64) error {
 	return s.note(ctx, skipsFolder, strconv.FormatUint(history, 16))

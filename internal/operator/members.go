@@ -12,6 +12,7 @@ import (
 	"github.com/meridian-network/belay/internal/caller"
 	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/raftlog"
+	"github.com/meridian-network/belay/internal/recovery"
 )
 
 const (
@@ -176,18 +177,18 @@ func (o *Operator) RevokeMember(ctx context.Context, name string) error {
 func (o *Operator) SkipVoters(ctx context.Context, names []string) error {
 	ctx, cancel := context.WithTimeout(ctx, skipTimeout)
 	defer cancel()
-	noQuorum := func() error {
-		return &api.Error{Code: api.CodeRetry, Message: "there is still no quorum: " + o.Log.Problem()}
+	noQuorum := func(why string) error {
+		return &api.Error{Code: api.CodeRetry, Message: "there is still no quorum: " + why}
 	}
 	// A skip waits for the voters that are left. They may know of a revocation that this one has missed.
 	if !o.Settings.AwaitMostVoters(ctx, names) {
-		return noQuorum()
+		return noQuorum(o.Log.Problem())
 	}
 	if err := caller.Reauthorize(ctx); err != nil {
 		return err
 	}
-	if err := o.refuseSkipOfRunning(ctx, names); err != nil {
-		return err
+	if o.Config.Archive == nil { // The start would be refused, but only after the running voters had stopped for it.
+		return caller.Refused("%s", recovery.SkipNeedsArchive)
 	}
 	if caller.Left(ctx) {
 		return quorum.ErrOutcomeUnknown
@@ -196,23 +197,10 @@ func (o *Operator) SkipVoters(ctx context.Context, names []string) error {
 	case errors.Is(err, raftlog.ErrRefused):
 		return caller.Refused("%v", err)
 	case err != nil:
-		return noQuorum()
+		return noQuorum(err.Error())
 	}
 	o.Logger.Warn("going on without some voters, on the operator's word", "voters", names)
 	o.noteFinished(ctx, o.Quorum.CallOf(ctx)) // Until now there was no quorum to note it.
-	return nil
-}
-
-// refuseSkipOfRunning is for a cluster with no archive. A skipped voter that still runs would let another's first machine
-// serve again, if the one that takes part here is a snapshot of it. Only the archive could tell that pair of the skip.
-func (o *Operator) refuseSkipOfRunning(ctx context.Context, names []string) error {
-	if o.Config.Archive != nil {
-		return nil
-	}
-	if name := o.Log.MayBeRunning(ctx, names); name != "" {
-		return caller.Refused("%s is running, or its machine is off or out of reach. With no archive, a voter is skipped "+
-			"only once its address refuses connections. If it never will, stop this voter, run `belay recover`, and post its takeover", name)
-	}
 	return nil
 }
 

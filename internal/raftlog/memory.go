@@ -64,6 +64,8 @@ func (c Config) knownVoters(folder *store.Folder) []config.Voter {
 // A name and an address show nothing, as another site may use the same.
 //
 // It is also false if a voter is to come back that was removed. Those that remained could start from snapshots without it.
+//
+// With no archive it is false too if a voter is left out. That one may have removed this machine, which never heard of it.
 func (c Config) isInPlace(saved *Copy) bool {
 	hasRun := notes.Recall[Mark](c.Notes().Mark()).History != 0 && !c.Notes().MemoryIsCopy()
 	if !hasRun || !slices.Contains(c.recall().Histories, saved.History.Name) {
@@ -71,6 +73,12 @@ func (c Config) isInPlace(saved *Copy) bool {
 	}
 	then, noted := protocol.Membership{Voters: saved.Voters}, c.recallVoters()
 	wasRemoved := func(v config.Voter) bool { return noted.MayVote(v.Name) != nil }
+	isLeftOut := func(v config.Voter) bool {
+		return !wasRemoved(v) && !protocol.Membership{Voters: c.Voters}.HasVoter(v.Name)
+	}
+	if !c.IsArchived && slices.ContainsFunc(slices.Concat(then.Voters, noted.Voters), isLeftOut) {
+		return false
+	}
 	return !slices.ContainsFunc(c.Voters, wasRemoved) && (then.HasVoter(c.Name) || noted.HasVoter(c.Name))
 }
 

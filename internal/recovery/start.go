@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -42,7 +43,9 @@ func (c *LogCopy) reviewStart(ctx context.Context, start raftlog.Start) raftlog.
 			"than the voters' disks: %v. If it is lost for good, make a new bucket, or take `archive` out of every file", err)}
 	}
 	if sign == "" && err == nil && start.Skips {
-		if err := c.noteSkip(ctx, state, start.Log); err != nil {
+		if err := c.noteSkip(ctx, state, start.Log); errors.Is(err, errNoWitness) {
+			return raftlog.Verdict{Obstacle: err.Error()}
+		} else if err != nil {
 			return raftlog.Verdict{Unfinished: true, Obstacle: fmt.Sprintf("waiting for the archive to take a write, "+
 				"as it must know of a skip before that takes effect: %v", err)}
 		}
@@ -59,10 +62,26 @@ func (c *LogCopy) reviewStart(ctx context.Context, start raftlog.Start) raftlog.
 		"if there is one. Otherwise stop %s, and %s", sign, c.name, remedy)}
 }
 
-// noteSkip is for [LogCopy.reviewReturn] at another machine of one of these voters.
+// SkipNeedsArchive says why a cluster with no archive skips no voter.
+const SkipNeedsArchive = "a voter is skipped only if the cluster's archive already has a copy of its log, as nothing else " +
+	"would show that a disk is old, or tell that voter of the skip. Start it, on an empty disk if need be. " +
+	"Or stop this voter, run `belay recover`, and post its takeover"
+
+var errNoWitness = errors.New(SkipNeedsArchive)
+
+// noteSkip is for [LogCopy.reviewReturn] at another machine of one of these voters. That machine looks only in the
+// archive that it had, so one that is new will not do.
 func (c *LogCopy) noteSkip(ctx context.Context, state *safety.State, log *raftlog.Copy) error {
-	if c.store == nil || state.Drill() || log == nil {
+	if c.store == nil {
+		return errNoWitness
+	}
+	if state.Drill() || state.Network() == nil {
 		return nil
+	}
+	if hasCopy, err := c.store.HasCopy(ctx, state.Network().Key); err != nil {
+		return err
+	} else if !hasCopy {
+		return errNoWitness
 	}
 	return c.store.NoteSkip(ctx, log.History.Name)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -57,12 +58,13 @@ func (r Restoration) withTakeover(ctx context.Context, state *safety.State, ofDr
 	key := safety.PublicKeyOf(secret.Key)
 	namesKey := state.HeededKey() != safety.PublicKey{} && !ofDrill
 	changesKey := r.ForgetSecrets && (key != state.HeededKey() || !namesKey)
+	var missedARestore atomic.Bool
 	switch {
 	case r.Drill:
 	case changesKey:
 		err = r.mayHeedOnly(ctx, settlement, state, secret, head)
 	case namesKey:
-		err = mayKeepKey(ctx, settlement, state, head)
+		err = mayKeepKey(ctx, settlement, state, head, unknownTakeovers(state, &missedARestore))
 	default:
 		err = errUnknownSecret
 	}
@@ -73,13 +75,24 @@ func (r Restoration) withTakeover(ctx context.Context, state *safety.State, ofDr
 		state = state.WithNewKey(key)
 	}
 	// This machine may have become a voter's only by a drill, or by an earlier restore whose takeover was never posted.
-	if !inPlace || notes.Of(r.Config).OwesTakeover().MayExist() {
+	if !inPlace || missedARestore.Load() || notes.Of(r.Config).OwesTakeover().MayExist() {
 		state = state.RestoredElsewhere()
 	}
 	if r.Takeover != nil {
 		r.Takeover(takeoverCode(state, secret.Key))
 	}
 	return state, nil
+}
+
+// unknownTakeovers sets found at the takeover of a restore that a saved state has not heard of. That restore's
+// voters may be on other machines, and could start again without this one.
+func unknownTakeovers(state *safety.State, found *atomic.Bool) ethrpc.LogSearch {
+	return ethrpc.LogSearch{Topic: state.TakeoverTopic(), Accepts: func(data []byte) bool {
+		if signed, genuine := state.ParseTakeover(data); genuine && !signed.Drill && !state.HasSpent(signed.Takeover) {
+			found.Store(true)
+		}
+		return false
+	}}
 }
 
 // OfferKey puts a voter's key in the agreed log, so that readers can check a takeover too.

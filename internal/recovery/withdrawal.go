@@ -96,11 +96,15 @@ func latestWithdrawal(
 	return in, nil
 }
 
-// mayKeepKey fails if the key that a saved state heeds has been withdrawn, up to settlement's head.
-func mayKeepKey(ctx context.Context, settlement *ethrpc.Chain, state *safety.State, head ethrpc.Header) error {
+// mayKeepKey fails if the key that a saved state heeds has been withdrawn, up to settlement's head. also, which must accept
+// no log, is shown those of the same blocks.
+func mayKeepKey(
+	ctx context.Context, settlement *ethrpc.Chain, state *safety.State, head ethrpc.Header, also ethrpc.LogSearch,
+) error {
 	_, final, _ := state.SettlementHeads()
 	above := goodAbove(state, final.Number)
-	in, err := latestWithdrawal(ctx, settlement, above, head, withdrawalsOf(state, state.HeededKey(), above))
+	also.Or = withdrawalsOf(state, state.HeededKey(), above)
+	in, err := latestWithdrawal(ctx, settlement, above, head, &also)
 	if in == 0 {
 		return err
 	}

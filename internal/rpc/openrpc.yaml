@@ -571,7 +571,7 @@ methods:
     params: [{ name: name, required: true, schema: { type: string } }, { $ref: "#/components/contentDescriptors/attribution" }]
     result: { $ref: "#/components/contentDescriptors/nothing" }
   - name: admin_skipVoters
-    summary: Stops waiting for some dead voters, on the operator's word that the others' disks are as they were left. It needs no quorum.
+    summary: Stops waiting for some dead voters, on the operator's word that the others' disks are as they were left. It needs an archive, and no quorum.
     tags: [{ name: admin }]
     paramStructure: by-position
     params: [{ name: names, required: true, schema: { type: array, items: { type: string } } }, { $ref: "#/components/contentDescriptors/attribution" }]

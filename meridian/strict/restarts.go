@@ -74,6 +74,7 @@ func (o *operator) expectNoQuorum(when string) {
 
 // tryRestarts restarts voters beside a dead one. The other rules see that no halt, key, notice or level is lost.
 func tryRestarts(o *operator) {
+	o.archiveFlags = o.startStore() // A skip needs it.
 	o.warmUp()
 	revive := o.kill(2)
 	for _, v := range []int{0, 1, 0} {

@@ -1,18 +1,40 @@
 package stories
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/notes"
+	"github.com/meridian-network/belay/test/s3test"
 )
 
 func (v *node) displacedLogs() []notes.File {
 	return notes.Place{Log: v.config.LogDir()}.Displaced().Files("")
+}
+
+// startArchived starts some voters with an archive, and waits until a skip could rest on that. Once lags is set, the store
+// takes no more of the log.
+func startArchived(voters ...*node) (lags *atomic.Bool) {
+	store, lags := s3test.Start(voters[0].t), new(atomic.Bool)
+	behindGateway(store, voters, func(w http.ResponseWriter, r *http.Request) bool {
+		return lags.Load() && r.Method == http.MethodPut && !strings.Contains(r.URL.Path, "/skips/") && slowDown(w)
+	})
+	start(voters...)
+	awaitFirstCopy(voters[0].t, store)
+	return lags
+}
+
+func awaitFirstCopy(t testing.TB, store *s3test.Server) {
+	t.Helper()
+	isPart := regexp.MustCompile(`/key-[^/]+/\d+/`).MatchString
+	waitFor(t, "the log's first copy", func() bool { return slices.ContainsFunc(store.LogCopy(), isPart) })
 }
 
 // startSkipping starts some stopped voters without another.
@@ -25,8 +47,10 @@ func startSkipping(skipped *node, voters ...*node) {
 }
 
 // Two machines go back to snapshots, with their memory files. The third has the halt, and is skipped.
+// The archive lacks the halt too.
 func TestDisk_ASkippedVoterErasesNoHaltAsItRejoins(t *testing.T) {
-	_, voters := threeVoters(t)
+	voters := newNetwork(t).found(3)
+	startArchived(voters...).Store(true)
 	voters[0].status()
 	var putBack func()
 	whileDown(voters, func() { putBack = keepDisks(t, voters[:2]...) })
@@ -53,7 +77,8 @@ func TestDisk_ASkippedVoterErasesNoHaltAsItRejoins(t *testing.T) {
 }
 
 func TestDisk_ASkippedVoterThatHoldsNothingMoreHaltsNothing(t *testing.T) {
-	_, voters := threeVoters(t)
+	voters := newNetwork(t).found(3)
+	startArchived(voters...)
 	skipped := voters[2]
 	skipped.halt("an incident")
 	skipped.kill()

@@ -12,7 +12,8 @@ import (
 // returnsWithAnUnagreedHalt has a voter's log end in a halt that no other has, and that is some terms beyond the rest.
 // The others elect a leader, stop, and skip that voter, which then returns.
 func returnsWithAnUnagreedHalt(t *testing.T, termsBeyond uint64) {
-	_, voters := threeVoters(t)
+	voters := newNetwork(t).found(3)
+	startArchived(voters...)
 	skipped, others := voters[2], voters[:2]
 	skipped.resume(skipped.halt("a drill"))
 	skipped.stop()

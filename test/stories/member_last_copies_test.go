@@ -7,12 +7,17 @@ import (
 	"testing"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/test/chaintest"
 )
 
 // withPrunedLogs returns three voters that hold a finalized block, whose receipts A's nodes have since pruned.
 func withPrunedLogs(t *testing.T) (n *network, voters []*node, old *block) {
 	n, voters = threeVoters(t)
+	return n, voters, n.pruneLogs(voters)
+}
+
+func (n *network) pruneLogs(voters []*node) (old *block) {
 	a := n.finalize(3, hello)
 	for _, v := range voters {
 		v.shows("finalized", a[2])
@@ -24,19 +29,23 @@ func withPrunedLogs(t *testing.T) (n *network, voters []*node, old *block) {
 	for _, v := range voters {
 		v.endpoints[n.A].Tamper(chaintest.Receipts, notFound)
 	}
-	return n, voters, a[0]
+	return a[0]
 }
 
 // newcomer starts a reader, whose node of A has pruned its receipts.
-func (n *network) newcomer() *node {
+func (n *network) newcomer(archive *config.Archive) *node {
 	next := n.configure("validator-3")
+	next.config.Archive = archive
 	next.endpoints[n.A].Tamper(chaintest.Receipts, notFound)
 	return next.start()
 }
 
 // withTheLastCopyStopped leaves the last copy of a log on the third voter, which is stopped. A reader is running.
 func withTheLastCopyStopped(t *testing.T) (voters []*node, old *block, replace api.VoterRequest) {
-	n, voters, old := withPrunedLogs(t)
+	n := newNetwork(t)
+	voters = n.found(3)
+	startArchived(voters...) // The skip needs it. It has no logs, as the chain is too short.
+	old = n.pruneLogs(voters)
 	voters[2].stop()
 	for _, v := range voters[:2] {
 		v.stop()
@@ -47,7 +56,7 @@ func withTheLastCopyStopped(t *testing.T) (voters []*node, old *block, replace a
 	waitFor(t, "the skip", func() bool {
 		return voters[0].admin.Call(t.Context(), nil, "admin_skipVoters", []string{voters[2].config.Name}) == nil
 	})
-	return voters, old, api.VoterRequest{Name: n.newcomer().config.Name, Replaces: voters[2].config.Name}
+	return voters, old, api.VoterRequest{Name: n.newcomer(voters[0].config.Archive).config.Name, Replaces: voters[2].config.Name}
 }
 
 func (v *node) replaces(request api.VoterRequest) {
@@ -93,7 +102,7 @@ func TestMember_AVoterWhoseDiskIsLostIsRemovedOnTheOperatorsWord(t *testing.T) {
 func TestMember_ADiskThatTakesNoLogsHoldsUpNoReplacementThatLosesNone(t *testing.T) {
 	n, voters, old := withPrunedLogs(t)
 	v, full, goes := voters[0], voters[1], voters[2]
-	next := n.newcomer()
+	next := n.newcomer(nil)
 	full.stop()
 	full.hasNoRoomFor(n.A)
 	full.launch()

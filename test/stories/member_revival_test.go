@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/test/known"
 	"github.com/meridian-network/belay/test/s3test"
 )
 
@@ -75,11 +74,10 @@ func (v *node) waitsWithLogFrom(wrong string, peer *node) {
 }
 
 func TestMember_AVoterThatWentOnInAnotherFolderIsNotRevivedOnItsFirst(t *testing.T) {
-	n := newNetwork(t)
-	voters, between := n.foundLinked(3, 0)
+	voters, between := newNetwork(t).foundLinked(3, 0)
+	shareStore(voters...)
 	wantNoReturnAfterASkip(voters, between, (*node).kill, func(v *node, folder string) {
 		must(t, os.CopyFS(folder, os.DirFS(v.config.DataDir)))
-		between.reject(voters[0], voters[2]) // With no archive, the skip needs that.
 	})
 }
 
@@ -137,15 +135,44 @@ func TestMember_AVoterThatWentOnFromASnapshotDoesNotResumeOnItsFirstMachine(t *t
 
 func TestMember_WithNoArchiveAVoterThatWentOnFromASnapshotIsNotRevivedOnItsFirstMachine(t *testing.T) {
 	voters, between := newNetwork(t).foundLinked(3, 0)
-	other, moved, cutOff := voters[0], voters[1], voters[2]
-	a1, goBack := moveBesideACutOffVoter(voters, between, (*node).kill, toASnapshot)
-	waitFor(t, "a refusal of the skip", func() bool {
-		err := other.admin.Call(t.Context(), nil, "admin_skipVoters", []string{cutOff.config.Name})
-		if err == nil {
-			t.Fatal("a voter that is only cut off has been skipped")
-		}
-		return strings.Contains(err.Error(), "only once its address refuses connections")
+	wantNoSkip(voters, between, toASnapshot)
+}
+
+func TestMember_WithNoArchiveASnapshotIsNotRevivedBesideAVoterThatAFirewallShowsAsDead(t *testing.T) {
+	voters, between := newNetwork(t).foundLinked(3, 0)
+	wantNoSkip(voters, between, func(v *node, folder string) {
+		toASnapshot(v, folder)
+		between.reject(voters[0], voters[2])
 	})
+}
+
+// The first machine's file has no archive, so it would never look there.
+func TestMember_AnArchiveThatIsSetUpForASkipAllowsNone(t *testing.T) {
+	voters, between := newNetwork(t).foundLinked(3, 0)
+	moveBesideACutOffVoter(voters, between, (*node).kill, func(v *node, folder string) {
+		toASnapshot(v, folder)
+		shareStore(voters[:2]...)
+	})
+	voters[0].refusesToSkip(voters[2])
+}
+
+func (v *node) refusesToSkip(silent *node) {
+	v.t.Helper()
+	waitFor(v.t, "a refusal of the skip", func() bool {
+		err := v.admin.Call(v.t.Context(), nil, "admin_skipVoters", []string{silent.config.Name})
+		if err == nil {
+			v.t.Fatal("a voter that is only cut off has been skipped")
+		}
+		return strings.Contains(err.Error(), "only if the cluster's archive already has a copy")
+	})
+}
+
+// wantNoSkip demands that the snapshot acknowledges nothing, and that a halt at its first machine reaches every voter.
+func wantNoSkip(voters []*node, between links, move func(v *node, folder string)) {
+	other, moved, cutOff := voters[0], voters[1], voters[2]
+	t := other.t
+	a1, goBack := moveBesideACutOffVoter(voters, between, (*node).kill, move)
+	other.refusesToSkip(cutOff)
 	wantCode(t, other.admin.Call(t.Context(), nil, "admin_halt", api.HaltRequest{Reason: "too soon"}), api.CodeRetry)
 	goBack()
 	cutOff.halt("an exploit")
@@ -154,17 +181,6 @@ func TestMember_WithNoArchiveAVoterThatWentOnFromASnapshotIsNotRevivedOnItsFirst
 	for _, v := range voters {
 		v.says(a1.Message(0), "retry halted")
 	}
-}
-
-func TestMember_WithNoArchiveASnapshotIsNotRevivedBesideAVoterThatAFirewallShowsAsDead(t *testing.T) {
-	if known.Bug(t, "cloned-machines", `WRONG: log 0 of chain 1's block \d+ is valid`) {
-		return
-	}
-	voters, between := newNetwork(t).foundLinked(3, 0)
-	wantNoReturnAfterASkip(voters, between, (*node).kill, func(v *node, folder string) {
-		toASnapshot(v, folder)
-		between.reject(voters[0], voters[2])
-	})
 }
 
 // moveBesideACutOffVoter cuts the third voter off, ends the second, and starts it in a folder that move fills.

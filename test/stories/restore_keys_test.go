@@ -75,7 +75,9 @@ func TestRestore_AnAcknowledgedRevocationIsInASlowStore(t *testing.T) {
 
 // Two machines go back to snapshots. The third, which is skipped, has a revocation that follows many other acts.
 func TestDisk_AReturningVoterLogsEveryLostActAndRevokesItsKeysAgain(t *testing.T) {
-	n, voters := threeVoters(t)
+	n := newNetwork(t)
+	voters := n.found(3)
+	startArchived(voters...).Store(true)
 	holder := voters[2]
 	holder.status()
 	holder.issueKey("stolen", n.A.ID)

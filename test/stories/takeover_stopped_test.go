@@ -56,6 +56,50 @@ func TestTakeover_ASecondRestoreOnTheNewMachineStillNeedsIt(t *testing.T) {
 	must(t, heir.start().admin.ConfirmChains(t.Context(), votersStopped))
 }
 
+// The others replace a voter while it is down, and then stop. Its disk is all that the operator can find.
+func TestTakeover_ARecoveryOnAMachineThatMissedItsRemovalNeedsIt(t *testing.T) {
+	n, voters := threeVoters(t)
+	removed, next := voters[2], n.configure("validator-3").start()
+	a1, _ := removed.startWithPair()
+	removed.stop()
+	request := api.VoterRequest{Name: next.config.Name, Replaces: removed.config.Name, DiskLost: true}
+	voters[0].replaces(request)
+	old := []*node{voters[0], voters[1], next}
+	stopAll(old...)
+	for _, v := range old {
+		v.config.Voters = append(n.voters[:2:2], config.Voter{Name: next.config.Name, Peer: next.config.Listen.Peer})
+	}
+
+	removed.config.Voters = n.voters[2:]
+	removed.mustRecover("")
+	removed.start().takesNoWordForItsTakeover()
+	must(t, removed.vouch(votersStopped))
+	removed.halt("by the heir")
+	launchAll(old...)
+	old[0].neverValid(a1)
+	old[0].awaitTakenOver()
+}
+
+// The heir on another machine has stopped too, and the operator goes back to the first.
+func TestTakeover_ARestoreOnAMachineThatMissedAnotherNeedsIt(t *testing.T) {
+	n, first := alone(t)
+	final, backup := first.finalizeAndBackUp()
+	first.stop()
+	heir := n.elsewhere()
+	heir.takeOver(backup, copyVariable+"=none")
+	heir.start().confirm()
+	heir.stop()
+	n.S.Add()
+
+	first.takeOver(backup, copyVariable+"=none")
+	first.start().takesNoWordForItsTakeover()
+	must(t, first.vouch(votersStopped))
+	first.halt("on the first machine")
+	heir.launch()
+	heir.neverValid(final)
+	heir.awaitTakenOver()
+}
+
 func TestTakeover_OneThatWasVouchedForIsAskedForAgainIfSettlementDropsIt(t *testing.T) {
 	n, old := alone(t)
 	_, backup := old.finalizeAndBackUp()

@@ -20,9 +20,11 @@ func (e *Engine) advice() string {
 		return ""
 	case !hasServed || !ours.HasVoter(e.cfg.Name):
 		return start
-	case ours.majority(isPresent):
+	case ours.majority(isPresent) && e.cfg.IsArchived:
 		return start + ". Or run `belay members skip " + strings.Join(absent, " ") + "`, " +
 			"which may lose halts and notices if another voter's disk has been emptied or put back"
+	case ours.majority(isPresent):
+		start += ", on an empty disk if need be. `belay members skip " + strings.Join(absent, " ") + "` needs an archive"
 	}
 	return start + ". If they are lost for good, stop this voter and run `belay recover`, which loses what only they held"
 }

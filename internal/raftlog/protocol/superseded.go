@@ -8,7 +8,7 @@ package protocol
 //   - a majority of the voters, not counting itself, as every bootstrap has had one of those; or else
 //   - the archive, in which a bootstrap notes that it skips a voter before it begins.
 //
-// With no archive there is no such source, and the operator who skips must vouch that no voter is a snapshot.
+// With no archive there is no such source, so the review of a start lets no voter be skipped.
 // See spec/skipped_voter.pml.
 
 // knowsOfLaterHistory reports whether this voter remembers, or has heard of, a history that its log lacks.
