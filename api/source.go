@@ -66,6 +66,8 @@ type Problem struct {
 	Detail string `json:"detail"`
 	// Block is the block at fault, if one is.
 	Block *Block `json:"block,omitempty"`
+	// Denied says that every node has answered that it lacks Block. Only the validator's own diagnosis has it.
+	Denied bool `json:"-"`
 }
 
 // ProblemKind is a short, fixed name for a problem. It is also a label of the metric belay_chain_problem.

@@ -1,6 +1,7 @@
 # Prometheus rules for validators scraped as the job "belay". With several clusters, give
 # each target a "cluster" label. docs/running/runbook.md has an entry for each alert.
 # belay_trouble is the list that `belay status` shows. Each validator that follows the chains has one belay_applied_index.
+# One that is not ready may be cut off, and its view of the chains out of date. So it neither raises a chain's alert nor silences one.
 groups:
   - name: belay-network
     rules:
@@ -26,8 +27,8 @@ groups:
           runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belaylatenotice
       - alert: BelayRebuildOwed
         expr: >
-          count by (cluster, chain, chain_name) (belay_trouble{kind="rebuild-owed"})
-          >= on (cluster) group_left count by (cluster) (belay_applied_index)
+          count by (cluster, chain, chain_name) (belay_trouble{kind="rebuild-owed"} unless on (cluster, instance) belay_ready == 0)
+          >= on (cluster) group_left count by (cluster) (belay_applied_index unless on (cluster, instance) belay_ready == 0)
         for: 1m
         labels: { severity: page }
         annotations:
@@ -41,12 +42,12 @@ groups:
           runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belayinvalidblock
       - alert: BelayChainSilent
         expr: >
-          count by (cluster, chain, chain_name) (belay_trouble{kind="silent"})
-          >= on (cluster) group_left count by (cluster) (belay_applied_index)
+          count by (cluster, chain, chain_name) (belay_trouble{kind="silent"} unless on (cluster, instance) belay_ready == 0)
+          >= on (cluster) group_left count by (cluster) (belay_applied_index unless on (cluster, instance) belay_ready == 0)
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "No validator hears chain {{ or $labels.chain_name $labels.chain }}."
+          summary: "No validator that is ready hears chain {{ or $labels.chain_name $labels.chain }}."
           runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belaychainsilent
       - alert: BelayChainAbandoned
         expr: max by (cluster, chain, chain_name) (belay_trouble{kind="abandoned"})
@@ -57,21 +58,24 @@ groups:
       - alert: BelayCannotFollow
         expr: >
           max by (cluster, chain, chain_name, kind)
-          (belay_trouble{kind=~"no-agreement|unrecordable|unreadable|oversize|backlog|awaits-settlement|awaits-next-block|in-doubt|unread-rival|no-safe-head|no-activation|safe-invalid"})
+          (belay_trouble{kind=~"no-agreement|unrecordable|unreadable|oversize|backlog|awaits-settlement|awaits-next-block|in-doubt|unread-rival|no-safe-head|no-activation|safe-invalid"}
+          unless on (cluster, instance) belay_ready == 0)
         for: 30s
         labels: { severity: page }
         annotations:
           summary: "Belay cannot follow chain {{ or $labels.chain_name $labels.chain }}: {{ $labels.kind }}."
           runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belaycannotfollow
       - alert: BelayCrossUnsafeStalled
-        expr: max by (cluster, chain, chain_name) (belay_trouble{kind="stalled"})
+        expr: max by (cluster, chain, chain_name) (belay_trouble{kind="stalled"} unless on (cluster, instance) belay_ready == 0)
         for: 30s
         labels: { severity: page }
         annotations:
           summary: "Blocks do not become cross-unsafe, for want of a block of chain {{ or $labels.chain_name $labels.chain }}."
           runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belaycrossunsafestalled
       - alert: BelayFinalityStalled
-        expr: max by (cluster, chain, chain_name, kind) (belay_trouble{kind=~"not-posting|not-finalizing"})
+        expr: >
+          max by (cluster, chain, chain_name, kind)
+          (belay_trouble{kind=~"not-posting|not-finalizing"} unless on (cluster, instance) belay_ready == 0)
         for: 1m
         labels: { severity: ticket }
         annotations:
@@ -142,7 +146,8 @@ groups:
       - alert: BelayEndpointSilent
         expr: >
           belay_trouble{kind="silent"} and on (cluster, chain)
-          count by (cluster, chain) (belay_trouble{kind="silent"}) < on (cluster) group_left count by (cluster) (belay_applied_index)
+          count by (cluster, chain) (belay_trouble{kind="silent"} unless on (cluster, instance) belay_ready == 0)
+          < on (cluster) group_left count by (cluster) (belay_applied_index unless on (cluster, instance) belay_ready == 0)
         for: 5m
         labels: { severity: ticket }
         annotations:
@@ -160,7 +165,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} is refusing work at its limit of {{ $labels.limit }}."
+          summary: "{{ $labels.instance }} is refusing {{ $labels.class }} work at its limit of {{ $labels.limit }}."
           runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belayoverloaded
       - alert: BelayArchiveFailing
         expr: increase(belay_archive_failures_total[5m]) > 0 or belay_trouble{kind=~"archive-failing|log-copy-failing"}
@@ -192,7 +197,7 @@ groups:
         expr: belay_trouble{kind="certificate-expiring"}
         labels: { severity: ticket }
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+          summary: "A certificate of {{ $labels.instance }} expires soon."
           runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belaycertificateexpiring
 
   # Each trouble that has no alert of its own raises one of these.
@@ -200,13 +205,13 @@ groups:
     rules:
       - alert: BelayTrouble
         expr: >
-          max by (cluster, chain, chain_name, kind) (belay_trouble{warning="false",
+          max by (cluster, chain, chain_name, kind, name) (belay_trouble{warning="false",
           kind!~"halted|ignores-halt|rebuild-owed|silent|stalled|not-posting|not-finalizing|diverged|no-quorum",
           kind!~"no-agreement|unrecordable|unreadable|oversize|backlog|awaits-settlement|awaits-next-block|in-doubt|unread-rival|no-safe-head|no-activation|safe-invalid"})
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "Something is held up: {{ $labels.kind }} {{ or $labels.chain_name $labels.chain }}."
+          summary: "Something is held up: {{ $labels.kind }} {{ $labels.name }} {{ or $labels.chain_name $labels.chain }}."
           runbook_url: https://github.com/meridian-network/belay/blob/main/docs/running/runbook.md#belaytrouble
       - alert: BelayWarning
         expr: >

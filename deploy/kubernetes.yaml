@@ -57,7 +57,8 @@ spec:
   serviceName: belay-peers
   # Once all voters have stopped, none is ready until all run.
   podManagementPolicy: Parallel
-  updateStrategy: { type: RollingUpdate }
+  # With that policy a rolling update may stop a second voter while the first is down. Delete the pods one at a time instead.
+  updateStrategy: { type: OnDelete }
   # A voter answers before it votes again, which takes at most 15 s.
   minReadySeconds: 20
   selector:
@@ -98,6 +99,9 @@ spec:
               valueFrom: { fieldRef: { fieldPath: metadata.name } }
             - name: BELAY_NAMESPACE
               valueFrom: { fieldRef: { fieldPath: metadata.namespace } }
+            # With no limit on CPU, Belay would take the host's cores for its own, and give the public half of those.
+            - name: GOMAXPROCS
+              valueFrom: { resourceFieldRef: { resource: requests.cpu } }
           # The archive's credentials, and any variables that nodes' URLs refer to.
           envFrom:
             - secretRef: { name: belay-environment, optional: true }
@@ -105,6 +109,7 @@ spec:
             - { name: rpc, containerPort: 9650 }
             - { name: peer, containerPort: 9652 }
             - { name: agents, containerPort: 9653 }
+          # With listen.tls, add "scheme: HTTPS".
           readinessProbe:
             httpGet: { path: /readyz, port: rpc }
             periodSeconds: 2

@@ -133,7 +133,9 @@ func (r *remote) editSettings(
 }
 
 // asAgreed returns a validator's configuration with the nodes that it last had in force, which its file may lack.
-func asAgreed(cfg *config.Config) *config.Config {
+// The error says that it lacks the key to some of those.
+func asAgreed(ctx context.Context, cfg *config.Config) (*config.Config, error) {
 	secret, _ := recovery.ReadTakeoverSecret(cfg) // `belay doctor` says if it cannot be read.
-	return settings.Recalled(cfg, settings.KeysOf(secret.Key))
+	keys, err := settings.KeysOf(secret.Key).OrAVoters(ctx, cfg)
+	return settings.Recalled(cfg, keys), err
 }

@@ -63,10 +63,16 @@ func TestSettingsAreGotEditedAndAppliedAtAnyVoter(t *testing.T) {
 	outcome{0, config.NodeName(next)}.eventuallyOf(t, c.at("reader", "nodes")...)
 	eventually.Succeeds(t, func() error {
 		said := saying(t, c.at("reader", "doctor")...)
-		return expect(strings.Contains(said, "settlement at") && !strings.Contains(said, "chain 901"), "its doctor says %s", said)
+		testsTheAgreed := strings.Contains(said, "chain 901 at "+config.NodeName(next)) && !strings.Contains(said, "hunter2")
+		return expect(strings.Contains(said, "settlement at") && testsTheAgreed, "its doctor says %s", said)
 	})
 
 	outcome{0, "has a new secret"}.of(t, c.at("v0", "admins", "rotate", "admin")...)
 	outcome{exitFailed, "have changed since these were got"}.eventuallyOf(t, c.at("v2", "config", "apply", file)...)
 	outcome{0, "The cluster is changed"}.of(t, c.at("v2", "nodes", "replace", "901", config.NodeName(next), n.a.endpoint.URL)...)
+
+	for _, name := range c.voters {
+		c.kill(name)
+	}
+	outcome{0, "no voter has given their key"}.of(t, c.at("reader", "doctor")...)
 }

@@ -3,8 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -21,6 +19,7 @@ import (
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/diagnosis"
+	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/internal/provision"
 	"github.com/meridian-network/belay/internal/validator"
 )
@@ -60,7 +59,14 @@ It exits 5 if a test failed. Warnings alone do not count.`,
 	out := newOutput(cmd)
 	cmd.Flags().BoolVar(&out.all, "all", false, "list every test, however many there are")
 	return withConfig(cmd, func(cmd *cobra.Command, cfg *config.Config, _ []string) error {
-		return out.findings(examine(cmd.Context(), probes(asAgreed(cfg))))
+		cfg, noKey := asAgreed(cmd.Context(), cfg)
+		all := probes(cfg)
+		if noKey != nil {
+			all = append(all, probe{"nodes", func(context.Context) (string, error) { return "", provision.Warnf("none is tested: %w", noKey) }})
+		} else {
+			all = append(all, nodeProbes(cfg)...)
+		}
+		return out.findings(examine(cmd.Context(), all))
 	})
 }
 
@@ -164,8 +170,12 @@ func probes(cfg *config.Config) (all []probe) {
 			add("voter "+voter.Name, func(ctx context.Context) (string, error) { return probeVoter(ctx, cfg, voter) })
 		}
 	}
-	all = append(all, agentProbes(cfg.Network.Chains)...)
-	return slices.Concat(all, networkProbes(&cfg.Network), historyProbes(cfg.Network.Chains, cfg.Network.ExpiryWindow))
+	return all
+}
+
+func nodeProbes(cfg *config.Config) []probe {
+	chains := cfg.Network.Chains
+	return slices.Concat(agentProbes(chains), networkProbes(&cfg.Network), historyProbes(chains, cfg.Network.ExpiryWindow))
 }
 
 // historyProbes find the nodes that have pruned receipts within the expiry window.
@@ -280,33 +290,13 @@ func probeWritable(dir string) error {
 }
 
 func probeCertificate(cfg *config.Config) (string, error) {
-	own, err := tls.LoadX509KeyPair(cfg.TLS.CertFile, cfg.TLS.KeyFile)
+	host, _, _ := net.SplitHostPort(cfg.PeerAddress())
+	expiry, err := peer.CheckCertificate(*cfg.TLS, peer.Identity{Name: cfg.Name, Host: host})
 	if err != nil {
 		return "", err
 	}
-	authority, err := os.ReadFile(cfg.TLS.CAFile)
-	if err != nil {
-		return "", err
-	}
-	options := x509.VerifyOptions{Roots: x509.NewCertPool(), Intermediates: x509.NewCertPool()}
-	options.DNSName, _, _ = net.SplitHostPort(cfg.PeerAddress())
-	options.Roots.AppendCertsFromPEM(authority)
-	for _, der := range own.Certificate[1:] {
-		if intermediate, err := x509.ParseCertificate(der); err == nil {
-			options.Intermediates.AddCert(intermediate)
-		}
-	}
-	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
-		options.KeyUsages = []x509.ExtKeyUsage{usage}
-		if _, err := own.Leaf.Verify(options); err != nil {
-			return "", err
-		}
-	}
-	if name := own.Leaf.Subject.CommonName; name != cfg.Name {
-		return "", fmt.Errorf("its common name is %q, and peers refuse any but %q", name, cfg.Name)
-	}
-	detail := fmt.Sprintf("for %s, until %s", options.DNSName, own.Leaf.NotAfter.Format(time.DateOnly))
-	if time.Until(own.Leaf.NotAfter) < renewBefore {
+	detail := fmt.Sprintf("for %s, until %s", host, expiry.Format(time.DateOnly))
+	if time.Until(expiry) < renewBefore {
 		return "", provision.Warnf("%s; run `belay certs renew`", detail)
 	}
 	return detail, nil

@@ -34,7 +34,9 @@ func newPod(t *testing.T, name, host, secret string) *pod {
 	p := &pod{t: t, volumes: t.TempDir()}
 	here := strings.NewReplacer("/etc/belay", secret, "/var/lib/belay", p.volumes, "0.0.0.0", host, "127.0.0.1", host)
 	for _, v := range variables {
-		p.env = append(p.env, v.Name+"="+cmp.Or(here.Replace(v.Value), name))
+		if v.Name != "GOMAXPROCS" { // Only Kubernetes knows what a pod has requested.
+			p.env = append(p.env, v.Name+"="+cmp.Or(here.Replace(v.Value), name))
+		}
 	}
 	return p
 }

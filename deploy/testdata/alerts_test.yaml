@@ -138,3 +138,25 @@ tests:
       - expr: count by (cause) (ALERTS{alertstate="firing", alertname="BelayLateNotice"})
         eval_time: 3m
         exp_samples: [{ labels: '{cause="rollback"}', value: 1 }]
+
+  - name: c is cut off with settlement's nodes, has missed a notice to chain 1, and cannot record chain 2
+    interval: 1m
+    input_series:
+      - { series: 'belay_applied_index{instance="a"}', values: 9x6 }
+      - { series: 'belay_applied_index{instance="b"}', values: 9x6 }
+      - { series: 'belay_applied_index{instance="c"}', values: 5x6 }
+      - { series: 'belay_ready{instance="a"}', values: 1x6 }
+      - { series: 'belay_ready{instance="b"}', values: 1x6 }
+      - { series: 'belay_ready{instance="c"}', values: 0x6 }
+      - { series: 'belay_trouble{instance="a", chain="settlement", kind="silent", warning="false"}', values: 1x6 }
+      - { series: 'belay_trouble{instance="b", chain="settlement", kind="silent", warning="false"}', values: 1x6 }
+      - { series: 'belay_trouble{instance="a", chain="1", kind="rebuild-owed", warning="false"}', values: 1x6 }
+      - { series: 'belay_trouble{instance="b", chain="1", kind="rebuild-owed", warning="false"}', values: 1x6 }
+      - { series: 'belay_trouble{instance="c", chain="2", kind="unrecordable", warning="false"}', values: 1x6 }
+    promql_expr_test:
+      - expr: count by (alertname, chain) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="BelayChainSilent", chain="settlement"}', value: 1 }
+          - { labels: '{alertname="BelayRebuildOwed", chain="1"}', value: 1 }
+          - { labels: '{alertname="BelayValidatorDown"}', value: 1 }

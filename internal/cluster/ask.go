@@ -64,6 +64,11 @@ func (a Asker) send(ctx context.Context, method, peer, path string, body io.Read
 	return err
 }
 
+// ReadJSON is [Asker.Ask] for a command, which hears no heartbeats.
+func ReadJSON(ctx context.Context, transport *peer.Transport, address, path string, into any) error {
+	return Asker{Transport: transport}.readJSON(ctx, http.MethodGet, transport.URL(address, path), nil, into)
+}
+
 func (a Asker) readJSON(ctx context.Context, method, url string, body io.Reader, into any) error {
 	request, err := http.NewRequestWithContext(ctx, method, url, body)
 	if err != nil {

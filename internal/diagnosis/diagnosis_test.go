@@ -280,3 +280,35 @@ func TestAChainThatHasNeverPostedIsATroubleAfterAMinute(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+// restart replaces the timeline as a validator would, after it has been down for a while.
+func (w *world) restart(down time.Duration, meanwhile ...func()) {
+	saved := w.timeline.Paces(w.now(), w.Status)
+	w.seconds += int(down / time.Second)
+	for _, step := range meanwhile {
+		step()
+	}
+	w.timeline = new(diagnosis.Timeline).Recall(w.now(), saved, w.Survey)
+}
+
+func TestARestartHidesNoLateBatchAndItsOutageMakesNone(t *testing.T) {
+	w := newWorld(t)
+	all, twoOfThree := w.every(10, w.post(0, 1, 2)), w.every(10, w.post(1, 2))
+	w.run(65*time.Second, w.grow, all, w.finalize)
+	w.restart(time.Hour)
+	w.run(2*time.Second, w.grow, w.finalize)
+	w.want()
+	w.restart(time.Hour, w.post(0, 1, 2))
+	w.run(3*time.Second, w.grow, all, w.finalize)
+
+	w.run(70*time.Second, w.grow, twoOfThree, w.finalize)
+	w.want("not-posting 901 7271 []")
+	w.restart(10 * time.Second)
+	w.run(2*time.Second, w.grow, twoOfThree, w.finalize)
+	w.want("not-posting 901 7281 []")
+
+	w.Restoring = true
+	w.restart(0)
+	w.run(2*time.Second, w.grow, twoOfThree, w.finalize)
+	w.want()
+}

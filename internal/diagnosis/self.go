@@ -63,6 +63,27 @@ func Certificate(now, expiry time.Time) []api.Trouble {
 	}}
 }
 
+// BadCertificate is the trouble with files that peers would refuse.
+func BadCertificate(problem error) api.Trouble {
+	return api.Trouble{
+		Kind: api.TroubleConfigIgnored, Warning: true, Name: "tls", Text: sentence("%v", problem),
+		Advice: "Put good files in their place before any restart. `belay doctor` tests them.",
+	}
+}
+
+// PublicCertificate lists the trouble with that of listen.tls. Public authorities issue some that last only days, so it
+// is a trouble only in the last sixth of its life.
+func PublicCertificate(now, began, expiry time.Time) []api.Trouble {
+	if expiry.Sub(now) > min(certificateWarning, expiry.Sub(began)/6) {
+		return nil
+	}
+	return []api.Trouble{{
+		Kind: api.TroubleCertificateExpiring, Warning: true, Name: "listen.tls",
+		Text:   sentence("the certificate of listen.tls is good only until %s", expiry.UTC().Format(time.RFC3339)),
+		Advice: "Replace its files. No restart is needed.",
+	}}
+}
+
 // LogCopyFailing is the trouble of a voter that cannot write to the archive's store.
 var LogCopyFailing = api.Trouble{
 	Kind: api.TroubleLogCopyFailing, Warning: true,

@@ -27,6 +27,16 @@ func TestACertificateIsATroubleInItsLastThirtyDays(t *testing.T) {
 	}
 }
 
+func TestAPublicCertificateIsATroubleInTheLastSixthOfItsLife(t *testing.T) {
+	now := time.Now()
+	for days, want := range map[[2]int]int{{90, 29}: 0, {90, 14}: 1, {6, 2}: 0, {6, -1}: 1, {730, 31}: 0, {730, 29}: 1} {
+		expiry := now.AddDate(0, 0, days[1])
+		if got := PublicCertificate(now, expiry.AddDate(0, 0, -days[0]), expiry); len(got) != want {
+			t.Errorf("with %d days left of %d, the troubles are %v", days[1], days[0], got)
+		}
+	}
+}
+
 func TestAValidatorIsATroubleOnlyIfItStaysSlow(t *testing.T) {
 	h, now := new(Timeline), time.Now()
 	for k, step := range []struct {

@@ -30,6 +30,9 @@ func (l looks) readsOn(surveys int) bool {
 func (h *Timeline) short() bool {
 	late, slow := 0, 0
 	for _, c := range h.chains {
+		if c.isDenied { // Its nodes have answered, so the validators have kept up with it.
+			continue
+		}
 		if c.looks.readsLate() {
 			late++
 		}

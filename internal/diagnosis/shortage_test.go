@@ -7,7 +7,6 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/diagnosis"
-	"github.com/meridian-network/belay/test/known"
 )
 
 // reads has every chain build a block, and the first chains read one every so many seconds, or never with zero.
@@ -85,12 +84,9 @@ func TestNoVoidIsAdvisedOfABlockThatOnlyAwaitsItsSecondHashing(t *testing.T) {
 }
 
 func TestAVoidIsAdvisedThoughMostChainsEachHaveALostBlock(t *testing.T) {
-	if known.Bug(t, "lost-or-behind", `no void is advised`) {
-		return
-	}
 	w := newWorld(t)
 	for i := range 2 {
-		w.Status.Chains[i].Problems = []api.Problem{{Kind: api.ProblemUnreadable, Detail: "block not found", Block: &api.Block{Number: 1}}}
+		w.Status.Chains[i].Problems = []api.Problem{{Kind: api.ProblemUnreadable, Denied: true, Block: &api.Block{Number: 1}}}
 	}
 	if w.run(50*time.Second, w.reads(0, 0)); !strings.Contains(w.advice(), "belay void 901") {
 		t.Errorf("no void is advised: %s", w.advice())

@@ -73,6 +73,8 @@ type Timeline struct {
 type progress struct {
 	looks  looks
 	posted pace
+	// isDenied is set if every node says that it lacks a block which is to be read.
+	isDenied bool
 	// waitsFor is set if another chain, or settlement, has kept it waiting for too long, or does so and has a problem.
 	waitsFor *api.Wait
 }
@@ -133,6 +135,7 @@ func (h *Timeline) Observe(now time.Time, s Survey) *Timeline {
 			seen.readTo = s.ReadTo[i]
 		}
 		p.looks = p.looks.observe(seen, func(b api.Block) bool { return s.Fell(i, b) })
+		p.isDenied = slices.ContainsFunc(c.Problems, func(p api.Problem) bool { return p.Denied })
 		p.posted = p.posted.observe(now, c.Posted.Number, c.Heads.LocalUnsafe.Number) // An abandoned chain has nothing unposted.
 		p.waitsFor = next.noteHold(c.ChainID, p.looks, s.Status)
 	}

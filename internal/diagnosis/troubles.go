@@ -174,7 +174,7 @@ var problemAdvice = map[api.ProblemKind]string{
 	api.ProblemUnknownSource: "if the cluster had that chain, put a validator's *.memory.chains file that lists it back, " +
 		"run `belay recover`, and add the chain before you confirm. Only if it never had, void the block",
 	api.ProblemAwaitsHashing: "start any validator that is down, and see that a node serves the block's receipts",
-	api.ProblemAwaitsDisk:    "make room on any one validator's disk, or mend the archive, and restart no validator until then",
+	api.ProblemAwaitsDisk:    "make room on any one voter's disk, or mend the archive, and restart no validator until then",
 	api.ProblemBacklog:       "see that its posted blocks can be read, and that settlement finalizes",
 }
 

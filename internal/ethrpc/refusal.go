@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -70,6 +71,15 @@ func (r *refusal) tooLarge() bool {
 func Answered(err error) bool {
 	_, refused := errors.AsType[*refusal](err)
 	return refused || errors.Is(err, ErrNotFound) || errors.Is(err, ErrBadReply)
+}
+
+// AllDeny reports whether an error is the word of each node that was asked, that it lacks a block.
+func AllDeny(err error) bool {
+	var each interface{ Unwrap() []error }
+	if errors.As(err, &each) {
+		return !slices.ContainsFunc(each.Unwrap(), func(one error) bool { return !errors.Is(one, ErrNotFound) })
+	}
+	return errors.Is(err, ErrNotFound)
 }
 
 // unreadable returns the error for a reply that is no answer to its request.

@@ -174,9 +174,15 @@ func (f Format) decodeRecord(chain message.ChainID, data []byte) (Record, bool) 
 // readPages reads and verifies all the pages of a record.
 func (f Format) readPages(r Record, from io.Reader) (*Packed, error) {
 	r.Offset = 0
-	p := &Packed{Record: r, Pages: make([]byte, r.PagesBytes())}
-	if _, err := io.ReadFull(from, p.Pages); err != nil {
-		return nil, err
+	p := &Packed{Record: r, Pages: make([]byte, min(r.PagesBytes(), pagesStepBytes))}
+	for read := 0; ; {
+		if _, err := io.ReadFull(from, p.Pages[read:]); err != nil {
+			return nil, err
+		}
+		if read = len(p.Pages); int64(read) == r.PagesBytes() {
+			break
+		}
+		p.Pages = append(p.Pages, make([]byte, min(r.PagesBytes()-int64(read), pagesStepBytes))...)
 	}
 	seed := f.PageSeed(&r.Block)
 	for page := range slices.Chunk(p.Pages, PageBytes) {

@@ -11,8 +11,9 @@ import (
 
 // Between peers, and in an object of its own in the archive, a block is | chain 32 | record | pages |.
 const (
-	headBytes     = len(message.ChainID{}) + RecordBytes
-	maxPagesBytes = 60 << 20
+	headBytes = len(message.ChainID{}) + RecordBytes
+	// pagesStepBytes is how much room is made at a time for a block's pages. Its head may claim any size.
+	pagesStepBytes = 60 << 20
 	// MaxAnswerBytes bounds an answer to a question for a page.
 	MaxAnswerBytes = 1 + RecordBytes + PageBytes
 )
@@ -28,7 +29,7 @@ func (f Format) DecodeHead(from io.Reader) (Record, error) {
 		return Record{}, err
 	}
 	r, ok := f.decodeRecord(message.ChainID(head[:]), head[headBytes-RecordBytes:])
-	if !ok || r.Kind != KindBlock || r.PagesBytes() > maxPagesBytes {
+	if !ok || r.Kind != KindBlock {
 		return Record{}, ErrDamaged
 	}
 	return r, nil

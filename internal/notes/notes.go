@@ -20,6 +20,7 @@
 //	data/index/hashed-once       the same again
 //	data/index/drilled           there if a drill has used the index
 //	data/last-known              the last state that a quorum confirmed, for people to see while there is none
+//	data/troubles                the pace of batches and of finality, and the messages consumed against halts
 //	data/log.counts              release de916af3's second copy of the counts, which is only read
 //	belay.yaml.memory.admins     release 12f1ce31's list of each voter's credentials, which is only read
 //
@@ -92,6 +93,9 @@ func (p Place) Drilled() File { return p.data().File("index/drilled") }
 
 // LastKnown has the last state that a quorum confirmed.
 func (p Place) LastKnown() File { return p.data().File("last-known") }
+
+// Troubles has what the diagnosis has learned over time.
+func (p Place) Troubles() File { return p.data().File("troubles") }
 
 // Digests returns the folders that each get every note of the archive's digests.
 // The data folder may be lost, and the configuration's may be read-only.

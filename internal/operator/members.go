@@ -29,7 +29,8 @@ const (
 )
 
 // AddVoter makes a voter of a running reader, perhaps in place of another.
-func (o *Operator) AddVoter(ctx context.Context, request api.VoterRequest) error {
+func (o *Operator) AddVoter(ctx context.Context, request api.VoterRequest) (err error) {
+	var version uint64
 	switch member, found := o.member(request.Name); {
 	case member.Voter && request.Replaces != "": // The same command, after an answer that was lost.
 		return o.changeMembers(ctx, func(ctx context.Context) error {
@@ -43,6 +44,9 @@ func (o *Operator) AddVoter(ctx context.Context, request api.VoterRequest) error
 	case !found || !member.Alive:
 		return caller.Refused("no reader named %q is heard; start it first", request.Name)
 	default:
+		if version, err = o.membersVersion(ctx); err != nil {
+			return err
+		}
 		if err := o.checkCredentials(ctx, member); err != nil {
 			return err
 		}
@@ -61,10 +65,24 @@ func (o *Operator) AddVoter(ctx context.Context, request api.VoterRequest) error
 			return err
 		}
 		if request.Replaces != "" {
-			return o.Log.ReplaceVoter(ctx, request.Replaces, request.Name)
+			return o.Log.ReplaceVoter(ctx, request.Replaces, request.Name, version)
 		}
 		return o.Log.AddVoter(ctx, request.Name)
 	})
+}
+
+// membersVersion is [raftlog.Log.MembersVersion]. It fails soon if there is no quorum.
+func (o *Operator) membersVersion(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	if _, err := o.Quorum.Read(ctx); err != nil {
+		return 0, err
+	}
+	version, err := o.Log.MembersVersion(ctx)
+	if err != nil {
+		return 0, quorum.ErrNoQuorum
+	}
+	return version, nil
 }
 
 // noRemovalIsUnfinished fails if a former voter has stopped and is not shut out, as when its replacement
@@ -93,13 +111,17 @@ func (o *Operator) remove(ctx context.Context, name string, diskLost bool) error
 	case !found:
 		return caller.Refused("there is no member named %q", name)
 	case member.Voter:
+		version, err := o.membersVersion(ctx)
+		if err != nil {
+			return err
+		}
 		if err := o.awaitOtherCopies(ctx, member); err != nil {
 			return err
 		}
 		if err := o.awaitLastCopies(ctx, name, "", diskLost); err != nil {
 			return err
 		}
-		return o.changeMembers(ctx, func(ctx context.Context) error { return o.Log.RemoveVoter(ctx, name) })
+		return o.changeMembers(ctx, func(ctx context.Context) error { return o.Log.RemoveVoter(ctx, name, version) })
 	case member.Alive:
 		return caller.Refused("%s is a running reader; stop it first, or shut it out with `belay members revoke`", name)
 	}

@@ -1,17 +1,15 @@
 package peer
 
 import (
-	"bytes"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/meridian-network/belay/internal/base/openfiles"
 	"github.com/meridian-network/belay/internal/config"
 )
 
@@ -21,49 +19,55 @@ type credentials struct {
 	files config.TLS
 
 	mu       sync.Mutex
-	texts    [3][]byte // of the files, as last read
+	identity Identity
+	texts    fileTexts // as last read
 	settings *tls.Config
 	expiry   time.Time
+	// problem says why peers would refuse the files as they were last read, at readAt.
+	problem error
+	readAt  time.Time
 }
 
 // current returns settings that serve for both ends of a connection, and when they expire.
-// Files that do not fit together, as while they are being replaced, leave the last good ones in use.
 func (c *credentials) current() (*tls.Config, time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := c.reload(); err != nil {
-		slog.Warn("going on with the old certificate", "error", err)
-	}
+	c.reload()
 	return c.settings, c.expiry
 }
 
-func (c *credentials) reload() error {
-	var texts [3][]byte
-	var errs [3]error
-	for i, path := range []string{c.files.CertFile, c.files.KeyFile, c.files.CAFile} {
-		texts[i], errs[i] = os.ReadFile(path)
+// reload leaves the last good files in use while these do not fit together, as when they are being replaced, or while
+// peers would refuse them. The connections that are open would hide that, until the next pause ended the quorum.
+func (c *credentials) reload() {
+	texts, err := readFiles(c.files)
+	isNew := c.settings == nil || texts != c.texts
+	mayHaveMended := c.problem != nil && time.Since(c.readAt) >= time.Second // A certificate may begin only now.
+	if (!isNew && !mayHaveMended) || (c.settings != nil && openfiles.RanOut(err)) {
+		return
 	}
-	if c.settings != nil && slices.EqualFunc(texts[:], c.texts[:], bytes.Equal) {
-		return nil
+	if err == nil {
+		err = c.take(texts)
 	}
-	if c.texts = texts; errors.Join(errs[:]...) != nil {
-		return fmt.Errorf("tls: %w", errors.Join(errs[:]...))
+	if err != nil && isNew && c.settings != nil {
+		slog.Warn("the certificate's files are faulty", "error", err)
 	}
-	own, err := tls.X509KeyPair(texts[0], texts[1])
+	c.texts, c.problem, c.readAt = texts, err, time.Now()
+}
+
+// take uses even a certificate that peers would refuse, if there is no better. A lone validator needs none.
+func (c *credentials) take(texts fileTexts) error {
+	settings, err := settingsIn(texts, c.files)
 	if err != nil {
-		return fmt.Errorf("tls.cert_file and tls.key_file: %w", err)
+		return err
 	}
-	authority := x509.NewCertPool()
-	if !authority.AppendCertsFromPEM(texts[2]) {
-		return fmt.Errorf("tls.ca_file: %s holds no PEM certificate", c.files.CAFile)
+	expiry, err := verify(settings, c.identity)
+	if err != nil && c.settings != nil {
+		if _, oldErr := verify(c.settings, c.identity); oldErr == nil {
+			return fmt.Errorf("the earlier certificate stays in use, as peers would refuse the new one: %w", err)
+		}
 	}
-	c.expiry = expiryOf(own.Leaf, authority)
-	c.settings = &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{own},
-		RootCAs:      authority,
-		ClientCAs:    authority,
-		ClientAuth:   tls.RequireAndVerifyClientCert,
+	if c.settings, c.expiry = settings, expiry; err != nil {
+		return fmt.Errorf("peers refuse the certificate: %w", err)
 	}
 	return nil
 }
@@ -85,17 +89,26 @@ func forNewcomers(settings *tls.Config) (*tls.Config, error) {
 	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{own}, SessionTicketsDisabled: true}, nil
 }
 
-// expiryOf is when a certificate ends, or its authority if that is sooner.
-func expiryOf(leaf *x509.Certificate, authority *x509.CertPool) time.Time {
-	expiry := leaf.NotAfter
-	if chains, err := leaf.Verify(x509.VerifyOptions{Roots: authority}); err == nil {
-		for _, c := range chains[0] {
-			if c.NotAfter.Before(expiry) {
-				expiry = c.NotAfter
-			}
-		}
+// KnownAs says what peers expect of this validator's certificate.
+func (t *Transport) KnownAs(identity Identity) {
+	if c := t.credentials; c != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.identity = identity
+		c.problem = c.take(c.texts)
 	}
-	return expiry
+}
+
+// CertificateProblem says what is wrong with the certificate's files, if anything is.
+func (t *Transport) CertificateProblem() error {
+	c := t.credentials
+	if c == nil {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.reload()
+	return c.problem
 }
 
 // CertificateExpiry returns when peers will begin to refuse this validator. It is zero without TLS.

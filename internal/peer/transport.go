@@ -53,6 +53,8 @@ type Transport struct {
 	Hosts []string
 	// Machine is the local one, unless it is set before the transport is used.
 	Machine machine.Machine
+	// BlockBytes is the size of the largest block's fingerprints, which a request may then exceed by the usual bound.
+	BlockBytes int64
 
 	// Newcomers answers those who ask for [NewcomerName], and so show no certificate. It must be set before Serve, if at all.
 	Newcomers http.Handler
@@ -67,8 +69,8 @@ func New(cluster string, files *config.TLS) (*Transport, error) {
 	t := &Transport{Machine: machine.Local(), cluster: cluster}
 	if files != nil {
 		t.credentials = &credentials{files: *files}
-		if err := t.credentials.reload(); err != nil {
-			return nil, err
+		if t.credentials.reload(); t.credentials.settings == nil {
+			return nil, t.credentials.problem
 		}
 	}
 	dial := func(ctx context.Context, _, addr string) (net.Conn, error) { return t.connect(ctx, "", addr) }
@@ -105,7 +107,7 @@ func (t *Transport) Serve(ctx context.Context, listener net.Listener, handler ht
 		}})
 	}
 	server := &http.Server{
-		Handler:           t.membersOnly(http.MaxBytesHandler(handler, maxBodyBytes)),
+		Handler:           t.membersOnly(http.MaxBytesHandler(handler, maxBodyBytes+t.BlockBytes)),
 		BaseContext:       func(net.Listener) context.Context { return context.WithValue(ctx, servingKey{}, ctx) },
 		ConnContext:       withGuest,
 		ReadHeaderTimeout: handshakeTimeout,

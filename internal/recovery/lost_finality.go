@@ -76,32 +76,49 @@ func (c *LogCopy) KeepFinality(ctx context.Context, index *logindex.Index) {
 	}
 }
 
-// IndexShowsFinal reports whether an index shows that a block was finalized, and can give that back.
-func (c *LogCopy) IndexShowsFinal(state *safety.State, chain int, hash common.Hash, index *logindex.Index) bool {
-	return slices.ContainsFunc(c.lostFinality(state, chain, index), func(d safety.Digest) bool { return d.Block.Hash == hash })
+// IndexShowsFinal reports whether an index shows that a block was finalized. The last blocks may lack marks of their own.
+func (c *LogCopy) IndexShowsFinal(state *safety.State, chain int, b api.Block, index *logindex.Index) bool {
+	view := state.Chain(chain)
+	isMarked := func(b api.Block) bool { return index.WasMarked(logindex.BlockAt(view.ID(), b.Number, b.Hash)) }
+	shows := isMarked(b)
+	if b.Number > view.Height(api.Finalized) && view.Has(b) {
+		for n := b.Number + 1; !shows && n <= min(view.Top(), b.Number+lostFinalityBlocks); n++ {
+			shows = isMarked(view.At(n).Block)
+		}
+	}
+	return shows && !c.notes.Drilled().MayExist()
 }
 
-// LostFinalityPath gives a voter's [LogCopy.IndexShowsFinal], for the parameters chain and hash.
+// LostFinalityPath gives a voter's [LogCopy.IndexShowsFinal], for the parameters chain, number and hash.
 const LostFinalityPath = "/lost-finality"
 
-// MayVoid refuses a block that only waits to get its finality back from some voter's index. So each must answer.
-// index is nil until it is open.
-func (c *LogCopy) MayVoid(ctx context.Context, state *safety.State, chain int, hash common.Hash, index *logindex.Index) error {
+// mayHaveBeenFinal reports whether a lost log may have finalized a block that this one has not.
+func mayHaveBeenFinal(state *safety.State, chain int, b api.Block) bool {
 	view := state.Chain(chain)
-	b, found := view.Find(hash)
-	if !found || b.Number <= view.Matched() || b.Number > state.MayHaveFinalized(chain) || view.At(b.Number).Digested {
+	if !view.Behind() || b.Number <= view.Height(api.Finalized) || state.Rules() < safety.Rules4 {
+		return false
+	}
+	knowsItsBatches := !state.SettlementStale() && !view.Derived() && !view.Pending()
+	return !knowsItsBatches || b.Number <= state.MayHaveFinalized(chain)
+}
+
+// MayVoid refuses a block that some voter's index shows as finalized before a restore. So each must answer.
+// index is nil until it is open.
+func (c *LogCopy) MayVoid(ctx context.Context, state *safety.State, chain int, b api.Block, index *logindex.Index) error {
+	if !mayHaveBeenFinal(state, chain, b) {
 		return nil
 	}
 	if index == nil {
 		return &api.Error{Code: api.CodeRetry, Message: "this validator has yet to open its index"}
 	}
-	wasFinal := c.IndexShowsFinal(state, chain, hash, index)
+	view, hash := state.Chain(chain), b.Hash
+	wasFinal := c.IndexShowsFinal(state, chain, b, index)
 	var unsure error
 	for _, m := range c.agreed.Members() {
 		if wasFinal || !m.Voter || m.Name == c.name {
 			continue
 		}
-		path := fmt.Sprint(LostFinalityPath, "?chain=", view.ID(), "&hash=", hash)
+		path := fmt.Sprint(LostFinalityPath, "?chain=", view.ID(), "&number=", b.Number, "&hash=", hash)
 		if err := c.peers().Ask(ctx, m.Peer, path, &wasFinal); err != nil {
 			unsure = &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("%s has not said whether its index shows that "+
 				"block %v was finalized before the restore: %v. Start that voter, or remove it", m.Name, hash, err)}
@@ -110,6 +127,6 @@ func (c *LogCopy) MayVoid(ctx context.Context, state *safety.State, chain int, h
 	if !wasFinal {
 		return unsure
 	}
-	return caller.Refused("the index shows that block %v was finalized before the restore. Add a node that serves it or, "+
-		"if the chain is dead, run `belay chains abandon %v`. The block is then finalized again", hash, view.ID())
+	return caller.Refused("the index shows that block %v was finalized before the restore. Add a node that serves it, or "+
+		"the source that it waits for. If that chain is dead, run `belay chains abandon`. The block is then finalized again", hash)
 }

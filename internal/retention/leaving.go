@@ -30,6 +30,11 @@ const (
 // ServeShare answers a peer at [SharePath].
 func (k *Keeper) ServeShare(w http.ResponseWriter, r *http.Request) {
 	share := fill.ShareUnasked
+	// Another voter may have just left, and this one's share have grown.
+	if _, err := k.Log.MembersVersion(r.Context()); err != nil {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
 	if f := k.Sources(); f != nil {
 		share = fill.ShareHeld
 		for _, spec := range k.Replica.Load().Network().Chains {

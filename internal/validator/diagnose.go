@@ -15,8 +15,10 @@ import (
 	"github.com/meridian-network/belay/internal/diagnosis"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/ingest/watch"
+	"github.com/meridian-network/belay/internal/notes"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/internal/verdict"
+	"github.com/meridian-network/belay/message"
 )
 
 const surveyInterval = time.Second
@@ -29,6 +31,9 @@ func (v *Validator) keepSurveying(ctx context.Context) {
 	for ctx.Err() == nil {
 		state, survey := v.survey()
 		survey.Present = v.presentTroubles(state, survey.Status)
+		if state != nil && followingSince.IsZero() {
+			v.timeline.Store(v.timeline.Load().Recall(time.Now(), v.recallTroubles().Paces, survey))
+		}
 		observe := v.timeline.Load().ObserveValidators
 		if state != nil {
 			observe, survey.Reported = v.timeline.Load().Observe, v.reporters.troubles()
@@ -48,6 +53,16 @@ func (v *Validator) keepSurveying(ctx context.Context) {
 		last = status
 		sleep.For(ctx, surveyInterval)
 	}
+}
+
+// troublesNote has what only time has shown, so that a restart ends no alert.
+type troublesNote struct {
+	Paces        diagnosis.Paces
+	IgnoredHalts map[message.ChainID]finalCount
+}
+
+func (v *Validator) recallTroubles() troublesNote {
+	return notes.Recall[troublesNote](notes.Of(v.config).Troubles())
 }
 
 // mayBeAFailover keeps each start and election out of the log. By the end of that time, the advice

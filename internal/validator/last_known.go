@@ -60,7 +60,11 @@ func (v *Validator) keepLastKnown(ctx context.Context) {
 		v.recalled.Store(nil)
 		asOf, halts := v.confirmer.Last(), state.HaltsInForce()
 		if asOf.Sub(savedAsOf) >= lastKnownInterval || !slices.EqualFunc(halts, savedHalts, sameNumber) {
-			_ = note.ReplaceUnsynced(v.describeLastKnown(state)) // An older one still says how old it is.
+			known := v.describeLastKnown(state)
+			_ = note.ReplaceUnsynced(known) // An older one still says how old it is.
+			if paces := v.timeline.Load().Paces(time.Now(), known.Status); paces != nil {
+				_ = notes.Of(v.config).Troubles().ReplaceUnsynced(troublesNote{paces, v.ignoredHalts.counts()})
+			}
 			savedAsOf, savedHalts = asOf, halts
 		}
 	}

@@ -3,14 +3,12 @@ package validator
 import (
 	"context"
 	"math"
-	"slices"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/internal/safety"
 )
 
 // metrics are a validator's own. Gauges of the agreed state are read when scraped.
@@ -68,7 +66,7 @@ var (
 	versionDesc = desc("belay_member_info", "1 for the version that a member last said that it runs.", "member", "version")
 	slowDesc    = desc("belay_member_slow", "1 if a member digests more slowly than the others.", "member")
 	fillDesc    = desc("belay_backfill_ratio", "Part of a chain's history that is indexed; 1 once there is no more to fetch.", "chain")
-	defiantDesc = desc("belay_consumed_while_halted", "Messages in blocks, not yet final, that a chain sealed against a halt in force.", "chain")
+	defiantDesc = desc("belay_consumed_while_halted", "Messages that a chain sealed against a halt in force.", "chain")
 )
 
 type stateCollector struct{ *Validator }
@@ -114,27 +112,7 @@ func (v stateCollector) Collect(out chan<- prometheus.Metric) {
 		for _, level := range api.Levels {
 			g.set(headDesc, chain.Heads.At(level).Number, chain.ChainID.String(), level.String())
 		}
-		_, messages := consumedWhileHalted(snapshot.State, i)
+		_, messages := v.ignoredHalts.count(snapshot.State, i)
 		g.set(defiantDesc, messages, chain.ChainID.String())
 	}
-}
-
-// consumedWhileHalted counts the messages that a chain consumed later than a halt allows: one
-// block time after it began, and a little for the clocks. The state does not say
-// where a block's messages came from, so another chain's halt is not held against it.
-// A halt that a backup held may have been resumed in the log that was lost, so it counts only from the restore.
-func consumedWhileHalted(state *safety.State, chain int) (_ api.Halt, messages uint64) {
-	const slackSeconds = 2
-	c, inForce := state.Chain(chain), state.HaltsInForce()
-	k := slices.IndexFunc(inForce, func(h api.Halt) bool { return h.CoversAllTo(c.ID()) })
-	if k < 0 {
-		return api.Halt{}, 0
-	}
-	began := uint64(max(inForce[k].At.Unix(), state.RestoredAt().Unix())) + slackSeconds
-	for n := c.Top(); n > c.Height(api.Finalized); n-- {
-		if c.At(n-1).Time > began {
-			messages += c.At(n).Messages
-		}
-	}
-	return inForce[k], messages
 }

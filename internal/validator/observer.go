@@ -11,6 +11,7 @@ type observer struct{ *Validator }
 func (v observer) Observe(before, after *safety.State) {
 	v.tripwire.Observe(before, after)
 	v.logCopy.Observe(before, after)
+	v.ignoredHalts.observe(before, after)
 	f := v.following.Load()
 	if f == nil {
 		return // This is history, replayed at start.

@@ -20,6 +20,7 @@ import (
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/ingest/watch"
 	"github.com/meridian-network/belay/internal/join"
+	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/internal/operator"
 	"github.com/meridian-network/belay/internal/operator/autohalt"
 	"github.com/meridian-network/belay/internal/peer"
@@ -49,6 +50,8 @@ func open(
 	}
 	ownHost, _, _ := net.SplitHostPort(cfg.PeerAddress())
 	transport.Hosts, transport.Machine = append([]string{ownHost}, cfg.Listen.Hosts...), on
+	transport.BlockBytes = cfg.Tuning.MaxBlockLogs * logindex.PageBytes / logindex.PageEntries
+	transport.KnownAs(peer.Identity{Name: cfg.Name, Host: ownHost})
 	v := &Validator{
 		config: cfg, current: current, logger: logger, transport: transport, peerMux: http.NewServeMux(),
 		nodeLimits: ethrpc.NewLimits(cfg.Tuning, cfg.LimitsInForce().NodeBytes()), tripwire: autohalt.New(cfg.AutoHalt),
@@ -57,6 +60,7 @@ func open(
 	v.mesh = peer.NewMesh(transport, cfg.Name, v.peerMux)
 	v.metrics = newMetrics(v)
 	v.timeline.Store(new(diagnosis.Timeline))
+	v.ignoredHalts.note(v.recallTroubles().IgnoredHalts)
 	if err := v.openLog(secret); err != nil {
 		return nil, err
 	}
@@ -74,6 +78,7 @@ func open(
 		Replica: v.replica, Quorum: v.quorum, Checker: v.checker, AwaitNotice: v.logCopy.AwaitNotice,
 	}
 	v.reportSetup()
+	v.reportCertificates(door.TLS)
 	v.reportTroubles(v.settings.Troubles)
 	v.reportTroubles(v.PromotionTroubles)
 	v.reportCatchingUp()

@@ -32,7 +32,7 @@ func (v *Validator) diagnose(state *safety.State, status *api.Status) {
 func (v *Validator) presentTroubles(state *safety.State, status api.Status) []api.Trouble {
 	all := v.ownTroubles()
 	for i, c := range status.Chains {
-		if halt, messages := consumedWhileHalted(state, i); messages > 0 {
+		if halt, messages := v.ignoredHalts.count(state, i); messages > 0 {
 			all = append(all, diagnosis.IgnoresHalt(status, c.ChainID, halt, messages))
 		}
 	}

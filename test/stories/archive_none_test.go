@@ -27,7 +27,7 @@ func withNoRoomAnywhere(t *testing.T, count int) (n *network, voters []*node, ma
 	v := voters[0]
 	v.shows("finalized", other)
 	v.neverShows(3*time.Second, "finalized", source)
-	v.listsTrouble(api.TroubleKind(api.ProblemAwaitsDisk), "until some validator's disk")
+	v.listsTrouble(api.TroubleKind(api.ProblemAwaitsDisk), "until some voter's disk")
 	v.shows("cross-safe", source, consumer)
 	v.says(source.Message(0), "valid cross-safe")
 	return n, voters, makeRoom, source, consumer
@@ -68,6 +68,17 @@ func TestArchive_WithNoneOneDiskWithRoomSavesADeadChainsLogs(t *testing.T) {
 	launchAll(voters...)
 	voters[2].shows("finalized", source)
 	voters[2].hasNotLost(source.Message(0))
+}
+
+// An operator may remove a reader at any time.
+func TestArchive_WithNoneAReadersDiskLetsNoBlockBeFinalized(t *testing.T) {
+	n, voters, makeRoom, source, consumer := withNoRoomAnywhere(t, 3)
+	reader := n.configure("reader").start()
+	reader.says(source.Message(0), "valid cross-safe")
+	voters[0].neverShows(15*time.Second, "finalized", source)
+	reader.tellsOf(api.TroubleKind(api.ProblemAwaitsDisk), "voter's disk")
+	makeRoom[2]()
+	voters[0].reachesIn(10*time.Second, "finalized", source, consumer)
 }
 
 func TestArchive_WithNoneOneFullDiskDelaysNoFinality(t *testing.T) {

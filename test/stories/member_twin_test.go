@@ -36,7 +36,8 @@ func besideASnapshotsOriginal(t *testing.T) (skipping, original *node, a1 *block
 	a1, _ = skipping.startWithPair(all[:3]...)
 	awaitFirstCopy(t, store)
 	original.stop()
-	must(t, os.CopyFS(twin.config.DataDir, os.DirFS(original.config.DataDir)))
+	must(t, os.Rename(original.config.DataDir, twin.config.DataDir)) // As in a snapshot, the files keep their times of birth.
+	must(t, os.CopyFS(original.config.DataDir, os.DirFS(twin.config.DataDir)))
 	original.start().resume(original.halt("until its member has resumed"))
 
 	isCutOff.Store(true)

@@ -94,3 +94,34 @@ func TestRestore_AVoterWithANewDiskVoidsNoBlockThatAnothersIndexShowsAsFinalized
 	fresh.shows("finalized", a1, b1)
 	succeeds(t, "the void of a block that was not final", func() error { return fresh.voidAsAdvised(a2) })
 }
+
+func (v *node) refusesToVoidAsFinal(b *block) {
+	v.t.Helper()
+	waitFor(v.t, "the void to be refused", func() bool {
+		err := v.voidAsAdvised(b)
+		if err == nil {
+			v.t.Fatalf("%v was finalized, and is voided", b)
+		}
+		return strings.Contains(err.Error(), "the index shows that block")
+	})
+}
+
+// The saved log lacks the block at first. Later it has been read, and waits for its dead source.
+func TestRestore_AConsumerThatAnIndexShowsAsFinalizedIsNeverVoided(t *testing.T) {
+	n, v := alone(t)
+	backup := filepath.Join(t.TempDir(), "backup")
+	v.saveBackup(backup)
+	a1, b1, _ := v.finalizeAPair()
+	v.hasFilled()
+	v.stop()
+	v.endpoints[n.A].Tamper(chaintest.Everything, func(string) string { return "" })
+	v.moveLogAway()
+	v.restoreSkippingA(backup)
+	v.start().refusesToVoidAsFinal(b1)
+	v.confirm()
+	v.resumeEveryHalt()
+	v.listsTrouble(api.TroubleKind(api.ProblemUnreadable), "cannot be read")
+	v.refusesToVoidAsFinal(b1)
+	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
+	v.shows("finalized", a1, b1)
+}

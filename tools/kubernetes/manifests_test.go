@@ -72,6 +72,12 @@ func TestTheManifestsFitTheirSchemasAndEachOther(t *testing.T) {
 	if !peersFindEachOther || set.Spec.PodManagementPolicy != apps.ParallelPodManagement {
 		t.Error("voters that are not ready could not reach each other")
 	}
+	if set.Spec.UpdateStrategy.Type != apps.OnDeleteStatefulSetStrategyType {
+		t.Error("an update of parallel pods could stop two voters at once")
+	}
+	if !slices.ContainsFunc(container.Env, func(v core.EnvVar) bool { return v.Name == "GOMAXPROCS" }) {
+		t.Error("the public's share would go by the host's cores")
+	}
 	for _, selector := range selectors {
 		if !labels.Equals(selector, set.Spec.Template.Labels) {
 			t.Errorf("%v does not select the pods", selector)

@@ -10,7 +10,7 @@ import (
 	"github.com/meridian-network/belay/internal/safety"
 )
 
-// The core finalizes a block only once a [safety.Hashed] record covers it. Any validator whose copy is corroborated,
+// The core finalizes a block only once a [safety.Hashed] record covers it. Any voter whose copy is corroborated,
 // and saved (saving.go), may propose that. The others then need no node to corroborate theirs, as they compare with it.
 //
 // If a chain's nodes are gone, no second hashing can be had, and its consumers' finality must not wait for ever. Its
@@ -57,8 +57,8 @@ func (d *Digester) noteFinalityWait(job *rehashJob, state *safety.State) bool {
 
 func (d *Digester) finalityProblem(job *rehashJob, state *safety.State, b api.Block) api.Problem {
 	c := state.Chain(job.chain)
-	if (d.ledger.has(c, b) || job.finality.isUnserved()) && !d.isSaved(state, c, b) {
-		detail := fmt.Sprintf("block %v is not finalized until some validator's disk, or the archive, has its logs", b)
+	if (d.ledger.has(c, b) || job.finality.isUnserved()) && (d.isReader() || !d.isSaved(state, c, b)) {
+		detail := fmt.Sprintf("block %v is not finalized until some voter's disk, or the archive, has its logs", b)
 		return api.Problem{Kind: api.ProblemAwaitsDisk, Block: &b, Detail: detail}
 	}
 	detail := fmt.Sprintf("block %v is not finalized until two validators have hashed it alike", b)
@@ -78,7 +78,7 @@ type hashedReports struct {
 
 // reportHashed proposes what this validator has corroborated: at once if finality waits, and otherwise in its turn.
 func (d *Digester) reportHashed(ctx context.Context, r *hashedReports, jobs []*rehashJob, state *safety.State, awaited bool) {
-	if r.last != nil && !r.last.ended() {
+	if d.isReader() || (r.last != nil && !r.last.ended()) {
 		return
 	}
 	var record safety.Hashed

@@ -12,7 +12,8 @@ import (
 )
 
 // Nodes may prune a final block, and memory ends with its process. So a validator lets finality pass a block only if its
-// own disk has the block's logs, or the archive has. One validator with room is enough.
+// own disk has the block's logs, or the archive has. One voter with room is enough. A reader's disk does not count, as
+// nothing keeps an operator from removing it.
 
 const (
 	// savePace is how often the blocks that wait for a disk are tried again.
@@ -37,6 +38,9 @@ func (d *Digester) isSaved(state *safety.State, c safety.Chain, b api.Block) boo
 	object, _ := state.BlockDigest(c.ID(), b)
 	return object != (common.Hash{}) || d.Logs.Index.IsSaved(idInIndex(c, b))
 }
+
+// isReader reports whether this validator has no vote.
+func (d *Digester) isReader() bool { return !d.Replica.Load().HasVoter(d.Health.Name) }
 
 // isGivenUp reports whether a block's logs are beyond saving: an operator has abandoned its chain, and they are not in
 // memory. Any that a live peer had would have been fetched from there.

@@ -1,0 +1,4 @@
+package safety
+
+// RecordKinds is for tests that try every kind.
+var RecordKinds = recordKinds
