@@ -160,6 +160,7 @@ func TestARefusalOfACertificateIsNotTakenForSilence(t *testing.T) {
 			case "theirs have expired": // The streams between them stay open.
 				for _, n := range nodes[1:] {
 					must(t, os.Rename(issue(n.cfg.Name, past).CertFile, n.cfg.TLS.CertFile))
+					n.Log.cfg.Transport.KnownAs(peer.Identity{Name: "another"}) // Or it would go on with its good one.
 				}
 			default:
 				for _, n := range nodes[1:] {
