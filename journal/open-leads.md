@@ -7,14 +7,10 @@
 
 Testing models showed these on real processes, or found them by reading. None has a marked test yet.
 
-- One cut-off voter silences the alerts. A restart clears the alert for a chain that does not post, and the count of messages consumed in a halt can fall.
-- A renewed certificate that peers will refuse is taken silently, and an intermediate one expires with no warning.
 - One chain's hung node stops lookups on every chain. A slow reader delays a sole voter's notice.
-- One bad record may stop every voter at every restart, and a change of voters can stick.
 
 ## Left by the testers of the latest cures
 
-- A reader's `belay doctor` fails on a node of settlement that has since been replaced.
 - The naive model of the core lacks the rule by which an index gives a dead chain its finality back.
 - A proxy that answers 500 while the sequencer's node restarts onto a lower head still causes a rollback.
 - `--forget-old-secrets` at a fresh voter, with an early backup, may drop a later `auto_halt` with no warning.

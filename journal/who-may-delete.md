@@ -21,7 +21,7 @@
 | `Survey` lists the folders | | An error counted as an empty folder, for good. Cured. |
 | `CheckFormat`, `IsNew`, `MarkFilled` | | The first two took an error for "no mark". Cured. |
 | A disk denies a block, says where its blocks end, or lists its holdings. A disk may then be replaced. | | All three took an unread segment for empty. Cured. |
-| `retention.CheckLeaving` | Those who stay have the segment's seal, or its blocks | It deletes nothing. It does not have their copies read through. Left. |
+| `retention.CheckLeaving` | Those who stay have the segment's seal, or its blocks | It deletes nothing, but did not have their copies read through. [Cured](bugs/last-copies-left-with-a-member.md). |
 | The rest of `retention` | | It changes only digests, each in the place of one that it names. |
 | The archiver deletes objects | A table with the agreed digest has expired | Sound: an error ends the round. |
 | The archiver overwrites an object | It has assembled all 256 blocks | Left. After a correction the new digest is agreed first, so if the write fails and the validator is lost, the segment must be assembled again. |

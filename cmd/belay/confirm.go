@@ -28,7 +28,7 @@ It likewise lists the keys in force, as any may have been revoked since the save
 The voters that were given up must have stopped. Post the takeover that "belay restore" or
 "belay recover" printed. It counts once it is final, or at once with --voters-stopped, if
 you know that none of them still runs. After a restore on one of their machines, that flag
-needs no takeover. The cluster stays halted until "belay resume".`,
+may need no takeover. The cluster stays halted until "belay resume".`,
 		Example: "  belay chains confirm --config belay.yaml",
 	}
 	abandoned := cmd.Flags().StringSlice("still-abandoned", nil, "a `CHAIN` that is abandoned in the backup, and has not come back since")

@@ -18,7 +18,7 @@ from any account. It is a transaction with no recipient, and this data:
 
 The cluster can be confirmed, and acknowledges halts, once that block is final and has stood for %v.
 If you know that those voters have stopped, give --voters-stopped to "belay chains confirm", which skips that wait.
-They could start again, so it still asks for the takeover, unless this machine was one of them.`
+They could start again, so it still asks for the takeover, unless this machine was one of them, and cannot have missed a change.`
 
 // takeover says how to stop the voters that a restore or a recovery has given up.
 func (o *output) takeover(r recovery.Restoration, code hexutil.Bytes) {

@@ -171,19 +171,28 @@ func (f Format) decodeRecord(chain message.ChainID, data []byte) (Record, bool) 
 	return r, (r.Kind == KindBlock || r.Kind == kindFinal) && r.Offset >= 0
 }
 
+// ReadPages reads all the pages of a record, and verifies none.
+func ReadPages(r Record, from io.Reader) ([]byte, error) {
+	pages := make([]byte, min(r.PagesBytes(), pagesStepBytes))
+	for read := 0; ; {
+		if _, err := io.ReadFull(from, pages[read:]); err != nil {
+			return nil, err
+		}
+		if read = len(pages); int64(read) == r.PagesBytes() {
+			return pages, nil
+		}
+		pages = append(pages, make([]byte, min(r.PagesBytes()-int64(read), pagesStepBytes))...)
+	}
+}
+
 // readPages reads and verifies all the pages of a record.
 func (f Format) readPages(r Record, from io.Reader) (*Packed, error) {
 	r.Offset = 0
-	p := &Packed{Record: r, Pages: make([]byte, min(r.PagesBytes(), pagesStepBytes))}
-	for read := 0; ; {
-		if _, err := io.ReadFull(from, p.Pages[read:]); err != nil {
-			return nil, err
-		}
-		if read = len(p.Pages); int64(read) == r.PagesBytes() {
-			break
-		}
-		p.Pages = append(p.Pages, make([]byte, min(r.PagesBytes()-int64(read), pagesStepBytes))...)
+	pages, err := ReadPages(r, from)
+	if err != nil {
+		return nil, err
 	}
+	p := &Packed{Record: r, Pages: pages}
 	seed := f.PageSeed(&r.Block)
 	for page := range slices.Chunk(p.Pages, PageBytes) {
 		if !intact(seed, page) {

@@ -29,10 +29,13 @@ package notes
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"syscall"
 
+	"github.com/meridian-network/belay/internal/base/absent"
 	"github.com/meridian-network/belay/internal/config"
 )
 
@@ -118,6 +121,17 @@ func (p Place) CheckFormat() error {
 	for _, file := range files {
 		if err := file.checkFormat(); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// CheckReadable fails if the system will not read a note that shows a disk to be old, or a credential to be revoked.
+// That note would pass for none, and be replaced. One that is missing or damaged is lost, and stops nothing.
+func (p Place) CheckReadable() error {
+	for _, file := range append(p.Settings(), p.Memory(), p.Voters(), p.Counts(), p.Mark(), p.memoryOrigin()) {
+		if _, err := file.Bytes(); err != nil && !absent.Is(err) && !errors.Is(err, syscall.EISDIR) {
+			return fmt.Errorf("%w. It may show that the data folder has gone back in time: mend it or, if it is lost, delete it", err)
 		}
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -189,7 +190,7 @@ func writeMember(clusterDir string, c config.Config, p place) (loaded *config.Co
 	if p.Voter { // with the admin secret, whoever took a reader could give orders to the voters
 		shared = append(shared, config.DefaultSecretFile, caKeyFile)
 		// Release de916af3 wrote no takeover secret.
-		if _, err := os.Stat(filepath.Join(clusterDir, config.DefaultTakeoverSecretFile)); err == nil {
+		if _, err := os.Stat(filepath.Join(clusterDir, config.DefaultTakeoverSecretFile)); !errors.Is(err, fs.ErrNotExist) {
 			shared = append(shared, config.DefaultTakeoverSecretFile)
 		}
 	}

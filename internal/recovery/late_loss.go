@@ -2,7 +2,9 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"math/rand/v2"
 	"path/filepath"
@@ -21,6 +23,8 @@ import (
 
 // haltPace is the pause before a halt that failed is tried again.
 const haltPace = 250 * time.Millisecond
+
+const displacedPace = 10 * time.Second
 
 // haltForLoss begins a halt, once for each name. A halt stops no notice, and a client may hold the number of a lost one.
 // So the numbers leap first, as they would have if the loss had been known at the start.
@@ -80,12 +84,17 @@ func (c *LogCopy) haltIfGivenUp(ctx context.Context, access *quorum.Access) {
 }
 
 // keepReviewingDisplaced halts for each log that this voter has replaced as it rejoined, until ctx ends.
+// The system may fail to list or to read one, so it looks again at each displacedPace.
 func (c *LogCopy) keepReviewingDisplaced(ctx context.Context, access *quorum.Access) {
-	for {
+	for reviewed := map[notes.File]bool{}; ctx.Err() == nil; {
 		backups, changed := c.agreed.Displaced()
 		for _, backup := range backups {
+			if reviewed[backup] {
+				continue
+			}
 			theirs, end, err := c.stateIn(backup)
-			if err != nil {
+			_, isUnread := errors.AsType[*fs.PathError](err)
+			if reviewed[backup] = !isUnread; err != nil {
 				c.logger.Warn("cannot compare a log that this voter once had with the cluster's", "file", backup, "error", err)
 				continue
 			}
@@ -95,11 +104,18 @@ func (c *LogCopy) keepReviewingDisplaced(ctx context.Context, access *quorum.Acc
 				}
 			}
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return
+		if sleep.Unless(ctx, displacedPace, changed); isClosed(changed) {
+			clear(reviewed) // A new backup may have an old one's name.
 		}
+	}
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
 	}
 }
 

@@ -23,7 +23,7 @@ const archiveCheckTimeout, archiveCheckPace = 30 * time.Second, 5 * time.Second
 // checkFiles fails if a later release has written a validator's log index, its record of transfers,
 // or any of its side files.
 func checkFiles(cfg *config.Config) error {
-	return errors.Join(notes.Of(cfg).CheckFormat(), logindex.CheckFormat(cfg.IndexDir()),
+	return errors.Join(notes.Of(cfg).CheckFormat(), notes.Of(cfg).CheckReadable(), logindex.CheckFormat(cfg.IndexDir()),
 		transfers.CheckFormat(cfg.TransfersDir()))
 }
 

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// SharePath gives a voter's worst [fill.Share]. Its query has the address of the voter that is to leave.
+	// SharePath gives a voter's worst [fill.Share]. Its query has the address of the voter that is to leave, and says if that runs.
 	SharePath = "/history/share"
 	// HoldingsPath gives a validator's [fill.Holdings].
 	HoldingsPath     = "/history/holdings"
@@ -37,8 +37,12 @@ func (k *Keeper) ServeShare(w http.ResponseWriter, r *http.Request) {
 	}
 	if f := k.Sources(); f != nil {
 		share = fill.ShareHeld
+		leaving, runs := r.URL.Query().Get("leaving"), r.URL.Query().Get("runs") == "true"
 		for _, spec := range k.Replica.Load().Network().Chains {
-			share = max(share, f.Logs.Filler.ShareOf(spec.ID, r.URL.Query().Get("leaving")))
+			share = max(share, f.Logs.Filler.ShareOf(spec.ID, leaving))
+			if runs && !f.Logs.Filler.HasReadThrough(spec.ID, leaving) {
+				share = fill.ShareUnasked
+			}
 		}
 	}
 	_ = json.NewEncoder(w).Encode(share) // The asker notices a short body.
@@ -61,11 +65,12 @@ func (k *Keeper) ServeHoldings(w http.ResponseWriter, _ *http.Request) {
 // It may leave once each voter that stays holds its share. That may take hours, or never be, if one has no room or has
 // stopped. So it is also enough that those who stay, and the archive, have all that it may have.
 func (k *Keeper) CheckLeaving(ctx context.Context, leaving api.Member, staying []api.Member) error {
-	var cause, copying string
+	var cause, copying, unasked string
 	for _, m := range staying {
 		share := fill.ShareHeld
 		if m.Voter && m.Alive {
-			if err := k.ask(ctx, m, SharePath+"?leaving="+url.QueryEscape(leaving.Peer), &share); err != nil {
+			path := fmt.Sprint(SharePath, "?leaving=", url.QueryEscape(leaving.Peer), "&runs=", leaving.Alive)
+			if err := k.ask(ctx, m, path, &share); err != nil {
 				return err
 			}
 		}
@@ -75,10 +80,13 @@ func (k *Keeper) CheckLeaving(ctx context.Context, leaving api.Member, staying [
 		case share == fill.ShareRefused:
 			cause = fmt.Sprintf("the disk of %s is low or failing, or has left some of its share to the archive", m.Name)
 		case share == fill.ShareUnasked && leaving.Alive:
-			return stillCopying(m.Name)
+			unasked = m.Name // The others are asked all the same, so that they begin to read their disks.
 		case share != fill.ShareHeld:
 			copying = m.Name
 		}
+	}
+	if unasked != "" {
+		return stillCopying(unasked)
 	}
 	if cause == "" && copying == "" {
 		return nil
@@ -99,7 +107,7 @@ func (k *Keeper) CheckLeaving(ctx context.Context, leaving api.Member, staying [
 }
 
 func stillCopying(name string) error {
-	return caller.Refused("%s is still copying its share of the logs from its peers; try again soon", name)
+	return caller.Refused("%s is still copying its share of the logs from its peers, or reading it through; try again soon", name)
 }
 
 // lastCopyOn names a block that only the leaving voter may have, or is empty.

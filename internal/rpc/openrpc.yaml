@@ -471,7 +471,7 @@ methods:
           type: object
           properties:
             stillAbandoned: { type: array, items: { $ref: "#/components/schemas/ChainIDOrName" }, description: "every chain that is abandoned, and is to stay so; retired ones need no naming" }
-            votersStopped: { type: boolean, description: "the operator's word that every voter which was given up has stopped. It skips the wait for the takeover, which must still be posted unless the restore ran on an old voter's machine" }
+            votersStopped: { type: boolean, description: "the operator's word that every voter which was given up has stopped. It skips the wait for the takeover, which must still be posted unless the restore ran on an old voter's machine that is known to have missed nothing" }
             giveUp: { type: array, items: { type: string }, description: "accepts the loss of acts and notices that another log holds, or of any revocation of the keys in force; a refusal lists those, and gives their codes" }
             reason: { type: string }
             by: { type: string }

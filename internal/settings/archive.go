@@ -21,11 +21,20 @@ func (s survey) mayHaveArchive(agreed bool) bool {
 }
 
 func (s survey) archiveTroubles() []api.Trouble {
-	var lacking []string
+	var lacking, urls []string
 	for _, voter := range s.ofVoters() {
 		if !voter.said.Archived {
 			lacking = append(lacking, voter.Name)
+		} else if url := voter.said.ArchiveURL; url != "" && !slices.Contains(urls, url) {
+			urls = append(urls, url)
 		}
+	}
+	if len(urls) > 1 {
+		return []api.Trouble{{
+			Kind: api.TroubleSettingsDiffer, Warning: true, Name: "archive",
+			Text:   "The voters' files name different archives, so one may miss a restore, a skip or logs that another has put there.",
+			Advice: "Give each voter's file the same `archive`, and restart those that had another, one at a time.",
+		}}
 	}
 	if slices.Sort(lacking); len(lacking) == 0 || !s.mayHaveArchive(false) {
 		return nil
@@ -47,6 +56,8 @@ func (k *Keeper) CheckArchive(ctx context.Context, member api.Member) error {
 		return caller.Refused("%s did not say whether it has the archive; try again: %v", member.Name, err)
 	} else if !theirs.Archived {
 		return caller.Refused("the cluster has an archive, and %s has none. Give it the voters' `archive`, and restart it", member.Name)
+	} else if own := k.Now().offer().ArchiveURL; own != "" && theirs.ArchiveURL != "" && own != theirs.ArchiveURL {
+		return caller.Refused("%s has another archive than this voter. Give it the voters' `archive`, and restart it", member.Name)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package settings
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -40,6 +41,8 @@ type offer struct {
 	Chains    map[message.ChainID]common.Hash
 	Overrides []message.ChainID
 	Archived  bool
+	// ArchiveURL names its bucket and prefix. Earlier releases give none.
+	ArchiveURL string
 }
 
 // survey has the offers of the validators that answered, with this one's first.
@@ -59,6 +62,9 @@ func offerOf(now *InForce, started *config.Config) offer {
 	o := offer{
 		AutoHalt: autohalt.LimitsOf(started.AutoHalt), AbandonAfter: now.file.Config.AbandonAfter,
 		Chains: map[message.ChainID]common.Hash{}, Overrides: now.overrides(), Archived: started.Archive != nil,
+	}
+	if started.Archive != nil {
+		o.ArchiveURL = strings.TrimRight(started.Archive.URL, "/")
 	}
 	o.Unsure = now.file.unsure
 	for _, c := range now.file.credentials {

@@ -32,6 +32,11 @@ A machine that became a voter's only by an unconfirmed restore notes that it owe
 **Cost.** A restore on a new machine needs one transaction on settlement before its confirmation. On real processes, with 1 s blocks, that took 3 s more. A start makes one more listing, and each voter one more every 10 s.
 A staging copy that is restored without `--drill`, and shares the real cluster's prefix, now halts that cluster.
 
+**A machine that had missed a change.** The restore ran on a voter that the others had replaced while it was down. Or it ran on the first machine, after an heir elsewhere had stopped. Neither asked for the takeover, and the others said valid when they started again.
+It is now asked for if the cluster has no archive and `voters` leaves out any that the machine knows of. A voter that is kept must take part in the start, and so has left the old cluster.
+It is also asked for if settlement has a takeover that the saved log lacks, which the search for withdrawals finds on its way. The cost is a transaction for a recovery onto fewer or new voters with no archive.
+A third way, a skip of the restoring machine, needs an archive now. The tests are `TestTakeover_ARecoveryOnAMachineThatMissedItsRemovalNeedsIt` and `TestTakeover_ARestoreOnAMachineThatMissedAnotherNeedsIt`.
+
 **What is left (old-voters-return).** With no takeover and no archive, the old voters see the same disks, chains and settlement as after a plain power cut, when they must serve.
 
 **Tests.** `test/stories/takeover_stopped_test.go`. The finder's four cases hold on real processes, once they post the takeover that they are asked for.

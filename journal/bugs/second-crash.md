@@ -94,7 +94,7 @@ So with no archive, `skip` is refused unless each skipped voter's address refuse
 | C's process has ended, and its machine refuses. | C runs behind a firewall that refuses. `TestMember_WithNoArchiveASnapshotIsNotRevivedBesideAVoterThatAFirewallShowsAsDead` is marked for it. |
 | A is dead, and B and C serve. They ask no store. | A and a snapshot of B have skipped C, while B runs at the same address. This has no test. |
 
-Only settlement reaches both pairs, so one cure is left for both: every skip would need a takeover, as a restore does. It was not built. It makes `skip` a second `recover`, and a reboot beside a dead voter would cost a transaction and a wait before any halt.
+Only settlement reaches both pairs, so one cure is left for both: every skip would need a takeover, as a restore does. [That was tried since](../skips-and-takeovers.md). The first is cured, as a skip now needs an archive.
 
 **Tests.** `TestMember_WithNoArchiveAVoterThatWentOnFromASnapshotIsNotRevivedOnItsFirstMachine`, which was marked, `TestMember_AVoterThatWentOnFromASnapshotIsNotRevivedOnItsFirstMachine`, `TestMember_AVoterThatWentOnFromASnapshotDoesNotResumeOnItsFirstMachine`, `TestNoVoterIsSkippedThatCouldReviveAProcessAtAFormerAddress`.
 

@@ -28,5 +28,5 @@ Those are single runs, of three chains with 1,500 messages a second before the b
 
 **What is left.** If only one chain is read late for want of bandwidth, its consumers' stall still names a forced abandon. So does a doubt of over 10 s in a plain rollback, as with a childless rival. Neither status calls a node broken into, unless it has served false data.
 
-**What the cure broke.** A model that tried to break it gave two of three chains a block that no node served. The status blamed idle validators, and named no void. That is the known issue `lost-or-behind`.
-The cure stays, as a void that is withheld does less harm than one that undoes sound blocks. To try: count no chain as late whose nodes have all said "not found".
+**What the cure broke.** A model that tried to break it gave two of three chains a block that no node served. The status blamed idle validators, and named no void. That was the known issue `lost-or-behind`.
+A chain no longer counts as late while all its nodes say that they lack a block. Their answers show that the validator keeps up with them. `TestDiagnosis_AVoidIsAdvisedThoughTheNodesOfMostChainsDenyABlock` shows it.

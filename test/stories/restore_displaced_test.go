@@ -190,5 +190,8 @@ func TestRestore_AConfirmationListsWhatAFormerVoterHolds(t *testing.T) {
 	survivor.start()
 	former.config.Voters = survivor.config.Voters
 	former.start()
+	if err := survivor.vouch(votersStopped); err == nil { // It has left voters out, so it needs its takeover first.
+		t.Fatal("the confirmation lists no loss")
+	}
 	survivor.listsALostHalt(votersStopped)
 }

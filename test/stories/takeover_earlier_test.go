@@ -69,7 +69,7 @@ func skipSettlementAfterATakeover(t *testing.T, first func(*node) *node) (v *nod
 	v.restoreIsRefused(backup, "settlement cannot be skipped", skipSettlementVariable+"=1")
 	v.takeOver(backup)
 	v.start().status()
-	_ = v.admin.ConfirmChains(t.Context(), votersStopped) // It may stop before it replies.
+	_ = v.vouch(votersStopped) // It may stop before it replies.
 	waitFor(t, "heads", func() bool {
 		status, err := v.client.Status(t.Context())
 		if err != nil && strings.Contains(err.Error(), "has taken over") {

@@ -186,9 +186,8 @@ func (f *Filler) pullFromDisk(ctx context.Context, addr string, id logindex.Bloc
 	if err != nil || !r.Answers(id) {
 		return nil, cmp.Or(err, errOtherBlock)
 	}
-	p := &logindex.Patchwork{Record: r, Pages: make([]byte, r.PagesBytes())}
-	_, err = io.ReadFull(body, p.Pages)
-	return p, err
+	pages, err := logindex.ReadPages(r, body)
+	return &logindex.Patchwork{Record: r, Pages: pages}, err
 }
 
 // serve's usual refusals have no body, which the asker would have to read to keep its connection.

@@ -105,7 +105,8 @@ type chainFiller struct {
 	// It stays set until a later round has ended with no such failure.
 	unsaved atomic.Bool
 	// missed says who was asked for what an unserved chain's copying could not get. It is nil until a walk has ended.
-	missed atomic.Pointer[denials]
+	missed      atomic.Pointer[denials]
+	readThrough readThrough
 	// hole is nil unless the backfill is stuck.
 	hole atomic.Pointer[deniedBlock]
 	// markedBelow is a height under which every block that is held, and can be told to be final, is marked.

@@ -99,3 +99,45 @@ func TestTheScrubMendsAnOnlyCopyThatNobodyReads(t *testing.T) {
 	flipBitOf(t, n.index.Disk.Path(blocks[0].ID().Segment())+logindex.RecordsSuffix, 20)
 	eventually.Holds(t, "the disk is mended", func() bool { return blocks[0].WholeIn(dir) && blocks[1].WholeIn(dir) })
 }
+
+// The chain is alive, but its nodes have pruned these blocks.
+func TestANewDiskCopiesWhatIsBelowABlockThatItsOnlyHolderHasDamaged(t *testing.T) {
+	t.Parallel()
+	blocks, held, dir := run(chainA, 0, 6, 2*logindex.PageEntries), t.TempDir(), t.TempDir()
+	x := manual(t, held, logindex.Options{})
+	for _, b := range blocks {
+		store(t, x, b)
+	}
+	damagePages(t, x, blocks[2], 0)
+	damagePages(t, x, blocks[3], 1)
+	holder := startNode(t, held, logindex.Options{}, new(fakeChain))
+	for _, b := range blocks {
+		holder.index.MarkFinal(chainA, b.Number, b.Hash)
+	}
+	holder.setFinal(blocks[5])
+	fresh := startNode(t, dir, logindex.Options{}, new(fakeChain), holder.addr)
+	fresh.setFinal(blocks[5])
+	eventually.Holds(t, "the copying ends", func() bool { return !fresh.Uncopied(chainA) })
+	eventually.Holds(t, "all is copied that can be", func() bool {
+		return blocks[0].WholeIn(dir) && blocks[1].WholeIn(dir) && fresh.index.Disk.HasAny(blocks[3].ID())
+	})
+}
+
+func TestADiskIsMendedFromAVoterBeforeThatLeaves(t *testing.T) {
+	t.Parallel()
+	block := newSample(chainA, 0, 0, 3*logindex.PageEntries)
+	leaving, dir := startNode(t, damagedDisk(t, block), logindex.Options{}, new(fakeChain)), damagedDisk(t, block, 1)
+	staying := startNode(t, dir, logindex.Options{}, new(fakeChain), leaving.addr)
+	leaving.setFinal(block)
+	staying.setFinal(block)
+	eventually.Holds(t, "the reading ends", func() bool { return staying.HasReadThrough(chainA, leaving.addr) })
+	if staying.index.Disk.ReadBlock(block.ID()) == nil {
+		t.Error("the block is still damaged")
+	}
+
+	alone := startNode(t, damagedDisk(t, block, 0), logindex.Options{}, new(fakeChain))
+	alone.setFinal(block)
+	if err := alone.readChainThrough(chainA, leaving.addr); err == nil {
+		t.Error("a damaged block passes, though the voter that is to leave was not asked for it")
+	}
+}

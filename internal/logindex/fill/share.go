@@ -1,6 +1,7 @@
 package fill
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/meridian-network/belay/internal/logindex"
@@ -22,6 +23,7 @@ const (
 	// ShareRefused means that it is short of room, or that its writes fail.
 	ShareRefused
 	// ShareUnasked means that it has yet to ask the voter that is to leave for a dead chain's blocks. Not all of those are final.
+	// It also stands for a disk that has yet to be read through.
 	ShareUnasked
 )
 
@@ -97,7 +99,7 @@ func (f *Filler) hasPeersShare(c *chainFiller) bool {
 		return false
 	}
 	if hole := c.hole.Load(); hole != nil {
-		return !f.mayBeOnADisk(hole.BlockID, peers)
+		return !f.mayBeWholeOnADisk(hole.BlockID, peers)
 	}
 	next := gaps[0].nextID(c.id)
 	ends, err := f.peersEndsBelow(peers, logindex.Height{Chain: c.id, Number: next.Segment().First})
@@ -114,8 +116,12 @@ func (f *Filler) omitsAVoter(peers []string) bool {
 // fillBelowHole takes this validator's share of what the peers have below a block that is not to be had.
 // It reports whether every peer has answered.
 func (w *walk) fillBelowHole(hole logindex.BlockID) bool {
-	for first, peers := hole, w.peers(); !w.mayBeOnADisk(hole, peers); {
+	for first, peers := hole, w.peers(); !w.mayBeWholeOnADisk(hole, peers); {
 		w.chain.backfill.noteStuck(first)
+		// A peer may have some of its pages. A disk with no room for those is walked again once it has.
+		if _, err := w.mend(w.ctx, hole, peers); err != nil && !errors.Is(err, logindex.ErrNotHeld) && !errors.Is(err, logindex.ErrUnwritten) {
+			return false
+		}
 		ends, err := w.peersEndsBelow(peers, hole.Height)
 		if err != nil || ends.served == 0 {
 			return err == nil
@@ -132,6 +138,17 @@ func (w *walk) fillBelowHole(hole logindex.BlockID) bool {
 		}
 	}
 	return false
+}
+
+// mayBeWholeOnADisk is [Filler.mayBeOnADisk], but a copy with a damaged page does not count.
+func (f *Filler) mayBeWholeOnADisk(id logindex.BlockID, peers []string) bool {
+	return len(peers) == 0 || slices.ContainsFunc(peers, func(addr string) bool {
+		p, err := f.pullFromDisk(f.ctx, addr, id)
+		if err != nil {
+			return !errors.Is(err, logindex.ErrNotHeld)
+		}
+		return len(f.index.Format.Holes(p)) == 0
+	})
 }
 
 // fillFrom walks down from a final block, until the next hole or the last block that is worth keeping.
