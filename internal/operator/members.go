@@ -12,6 +12,7 @@ import (
 	"github.com/meridian-network/belay/internal/caller"
 	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/raftlog"
+	"github.com/meridian-network/belay/internal/recovery"
 )
 
 const (
@@ -28,7 +29,8 @@ const (
 )
 
 // AddVoter makes a voter of a running reader, perhaps in place of another.
-func (o *Operator) AddVoter(ctx context.Context, request api.VoterRequest) error {
+func (o *Operator) AddVoter(ctx context.Context, request api.VoterRequest) (err error) {
+	var version uint64
 	switch member, found := o.member(request.Name); {
 	case member.Voter && request.Replaces != "": // The same command, after an answer that was lost.
 		return o.changeMembers(ctx, func(ctx context.Context) error {
@@ -42,6 +44,9 @@ func (o *Operator) AddVoter(ctx context.Context, request api.VoterRequest) error
 	case !found || !member.Alive:
 		return caller.Refused("no reader named %q is heard; start it first", request.Name)
 	default:
+		if version, err = o.membersVersion(ctx); err != nil {
+			return err
+		}
 		if err := o.checkCredentials(ctx, member); err != nil {
 			return err
 		}
@@ -60,10 +65,24 @@ func (o *Operator) AddVoter(ctx context.Context, request api.VoterRequest) error
 			return err
 		}
 		if request.Replaces != "" {
-			return o.Log.ReplaceVoter(ctx, request.Replaces, request.Name)
+			return o.Log.ReplaceVoter(ctx, request.Replaces, request.Name, version)
 		}
 		return o.Log.AddVoter(ctx, request.Name)
 	})
+}
+
+// membersVersion is [raftlog.Log.MembersVersion]. It fails soon if there is no quorum.
+func (o *Operator) membersVersion(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	if _, err := o.Quorum.Read(ctx); err != nil {
+		return 0, err
+	}
+	version, err := o.Log.MembersVersion(ctx)
+	if err != nil {
+		return 0, quorum.ErrNoQuorum
+	}
+	return version, nil
 }
 
 // noRemovalIsUnfinished fails if a former voter has stopped and is not shut out, as when its replacement
@@ -92,13 +111,17 @@ func (o *Operator) remove(ctx context.Context, name string, diskLost bool) error
 	case !found:
 		return caller.Refused("there is no member named %q", name)
 	case member.Voter:
+		version, err := o.membersVersion(ctx)
+		if err != nil {
+			return err
+		}
 		if err := o.awaitOtherCopies(ctx, member); err != nil {
 			return err
 		}
 		if err := o.awaitLastCopies(ctx, name, "", diskLost); err != nil {
 			return err
 		}
-		return o.changeMembers(ctx, func(ctx context.Context) error { return o.Log.RemoveVoter(ctx, name) })
+		return o.changeMembers(ctx, func(ctx context.Context) error { return o.Log.RemoveVoter(ctx, name, version) })
 	case member.Alive:
 		return caller.Refused("%s is a running reader; stop it first, or shut it out with `belay members revoke`", name)
 	}
@@ -176,18 +199,18 @@ func (o *Operator) RevokeMember(ctx context.Context, name string) error {
 func (o *Operator) SkipVoters(ctx context.Context, names []string) error {
 	ctx, cancel := context.WithTimeout(ctx, skipTimeout)
 	defer cancel()
-	noQuorum := func() error {
-		return &api.Error{Code: api.CodeRetry, Message: "there is still no quorum: " + o.Log.Problem()}
+	noQuorum := func(why string) error {
+		return &api.Error{Code: api.CodeRetry, Message: "there is still no quorum: " + why}
 	}
 	// A skip waits for the voters that are left. They may know of a revocation that this one has missed.
 	if !o.Settings.AwaitMostVoters(ctx, names) {
-		return noQuorum()
+		return noQuorum(o.Log.Problem())
 	}
 	if err := caller.Reauthorize(ctx); err != nil {
 		return err
 	}
-	if err := o.refuseSkipOfRunning(ctx, names); err != nil {
-		return err
+	if o.Config.Archive == nil { // The start would be refused, but only after the running voters had stopped for it.
+		return caller.Refused("%s", recovery.SkipNeedsArchive)
 	}
 	if caller.Left(ctx) {
 		return quorum.ErrOutcomeUnknown
@@ -196,23 +219,10 @@ func (o *Operator) SkipVoters(ctx context.Context, names []string) error {
 	case errors.Is(err, raftlog.ErrRefused):
 		return caller.Refused("%v", err)
 	case err != nil:
-		return noQuorum()
+		return noQuorum(err.Error())
 	}
 	o.Logger.Warn("going on without some voters, on the operator's word", "voters", names)
 	o.noteFinished(ctx, o.Quorum.CallOf(ctx)) // Until now there was no quorum to note it.
-	return nil
-}
-
-// refuseSkipOfRunning is for a cluster with no archive. A skipped voter that still runs would let another's first machine
-// serve again, if the one that takes part here is a snapshot of it. Only the archive could tell that pair of the skip.
-func (o *Operator) refuseSkipOfRunning(ctx context.Context, names []string) error {
-	if o.Config.Archive != nil {
-		return nil
-	}
-	if name := o.Log.MayBeRunning(ctx, names); name != "" {
-		return caller.Refused("%s is running, or its machine is off or out of reach. With no archive, a voter is skipped "+
-			"only once its address refuses connections. If it never will, stop this voter, run `belay recover`, and post its takeover", name)
-	}
 	return nil
 }
 
