@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,7 +10,10 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/klauspost/compress/gzip"
 
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/peer"
@@ -69,6 +73,7 @@ func (a Asker) readJSON(ctx context.Context, method, url string, body io.Reader,
 	if err != nil {
 		return err
 	}
+	request.Header.Set("Accept-Encoding", compressed)
 	reply, err := a.Transport.Client.Do(request)
 	if err != nil {
 		return err
@@ -77,5 +82,36 @@ func (a Asker) readJSON(ctx context.Context, method, url string, body io.Reader,
 	if reply.StatusCode != http.StatusOK {
 		return fmt.Errorf("%w %s", ErrPeerRefuses, reply.Status)
 	}
-	return json.NewDecoder(io.LimitReader(reply.Body, maxPeerReplyBytes)).Decode(into)
+	text := io.Reader(reply.Body)
+	if reply.Header.Get("Content-Encoding") == compressed {
+		if text, err = gzip.NewReader(text); err != nil {
+			return err
+		}
+	}
+	whole, err := io.ReadAll(io.LimitReader(text, maxPeerReplyBytes))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(whole, into)
+}
+
+const compressed = "gzip"
+
+var compressors = sync.Pool{New: func() any {
+	w, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // There is such a level.
+	return w
+}}
+
+// AnswerCompressed answers an [Asker] with JSON that repeats itself. One of an earlier release gets it plain.
+func AnswerCompressed(w http.ResponseWriter, r *http.Request, answer any) {
+	to := io.Writer(w)
+	if r.Header.Get("Accept-Encoding") == compressed {
+		w.Header().Set("Content-Encoding", compressed)
+		compressor := compressors.Get().(*gzip.Writer)
+		defer compressors.Put(compressor)
+		compressor.Reset(w)
+		defer compressor.Close()
+		to = compressor
+	}
+	_ = json.NewEncoder(to).Encode(answer) // The asker notices a short body.
 }

@@ -40,8 +40,9 @@ type pool struct {
 	memory *budget.Account
 	// unanswered is when the oldest call began that has had no reply since, or nil.
 	unanswered atomic.Pointer[time.Time]
-	// took has the times that the last two small calls took.
-	took [2]atomic.Int64
+	// took has the times that the last two small calls took, and quickest about the least that any has, or zero.
+	took     [2]atomic.Int64
+	quickest atomic.Int64
 	// cuts counts the calls and dials that have failed as they do while the node restarts. See breaks.go.
 	cuts atomic.Uint64
 }
@@ -202,7 +203,16 @@ func (p *pool) lateAfter() time.Duration {
 	return min(max(patience, usual*3/2), farRoundTrip)
 }
 
-func (p *pool) noteTime(took time.Duration) { p.took[1].Store(p.took[0].Swap(int64(took))) }
+func (p *pool) noteTime(took time.Duration) {
+	p.took[1].Store(p.took[0].Swap(int64(took)))
+	quickest := time.Duration(p.quickest.Load())
+	if quickest == 0 || took < quickest {
+		p.quickest.Store(int64(max(1, took)))
+	}
+	if quickest != 0 {
+		p.link.NoteCall(max(0, took-quickest))
+	}
+}
 
 // ask makes a small call. A request lost in a partition sits in TCP's back-off
 // long after the partition has healed, but a short timeout would starve a slow

@@ -26,10 +26,12 @@ func (s socket) limitUnsent(bytes int) {
 }
 
 // receivedWithin asks the kernel, as the reader may be waiting for a processor, or for the end of a TLS record.
+// Behind a long queue the bytes come in gusts, a round trip apart, so it allows for what the queue adds to that.
 func (s socket) receivedWithin(lately time.Duration) (received bool) {
 	s.control(func(fd int) {
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-		received = err == nil && time.Duration(info.Last_data_recv)*time.Millisecond < lately
+		queued := time.Duration(info.Rtt-min(info.Rtt, info.Min_rtt)) * time.Microsecond
+		received = err == nil && time.Duration(info.Last_data_recv)*time.Millisecond < lately+queued
 	})
 	return received
 }

@@ -97,7 +97,19 @@ func (m *Mesh) Queued(to string, c Channel) int {
 	return 0
 }
 
-// Withdraw drops those of them that have not begun to leave.
+// HasQueued reports whether any of a channel's messages have yet to leave, for any peer.
+func (m *Mesh) HasQueued(c Channel) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for _, l := range m.links {
+		if l.queuedOn(c) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Withdraw drops a channel's messages for a peer that have not begun to leave.
 func (m *Mesh) Withdraw(to string, c Channel) {
 	if l := m.link(to); l != nil {
 		l.withdraw(c)

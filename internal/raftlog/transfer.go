@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -35,6 +36,8 @@ type checkpointQuery struct {
 type transfers struct {
 	salt    uint64
 	warning rate.Sometimes
+	// giving counts the checkpoints that are being sent.
+	giving atomic.Int32
 	// stop ends the last fetch. It hands on the part of a file that has come, through handOn. The log's lock guards both.
 	stop   context.CancelFunc
 	handOn <-chan []byte
@@ -62,12 +65,17 @@ func (l *Log) serveCheckpoint(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer conn.Close()
+	l.transfers.giving.Add(1)
+	defer l.transfers.giving.Add(-1)
 	signature, to := l.transfers.signature(member, checkpoint), &skipper{to: conn}
 	if query.Signature == signature {
 		to.resumeAt = query.Has
 	}
 	_ = store.EncodeAs(signature, to, &protocol.Log{Checkpoint: checkpoint}) // the asker will ask again
 }
+
+// BytesWait reports whether entries, proposals or a checkpoint are waiting for this validator's links.
+func (l *Log) BytesWait() bool { return l.transfers.giving.Load() > 0 || l.cfg.Mesh.HasQueued(peer.Log) }
 
 // skipper passes on a file's head, and what follows resumeAt.
 type skipper struct {

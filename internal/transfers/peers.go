@@ -144,7 +144,7 @@ func (r *Record) askPeers(ctx context.Context, chains []*chain, now time.Time) {
 	for k := range chains {
 		ch := chains[(r.turn+k)%len(chains)]
 		for _, w := range ch.wants {
-			if w.dueOfPeers(now) && r.addTo(request, ch, w, now) {
+			if w.dueOfPeers(now) && (w.undone || !r.Link.IsReserved()) && r.addTo(request, ch, w, now) {
 				asked[w], w.peers.underWay = ch, true
 			}
 		}

@@ -54,7 +54,7 @@ func (r *Record) keepSpares(ctx context.Context) {
 		for k := range chains {
 			s.survey(state, (turn+k)%chains, now)
 		}
-		if len(s.awaited) > 0 && s.ration.open(now) {
+		if len(s.awaited) > 0 && s.ration.open(now) && !r.Link.IsReserved() {
 			s.copyFrom(ctx, peers[turn%len(peers)])
 		}
 	}

@@ -18,8 +18,11 @@ const (
 	turnLasts = 250 * time.Millisecond
 	// On a tight link it is waiting for that, and further work would only take more of it from published blocks.
 	tightTurnLasts = 10 * time.Second
-	// The oldest work is admitted each oldestPace, even while published blocks take every worker.
-	oldestPace = 250 * time.Millisecond
+	// The oldest work is admitted each oldestPace, even while published blocks take every worker. But it gets only one
+	// byte for each publishedPerOldest of theirs, or with few chains it would be all the work that can wait. It is never
+	// put off for longer than oldestLatest.
+	oldestPace, oldestLatest = 250 * time.Millisecond, 5 * time.Second
+	publishedPerOldest       = 10
 	// unfetchedLasts is how long a call of [NoteUnfetched] or [NoteTightLink] holds.
 	unfetchedLasts = 100 * time.Millisecond
 )
@@ -30,6 +33,8 @@ type admission struct {
 	// turns counts the work that has been admitted, and has neither ended nor had its time.
 	turns          int
 	oldestAdmitted time.Time
+	// owedBytes is what published blocks are to have, for the work that has been done while they waited.
+	owedBytes int
 	// unfetchedUntil is as in [NoteUnfetched], and tightUntil as in [NoteTightLink].
 	unfetchedUntil, tightUntil time.Time
 }
@@ -38,6 +43,24 @@ type waiter struct {
 	class    Class
 	since    time.Time
 	admitted chan struct{}
+	// passes is as in [WithPass], or nil. passed is set if that is how it was admitted.
+	passes func() bool
+	passed bool
+}
+
+type passKey struct{}
+
+// WithPass has [Admit] let work begin without a turn, at any time that passes says so and a worker is free. That must not wait.
+func WithPass(ctx context.Context, passes func() bool) context.Context {
+	return context.WithValue(ctx, passKey{}, passes)
+}
+
+// pass admits the work, if it needs no turn.
+func (q *queue) pass(w *waiter) bool {
+	if w.passed = w.passes != nil && q.published.Load() == 0 && w.passes(); w.passed {
+		close(w.admitted)
+	}
+	return w.passed
 }
 
 // Admit waits until some work may begin, or ctx ends. It returns the work's context, and what to call once it has ended.
@@ -49,10 +72,13 @@ func Admit(ctx context.Context, class Class) (_ context.Context, end func()) {
 }
 
 func (q *queue) awaitTurn(ctx context.Context, class Class) (_ context.Context, end func()) {
-	w := &waiter{class, time.Now(), make(chan struct{})}
+	w := &waiter{class: class, since: time.Now(), admitted: make(chan struct{})}
+	w.passes, _ = ctx.Value(passKey{}).(func() bool)
 	q.mu.Lock()
-	q.waiting[class] = append(q.waiting[class], w)
-	q.admit()
+	if !q.pass(w) {
+		q.waiting[class] = append(q.waiting[class], w)
+		q.admit()
+	}
 	q.mu.Unlock()
 	select {
 	case <-w.admitted:
@@ -64,6 +90,10 @@ func (q *queue) awaitTurn(ctx context.Context, class Class) (_ context.Context, 
 			return ctx, func() {}
 		}
 	}
+	ctx = WithTask(ctx, newTask(class, time.Now().Add(admittedGivesWay)))
+	if w.passed {
+		return ctx, func() {}
+	}
 	endTurn := sync.OnceFunc(func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
@@ -71,7 +101,7 @@ func (q *queue) awaitTurn(ctx context.Context, class Class) (_ context.Context, 
 		q.admit()
 	})
 	timer := q.limitTurn(time.Now().Add(tightTurnLasts), endTurn)
-	return WithTask(ctx, newTask(class, time.Now().Add(admittedGivesWay))), func() { timer.Stop(); endTurn() }
+	return ctx, func() { timer.Stop(); endTurn() }
 }
 
 // limitTurn ends a turn once it has had its time, which on a tight link goes on until the latest.
@@ -119,15 +149,34 @@ func (q *queue) admit() {
 		switch {
 		case oldest == nil:
 			return
-		case min(time.Since(oldest.since), time.Since(q.oldestAdmitted)) >= oldestPace && (q.turns == 0 || !q.isTight()):
-			next, q.oldestAdmitted = oldest, time.Now()
-		case q.published.Load() > 0, time.Now().Before(q.unfetchedUntil):
+		case time.Since(oldest.since) >= oldestPace && q.mayAdmitOldest():
+			next, q.oldestAdmitted, q.owedBytes = oldest, time.Now(), 0
+		case q.publishedWait():
 			return
 		case next.class == Spare && slices.ContainsFunc(q.tasks, func(t *Task) bool { return t.class == Draft }):
 			return
 		}
 		q.remove(next)
 		close(next.admitted)
+	}
+}
+
+func (q *queue) publishedWait() bool {
+	return q.published.Load() > 0 || time.Now().Before(q.unfetchedUntil)
+}
+
+func (a *admission) mayAdmitOldest() bool {
+	since := time.Since(a.oldestAdmitted)
+	return since >= oldestPace && (a.owedBytes == 0 || since >= oldestLatest) && (a.turns == 0 || !a.isTight())
+}
+
+// charge takes the input of a job that has been done.
+func (q *queue) charge(class Class, inputBytes int) {
+	switch {
+	case class == Published:
+		q.owedBytes = max(0, q.owedBytes-inputBytes)
+	case class != Draft && q.publishedWait():
+		q.owedBytes += publishedPerOldest * inputBytes
 	}
 }
 
@@ -152,6 +201,9 @@ func (q *queue) noteTightLink() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.tightUntil = time.Now().Add(unfetchedLasts)
+	for class, waiting := range q.waiting {
+		q.waiting[class] = slices.DeleteFunc(waiting, q.pass)
+	}
 }
 
 // Backlogged reports whether any work has waited long for its turn.

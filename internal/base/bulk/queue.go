@@ -90,6 +90,7 @@ func (q *queue) runNext() {
 	}
 	t.due = t.due.Add(2 * took / time.Duration(q.workers))
 	q.note(t.class, j.inputBytes, took)
+	q.charge(t.class, j.inputBytes)
 	q.admit()
 	q.mu.Unlock()
 	j.done.Done()

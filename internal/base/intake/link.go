@@ -1,11 +1,13 @@
 // Package intake owns a validator's bytes in flight. It tells a sender that is slow from a link that is full, so that
 // lateness is not taken for loss.
 //
-// It goes by the bytes alone, and so needs to know nothing of the link or of its queues. A validator that is short of
+// It goes by the bytes that come, and so needs to be told nothing of the link or of its queues. A validator that is short of
 // CPU reads no faster either, and its link counts as full too: either way, more requests would bring no more bytes.
 //
 //	link.go       whether the link is full
+//	delay.go      how long it holds everything up
 //	transfer.go   whether one read is to blame for being late, and when it may be repeated
+//	rivals.go     when a reply gives way to another with the same bytes
 //	window.go     how much each connection may have on its way
 //	limit.go      when a read has failed
 //	shortage.go   what a validator that is behind is short of
@@ -14,6 +16,7 @@ package intake
 import (
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -35,6 +38,8 @@ const (
 
 // Link is all that one validator receives in bulk. It is safe for concurrent use. The zero Link is ready, and a nil one is never full.
 type Link struct {
+	reserved atomic.Bool
+
 	mu sync.Mutex
 	// ticks is a ring, in which the present one has the index number%ticksKept. It began at began.
 	ticks  [ticksKept]tally
@@ -42,29 +47,37 @@ type Link struct {
 	began  time.Time
 	// peak is about the most bytes that a tick has lately had.
 	peak int64
+	// delay is how long it has lately held up even the quickest call.
+	delay time.Duration
 	// narrowPeak is what that was at narrowAt, when the link last proved narrow.
 	narrowPeak int64
 	narrowAt   time.Time
 	// fair is how many bytes a transfer would have had so far, if it had always got an even share.
 	fair int64
+	// lastSharers counts those of the round trip that ended with the last tick.
+	lastSharers int64
 	// races counts the repeats that are under way, of those that began on a full link.
 	races int
 	// nextSpare is when a transfer that keeps pace may next be raced.
 	nextSpare time.Time
 	// depth is how much of the link's time the windows allow for, beyond the least. See window.go.
 	depth     time.Duration
+	widening  widening
 	distances map[netip.Addr]distance
 }
 
 // tally is what has come in one tick.
 type tally struct {
 	bytes, lingering int64
-	// sharers counts the lingering transfers that kept pace.
+	// sharers counts the lingering transfers that kept pace, each once in a round trip.
 	sharers int64
 	// busy is set as the tick ends.
 	busy bool
 	// lossy is set if a reply has lost a packet.
 	lossy bool
+	// delay is the least that [Link.NoteCall] has been given, if timed is set.
+	delay time.Duration
+	timed bool
 }
 
 func (l *Link) ago(ticks int) *tally { return &l.ticks[(l.number+ticksKept-ticks)%ticksKept] }
@@ -78,7 +91,7 @@ func (l *Link) isBusy(t *tally) bool {
 // advance ends the ticks that have passed. The caller holds the lock.
 func (l *Link) advance(now time.Time) {
 	if now.Sub(l.began) >= ticksKept*tick {
-		l.ticks, l.began, l.peak = [ticksKept]tally{}, now, 0
+		l.ticks, l.began, l.peak, l.delay, l.lastSharers = [ticksKept]tally{}, now, 0, 0, 0
 		l.number++
 	}
 	for ; now.Sub(l.began) >= tick; l.began = l.began.Add(tick) {
@@ -89,11 +102,25 @@ func (l *Link) advance(now time.Time) {
 }
 
 func (l *Link) endTick() {
-	if l.overflows() {
-		for k := recentTicks; k < ticksKept; k++ {
-			l.ago(k).bytes = 0
-		}
+	if l.delay = l.leastDelay(); l.overflows() {
+		l.forgetFrom(recentTicks)
 	}
+	l.findPeak()
+	l.ago(0).busy, l.lastSharers = l.isBusy(l.ago(0)), l.sum(0, l.roundTicks()).sharers
+	l.adjustDepth()
+	if l.ago(0).busy && l.isSteady() {
+		l.narrowPeak, l.narrowAt = l.peak, l.began
+	}
+}
+
+// forgetFrom leaves the older ticks out of the peak, as the link has shown that it no longer carries so much.
+func (l *Link) forgetFrom(ticks int) {
+	for k := ticks; k < ticksKept; k++ {
+		l.ago(k).bytes = 0
+	}
+}
+
+func (l *Link) findPeak() {
 	var run int64
 	l.peak = 0
 	for k := range ticksKept {
@@ -102,11 +129,15 @@ func (l *Link) endTick() {
 		}
 		l.peak = max(l.peak, run/peakTicks)
 	}
-	ended := l.ago(0)
-	if ended.busy = l.isBusy(ended); ended.busy && l.isSteady() {
-		l.narrowPeak, l.narrowAt = l.peak, l.began
+}
+
+// sum adds up the ticks from one to just before another, counting back.
+func (l *Link) sum(from, to int) (sum tally) {
+	for k := from; k < to; k++ {
+		t := l.ago(k)
+		sum.bytes, sum.lingering, sum.sharers = sum.bytes+t.bytes, sum.lingering+t.lingering, sum.sharers+t.sharers
 	}
-	l.adjustDepth()
+	return sum
 }
 
 // lately counts the recent ticks of some kind.
@@ -125,13 +156,20 @@ func (l *Link) overflows() bool { return l.lossyTicks() >= overflowTicks }
 
 func (l *Link) isSteady() bool { return l.lately(func(t *tally) bool { return t.busy }) >= steadyTicks }
 
-func (l *Link) isFull() bool { return l.isBusy(l.ago(0)) || l.ago(1).busy || l.isSteady() }
+// isQueued reports whether the link is full of something, in a gap between the gusts of its replies.
+func (l *Link) isQueued() bool {
+	return l.delay >= longQueue && l.rate(l.began) > 0 && l.sum(0, l.slackTicks()).lingering >= leastTickBytes
+}
+
+func (l *Link) isFull() bool {
+	return l.isBusy(l.ago(0)) || l.ago(1).busy || l.isSteady() || l.isQueued()
+}
 
 // isQuiet reports whether the link surely has no queue. Drafts can fill it, though it does not count as full.
 func (l *Link) isQuiet() bool { return l.ago(0).bytes+l.ago(1).bytes < max(l.peak/4, leastTickBytes) }
 
 // sharers is how many transfers the link is divided among.
-func (l *Link) sharers() int64 { return max(1, l.ago(0).sharers, l.ago(1).sharers) }
+func (l *Link) sharers() int64 { return max(1, l.ago(0).sharers, l.lastSharers) }
 
 // rate is [State.Rate].
 func (l *Link) rate(now time.Time) int64 {
@@ -140,6 +178,16 @@ func (l *Link) rate(now time.Time) int64 {
 	}
 	return max(l.narrowPeak, l.peak) * int64(time.Second/tick)
 }
+
+// Reserve says whether the agreed log needs the links between the validators, so that all that can wait should.
+func (l *Link) Reserve(needed bool) {
+	if l != nil {
+		l.reserved.Store(needed)
+	}
+}
+
+// IsReserved returns what [Link.Reserve] has last said.
+func (l *Link) IsReserved() bool { return l != nil && l.reserved.Load() }
 
 // State is how a link is at one moment.
 type State struct {

@@ -22,6 +22,8 @@ const (
 	// Lost packets starve transfers too, and races lose more packets. So that time doubles with each race, up to maxDoublings.
 	// A link that overflows gets them all, and no spare race, as it has shown that it is the limit.
 	maxDoublings = 3
+	// It also grows by the link's delay, which a reply on a new connection meets tripsToBegin times before its first byte.
+	tripsToBegin = 3
 	// The spare race is another's after maxSpareWait, whatever has become of it.
 	sparePause   = 10
 	maxSpareWait = 20 * time.Second
@@ -36,10 +38,14 @@ type Transfer struct {
 	// The link's lock guards the rest. The transfer last had its share at keptPace, and has now had it up to the link's fair.
 	keptPace time.Time
 	fair     int64
+	// came is when its latest bytes did.
+	came time.Time
 	// counted is the number of the last tick in which it was a sharer.
 	counted int
 	// races is its part of the link's.
 	races int
+	// frontBytes is the most that one of its replies has brought.
+	frontBytes int64
 	// spareBegan is zero unless it has the spare race.
 	spareBegan time.Time
 }
@@ -58,6 +64,16 @@ func (l *Link) Begin() *Transfer {
 // HasBegun reports whether any of it has come.
 func (t *Transfer) HasBegun() bool { return t.begun.Load() }
 
+// IsArriving reports whether any of it has just come, so that its request was not lost. A nil one is not.
+func (t *Transfer) IsArriving() bool {
+	if t == nil || t.link == nil {
+		return false
+	}
+	t.link.mu.Lock()
+	defer t.link.mu.Unlock()
+	return time.Since(t.came) < starvedAfter+t.link.delay
+}
+
 // Excused reports whether the link, and not the sender, explains why the transfer is late. A nil one has no excuse.
 func (t *Transfer) Excused() bool {
 	if t == nil || t.link == nil {
@@ -75,7 +91,7 @@ func (t *Transfer) isExcused(now time.Time) bool {
 	if l.overflows() {
 		doublings = maxDoublings
 	}
-	return l.isFull() && now.Sub(t.keptPace) < starvedAfter<<doublings
+	return l.isFull() && now.Sub(t.keptPace) < starvedAfter<<doublings+tripsToBegin*l.delay
 }
 
 // MayRepeat reports whether a late transfer may be asked of another sender too. The caller then does so, and calls [Transfer.End].
@@ -119,11 +135,18 @@ func (t *Transfer) End(repeatWon bool) {
 // Reply is what one sender gives of a transfer. Only one goroutine may use it at a time. A nil one counts nothing.
 type Reply struct {
 	transfer *Transfer
+	ctx      context.Context
 	limit    *limit
+	// bytes is how much of it has come. The rest are as in rivals.go.
+	bytes   int64
+	trial   trial
+	doubted bool
 	// conn is nil if its window cannot be set. tickBytes have come in the tick with the number tick.
 	conn      *net.TCPConn
 	tick      int
 	tickBytes int64
+	// pace is the bytes that it has had in a tick, on average over about the round trip before that one.
+	pace int64
 	// outOfOrder is nil until its path has been looked at.
 	outOfOrder *uint32
 	clamped    atomic.Bool
@@ -136,7 +159,7 @@ type Reply struct {
 // On returns the transfer's reply on a connection, which is nil if it is not known. If it is, call [Reply.End].
 // Its bytes put off the limits that [Within] has set on ctx.
 func (t *Transfer) On(ctx context.Context, conn net.Conn) *Reply {
-	r := &Reply{transfer: t, limit: limitOf(ctx), conn: tcpOf(conn)}
+	r := &Reply{transfer: t, ctx: ctx, limit: limitOf(ctx), conn: tcpOf(conn)}
 	if t.link != nil {
 		r.fitWindow()
 	}
@@ -145,7 +168,7 @@ func (t *Transfer) On(ctx context.Context, conn net.Conn) *Reply {
 
 // HandTo makes a reply that was read ahead a part of the transfer that now waits for it. ctx is as in [Transfer.On].
 func (r *Reply) HandTo(ctx context.Context, t *Transfer) {
-	r.transfer, r.limit, r.AtSendersPace = t, limitOf(ctx), false
+	r.transfer, r.ctx, r.limit, r.AtSendersPace = t, ctx, limitOf(ctx), false
 }
 
 // Count takes the bytes that have just been read.
@@ -164,8 +187,15 @@ func (r *Reply) Count(n int) {
 		r.first = now
 	}
 	l.count(t, bytes, now, now.Sub(r.first) >= lingersAfter)
+	if r.bytes += bytes; !r.doubted {
+		t.frontBytes = max(t.frontBytes, r.bytes)
+	}
 	newTick := r.tick != l.number
-	r.tick = l.number
+	if newTick {
+		ticks := int64(l.number - r.tick)
+		r.pace += (r.tickBytes - r.pace*ticks) / max(ticks, int64(l.roundTicks()-1))
+		r.tick, r.tickBytes = l.number, 0
+	}
 	l.mu.Unlock()
 	if newTick {
 		r.fitWindow()
@@ -175,15 +205,17 @@ func (r *Reply) Count(n int) {
 
 func (l *Link) count(t *Transfer, bytes int64, now time.Time, lingers bool) {
 	present := l.ago(0)
-	present.bytes += bytes
+	present.bytes, t.came = present.bytes+bytes, now
 	l.fair += bytes / l.sharers()
-	if t.fair = min(l.fair, t.fair+paceParts*bytes); t.fair == l.fair {
+	// What it missed long ago says nothing of its sender now.
+	mostOwed := l.peak * int64(starvedAfter/tick) / l.sharers()
+	if t.fair = min(l.fair, max(t.fair, l.fair-max(mostOwed, bytes))+paceParts*bytes); t.fair == l.fair {
 		t.keptPace = now
 	}
 	if !lingers {
 		return
 	}
-	if present.lingering += bytes; t.fair == l.fair && t.counted != l.number {
+	if present.lingering += bytes; t.fair == l.fair && (t.counted == 0 || l.number-t.counted >= l.roundTicks()) {
 		t.counted = l.number
 		present.sharers++
 	}

@@ -59,10 +59,31 @@ func isAsGood(link, other intake.State) bool {
 // leavesToClaimant reports whether a block that has waited so long should still be left to a validator that has claimed it.
 // While this validator's own link is tight too, a second reading would take the place of a first.
 func (v view) leavesToClaimant(t *task, waited time.Duration) bool {
-	return slices.ContainsFunc(v.team, func(m member) bool {
-		fillsLink := m.link.Full && isAsGood(m.link, v.link)
-		return m.claimed[t.id()] && (waited < maxReadTime && (fillsLink || v.isFlatOut(m.pace)) || fillsLink && v.link.Tight())
+	return v.leavesToResting(t) || slices.ContainsFunc(v.team, func(m member) bool {
+		return m.claimed[t.id()] && (waited < maxReadTime && (v.fillsLink(m) || v.isFlatOut(m.pace)) || v.fillsLink(m) && v.link.Tight())
 	})
+}
+
+// leavesToResting reports whether a validator that has stopped taking a share should finish a block all the same.
+// On tight links any of them may trail the log for a moment.
+func (v view) leavesToResting(t *task) bool {
+	return v.link.Tight() && slices.ContainsFunc(v.resting, func(m member) bool { return m.claimed[t.id()] && v.fillsLink(m) })
+}
+
+func (v view) fillsLink(m member) bool { return m.link.Full && isAsGood(m.link, v.link) }
+
+// repeatsAnother reports whether a fetch only takes a tight link from other blocks, as a validator whose turn comes
+// first is fetching the same as well as this one could. That comes of a moment in which either took the other for dead or slow.
+func (v view) repeatsAnother(t *task) bool {
+	if !v.link.Tight() || t.part == shadowing {
+		return false
+	}
+	for m := range v.team.before(t) {
+		if m.claimed[t.id()] && !t.digested && v.fillsLink(m) {
+			return true
+		}
+	}
+	return false
 }
 
 // isAsGoodAsOthers reports whether this validator's link is, and there are others.
@@ -78,8 +99,8 @@ func (v view) didAllItCould() bool { return v.link.Full && v.isAsGoodAsOthers() 
 func (p *planner) watchShortage(ours []*task, v view) {
 	waitedLong := func(t *task) bool { return t.onBranch && !t.digested && v.now.Sub(t.queued) >= longWait }
 	runsLong := func(t *task) bool { return t.phase == fetching && waitedLong(t) }
-	p.shortage = p.strain.Note(v.now, v.link, v.hashersBusy)
-	if p.shortage != intake.Nothing && !slices.ContainsFunc(ours, waitedLong) &&
+	p.inFullUse = p.strain.Note(v.now, v.link, v.hashersBusy)
+	if p.shortage = p.inFullUse; p.shortage != intake.Nothing && !slices.ContainsFunc(ours, waitedLong) &&
 		!slices.ContainsFunc(p.queues, func(q *worklist) bool { return slices.ContainsFunc(q.tasks, runsLong) }) {
 		p.shortage = intake.Nothing
 	}

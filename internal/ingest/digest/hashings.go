@@ -122,7 +122,7 @@ func (d *Digester) ownHashing(ctx context.Context, o order, peers []string) (has
 	}
 	endTurn := func() {}
 	if _, known := kept(); !known {
-		ctx, endTurn = bulk.Admit(ctx, o.class)
+		ctx, endTurn = bulk.Admit(bulk.WithPass(ctx, func() bool { return d.isSpared(int(o.Chain)) }), o.class)
 	}
 	defer endTurn()
 	if _, known := kept(); !known && o.class != bulk.Published && d.hasFallen(q) {

@@ -77,12 +77,11 @@ func (d *Digester) keepRehashing(ctx context.Context) {
 		for len(jobs) < min(len(d.Chains()), len(state.Network().Chains)) {
 			jobs = append(jobs, &rehashJob{chain: len(jobs)})
 		}
-		// An order that waits at a peer holds a connection. So in a burst, only finality's are given.
-		spare := due && !d.inBurst()
 		for _, job := range jobs {
+			// An order that waits at a peer holds a connection. So in a burst, only finality's are given.
 			if d.noteFinalityWait(job, state) {
 				awaited = true
-			} else if !spare {
+			} else if !due || d.putsOffSpareWork(job.chain) {
 				continue
 			}
 			d.advanceJob(ctx, job, state.Chain(job.chain))
@@ -131,7 +130,7 @@ func (d *Digester) rehashUnfinalized(ctx context.Context, job *rehashJob, batch 
 			job.again.begin(longWait)
 			return err
 		}
-		if d.inBurst() {
+		if d.putsOffSpareWork(job.chain) {
 			return nil
 		}
 		batch = job.nextUnfinalized(d.Replica.Load().Chain(job.chain), d.ledger)
@@ -164,7 +163,7 @@ func (d *Digester) rehashFinal(ctx context.Context, job *rehashJob, c safety.Cha
 		job.swept = c.Height(api.Finalized)
 		d.sweep(c)
 	}
-	for job.missed.due.IsZero() && ctx.Err() == nil {
+	for job.missed.due.IsZero() && ctx.Err() == nil && !d.Link.IsReserved() {
 		open := d.ledger.openFinal(c, lowest, job.swept)
 		if open == nil {
 			job.missed = backoff{}

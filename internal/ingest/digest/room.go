@@ -35,14 +35,15 @@ func (p *planner) start(tasks []*task, as part, all *load, byChain []load, v vie
 	// Each chain's next block goes first, so that no chain waits for another's backlog. Among those the
 	// oldest go first, as later ones wait for them, and then the largest, as it takes longest.
 	depth := func(t *task) int64 { return int64(t.block.Number - v.state.Chain(t.chain).Matched()) }
+	late := &p.late
 	slices.SortStableFunc(tasks, func(a, b *task) int {
-		return cmp.Or(cmp.Compare(depth(a), depth(b)), cmp.Compare(a.time, b.time), cmp.Compare(b.logs, a.logs))
+		return cmp.Or(late.compare(a, b), cmp.Compare(depth(a), depth(b)), cmp.Compare(a.time, b.time), cmp.Compare(b.logs, a.logs))
 	})
 	mostLarge := max(maxLargeFetches, len(p.queues)/chainsPerLargeFetch)
 	if all.fetches == 0 {
 		p.idleAt = v.now
 	}
-	full := v.link.Full || (v.link.Narrow() || len(p.reads) == 0) && v.now.Sub(p.idleAt) < rampUp
+	full := v.link.Full || len(late.chains) > 0 || (v.link.Narrow() || len(p.reads) == 0) && v.now.Sub(p.idleAt) < rampUp
 	var waiting *task // the first for which the validator has no room
 	for _, t := range tasks {
 		if !p.queues[t.chain].hasMemoryFor(t, v.state) {
@@ -55,6 +56,8 @@ func (p *planner) start(tasks []*task, as part, all *load, byChain []load, v vie
 		}
 		switch {
 		case !ofChain.hasRoom(t, maxChainFetches, maxChainLargeFetches, strict):
+		case late.isEarly(t) && late.hasEarly:
+			p.crowded = p.crowded || !slices.Contains(late.chains, t.chain)
 		case !all.hasRoom(t, most, mostLarge, strict):
 			p.crowded, waiting = true, cmp.Or(waiting, t)
 		case v.link.Tight() && waiting != nil && depth(t) > depth(waiting) && t.time > waiting.time:
@@ -63,22 +66,11 @@ func (p *planner) start(tasks []*task, as part, all *load, byChain []load, v vie
 			t.begin(as, v.now)
 			all.add(t, v.now)
 			ofChain.add(t, v.now)
+			late.add(t)
 			started = append(started, t)
 		}
 	}
 	return started
-}
-
-// isStrained reports whether published blocks need all of a tight link: those of several chains have each taken a second.
-// One chain alone does not count, or its huge blocks could hold back every other's second hashings.
-func (p *planner) isStrained(v view) bool {
-	late := func(t *task) bool { return t.phase == fetching && v.now.Sub(t.began) >= time.Second }
-	hasLate := func(q *worklist) bool { return slices.ContainsFunc(q.tasks, late) }
-	if !v.link.Tight() {
-		return false
-	}
-	first := slices.IndexFunc(p.queues, hasLate)
-	return first >= 0 && slices.ContainsFunc(p.queues[first+1:], hasLate)
 }
 
 func fetchesFor(link intake.State) int {

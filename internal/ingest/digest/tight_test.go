@@ -104,7 +104,11 @@ func TestOnlyLateBlocksOfSeveralChainsTakeAllOfATightLink(t *testing.T) {
 		w.publish(chain, 2)
 		w.pass(2 * time.Second)
 		p := &w.validators[0].planner
-		if p.isStrained(view{now: w.now, link: tightLink}) != want || p.isStrained(view{now: w.now}) {
+		takesAll := func(link intake.State) bool {
+			late := p.lateFetches(view{state: w.state, now: w.now, link: link})
+			return late.takeAllOf(link)
+		}
+		if takesAll(tightLink) != want || takesAll(intake.State{}) {
 			t.Errorf("with %d chains late, that work which can wait is held back is not %v, or the link makes no difference", chain+1, want)
 		}
 	}

@@ -3,6 +3,7 @@ package digest
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/rlp"
@@ -45,6 +46,8 @@ type work struct {
 	LinkRate uint64 `rlp:"optional"`
 	LinkFull bool   `rlp:"optional"`
 	Short    bool   `rlp:"optional"`
+	// LogPressed is set while the bytes of its agreed log wait for its links.
+	LogPressed bool `rlp:"optional"`
 }
 
 // newHead is the height of such a block. It takes at most 13 bytes.
@@ -83,6 +86,7 @@ type member struct {
 	busy, unreadable  map[uint32]bool
 	returning         []newHead
 	backlogged, short bool
+	logPressed        bool
 	link              intake.State
 	index, pace       uint64
 }
@@ -94,7 +98,7 @@ func newMember(encoded []byte) member {
 	return member{
 		said: encoded, claimed: setOf(w.Claimed), passed: setOf(w.Passed), busy: setOf(w.Busy),
 		unreadable: setOf(w.Unreadable), returning: w.Returning, index: w.Index, pace: w.Pace,
-		backlogged: w.Backlogged, short: w.Short, link: intake.State{Full: w.LinkFull, Rate: w.LinkRate},
+		backlogged: w.Backlogged, short: w.Short, logPressed: w.LogPressed, link: intake.State{Full: w.LinkFull, Rate: w.LinkRate},
 	}
 }
 
@@ -146,16 +150,22 @@ func (t team) index() (furthest uint64) {
 	return furthest
 }
 
-// ahead counts the validators whose turn for a task comes before ours, and those of them that have
-// not said that they cannot do it. A validator that is not in the team comes after all who are.
+// before yields the validators whose turn for a task comes before ours. One that is not in the team comes after all who are.
+func (t team) before(task *task) iter.Seq[member] {
+	return func(yield func(member) bool) {
+		for k := range uint64(len(t)) {
+			if m := t[(task.ticket%uint64(len(t))+k)%uint64(len(t))]; m.self || !yield(m) {
+				return
+			}
+		}
+	}
+}
+
+// ahead counts those, and those of them that have not said that they cannot do it.
 // excused is set if one of the able ones has a reason not to have claimed it yet.
 func (t team) ahead(task *task) (all, able int, excused bool) {
 	id := task.id()
-	for k := range uint64(len(t)) {
-		m := t[(task.ticket%uint64(len(t))+k)%uint64(len(t))]
-		if m.self {
-			break
-		}
+	for m := range t.before(task) {
 		if all++; !m.passed[id] && !m.unreadable[id.Chain] {
 			able++
 			excused = excused || m.busy[id.Chain] || m.index < task.agreedBy

@@ -31,7 +31,7 @@ const (
 
 // Backlog is what the leader knows of the records that wait for its streams. It is zero while they have room.
 type Backlog struct {
-	// WaitMS is the longest that a record has waited since the log has been backed up.
+	// WaitMS is the longest that a record has lately waited, while the log is backed up.
 	WaitMS uint64
 	// RecordBytes, unless zero, is the size above which a record holds up the log.
 	RecordBytes uint64
@@ -45,8 +45,19 @@ type backlog struct {
 	fullBytes int
 	// backedUpAt is when they had last been full for long. The rest is as of then.
 	backedUpAt  time.Time
-	longestWait time.Duration
 	recordBytes uint64
+	// longestWait was noted at longestAt.
+	longestWait time.Duration
+	longestAt   time.Time
+}
+
+// newBacklog is that of a new term. After an outage the first records would be of full size, before anything is known of
+// the streams. So they begin small, as if the log had just been backed up.
+func (e *Engine) newBacklog() backlog {
+	if e.now.Sub(e.servedAt) < calmTimeouts*e.cfg.Timeout {
+		return backlog{}
+	}
+	return backlog{backedUpAt: e.now, recordBytes: streamRoomBytes}
 }
 
 type waitingRecord struct {
@@ -143,12 +154,12 @@ func (e *Engine) queued(via string) (bytes int) {
 func (e *Engine) timeStreams(bytes int) {
 	b, timeout := &e.member.backlog, e.cfg.Timeout
 	if took := e.now.Sub(b.fullSince); !b.fullSince.IsZero() && took >= fullTimeouts*timeout {
-		if e.now.Sub(b.backedUpAt) >= calmTimeouts*timeout {
-			b.longestWait = 0
-		}
-		b.backedUpAt, b.longestWait = e.now, max(b.longestWait, took)
+		wait := took
 		if len(b.waiting) > 0 {
-			b.longestWait = max(b.longestWait, e.now.Sub(b.waiting[0].since))
+			wait = max(wait, e.now.Sub(b.waiting[0].since))
+		}
+		if b.backedUpAt = e.now; wait >= b.longestWait || e.now.Sub(b.longestAt) >= calmTimeouts*timeout {
+			b.longestWait, b.longestAt = wait, e.now
 		}
 		sent := max(0, b.fullBytes-bytes) // or more, if small records have passed meanwhile
 		b.recordBytes = max(streamRoomBytes, uint64(float64(sent)*float64(recordTimeouts*timeout)/float64(took)))

@@ -13,6 +13,8 @@ const (
 	tripsKept = 16
 	// A successor must be twice as near, and nearer by minGain as well.
 	minGain = 20 * time.Millisecond
+	// Full links make any leader look distant, and each hand-over holds the log up. So the pause after one doubles, up to so many times.
+	maxPauseDoublings = 5
 )
 
 // trips measures the round trip to a peer. Each status carries its sender's clock, and the receiver's next ones echo that.
@@ -78,7 +80,14 @@ func (e *Engine) handOverIfDistant() {
 		return
 	}
 	quickDisk := writesWithin(e.cfg.Timeout / 4)
-	e.handOver(stuckTimeouts, func(s *Status) bool {
-		return s.QuorumMicros != 0 && 2*s.QuorumMicros+gain < own && quickDisk(s)
-	})
+	nearer := func(s *Status) bool { return s.QuorumMicros != 0 && 2*s.QuorumMicros+gain < own && quickDisk(s) }
+	m := e.member
+	pause, last := time.Duration(stuckTimeouts)<<min(max(0, m.distantTries-1), maxPauseDoublings), m.handingAt
+	if e.handOver(pause, nearer); m.handingAt.Equal(last) {
+		return
+	}
+	if e.now.Sub(last) > 2*pause*e.cfg.Timeout {
+		m.distantTries = 0
+	}
+	m.distantTries++
 }
