@@ -11,6 +11,7 @@ import (
 	"github.com/meridian-network/belay/internal/base/budget"
 	"github.com/meridian-network/belay/internal/base/hedge"
 	"github.com/meridian-network/belay/internal/base/intake"
+	"github.com/meridian-network/belay/internal/base/sleep"
 )
 
 const (
@@ -20,6 +21,7 @@ const (
 	avoidFalse = time.Minute
 	// askAgainAfter is about as far as a healthy node may trail.
 	askAgainAfter = time.Second
+	resumePace    = 25 * time.Millisecond
 )
 
 // conduct is how a node has dealt with reads by hash.
@@ -89,7 +91,7 @@ func transferFromAny[T any](
 	nodes, progress := c.inOrder(number), progressOf(ctx)
 	errs, allTried := make([]error, len(nodes)), make(chan struct{})
 	var tried atomic.Int64
-	read = sparingOverdue(read)
+	read = resuming(transfer, sparingOverdue(read))
 	progress.transfer.Store(cmp.Or(transfer, c.limits.Link.Begin())) // A small reply is raced freely, but the link may be why it is late.
 	result, err := hedge.Guarded(ctx, len(nodes), patience, transfer.MayRepeat, func(ctx context.Context, k int, wait func(time.Duration)) (result T, _ error) {
 		if k > 0 {
@@ -117,6 +119,20 @@ func transferFromAny[T any](
 		err = cmp.Or(errors.Join(errs...), err)
 	}
 	return result, err
+}
+
+// resuming makes a read again that was given up for another node's, once that one has failed or is starved.
+func resuming[T any](transfer *intake.Transfer, read nodeRead[T]) nodeRead[T] {
+	return func(ctx context.Context, n *Node, wait func(time.Duration)) (T, error) {
+		for {
+			result, err := read(ctx, n, wait)
+			if !errors.Is(err, intake.ErrTrails) {
+				return result, err
+			}
+			for wait(-1); sleep.For(ctx, resumePace) && !transfer.MayResume(); {
+			}
+		}
+	}
 }
 
 // sparingOverdue fails a read of a node that seems to hang, once another has refused it for its ration. The caller

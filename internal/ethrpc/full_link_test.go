@@ -143,3 +143,60 @@ func TestABlockIsReadAgainFromTheAgentIfItIsRecentAndNotForAClient(t *testing.T)
 	w.node.Hold(chaintest.Receipts)
 	read(t.Context(), w.header.Number)
 }
+
+// readUnlessItTrails reads a reply as a connection does.
+type readUnlessItTrails struct {
+	io.Reader
+	reply *intake.Reply
+}
+
+func (r readUnlessItTrails) Read(p []byte) (int, error) {
+	if err := r.reply.Err(); err != nil {
+		return 0, err
+	}
+	return r.reply.Reader(r.Reader).Read(p)
+}
+
+// All three nodes are asked before the link has shown that it is full.
+func TestARaceOnAFullLinkEndsUnlessItsLeaderFails(t *testing.T) {
+	for _, leaderFails := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const packets = 2500
+			c := New(config.Chain{Nodes: []string{"http://a", "http://b", "http://c"}}, slog.New(slog.DiscardHandler))
+			defer c.Close()
+			link, transfer := &thinLink{turn: make(chan struct{}, 1)}, c.limits.Link.Begin()
+			polling, stop := context.WithCancel(t.Context())
+			defer stop()
+			go func() {
+				for sleep.For(polling, 50*time.Millisecond) {
+					c.limits.Link.NoteCall(3 * packetTime)
+				}
+			}()
+			var ended atomic.Int64
+			_, err := transferFromAny(t.Context(), c, transfer, 0, packetTime, func(ctx context.Context, _ *Node, _ func(time.Duration)) (int64, error) {
+				reply := transfer.On(ctx, nil)
+				defer reply.End()
+				n, err := io.CopyBuffer(struct{ io.Writer }{io.Discard}, readUnlessItTrails{&overLink{ctx, link, packets}, reply}, make([]byte, packetBytes))
+				if err == nil && ended.Add(1) == 1 && leaderFails {
+					err = errFalse
+				}
+				return n, err
+			})
+			if carried, needed := link.packets.Load(), packets*ended.Load(); err != nil || carried > needed*12/10 {
+				t.Errorf("%d packets were needed, and %d carried: %v", needed, carried, err)
+			}
+		})
+	}
+}
+
+func TestALateCallTellsTheLinksDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New(config.Chain{Nodes: []string{"http://a"}}, slog.New(slog.DiscardHandler))
+		defer c.Close()
+		c.Nodes().Nodes[0].heads.noteTime(100 * time.Millisecond)
+		c.Nodes().Nodes[0].heads.noteTime(400 * time.Millisecond)
+		if time.Sleep(100 * time.Millisecond); c.limits.Link.Delay() != 300*time.Millisecond {
+			t.Errorf("it is %v", c.limits.Link.Delay())
+		}
+	})
+}

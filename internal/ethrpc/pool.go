@@ -11,6 +11,7 @@ import (
 
 	"github.com/meridian-network/belay/internal/base/budget"
 	"github.com/meridian-network/belay/internal/base/hedge"
+	"github.com/meridian-network/belay/internal/base/intake"
 )
 
 const (
@@ -125,7 +126,9 @@ func (p *pool) ended(err error) error {
 }
 
 // mayBeDead reports whether a call may have failed only because its connection had died while it was idle.
-func mayBeDead(err error) bool { return err != nil && !Answered(err) && !tooLarge(err) }
+func mayBeDead(err error) bool {
+	return err != nil && !Answered(err) && !tooLarge(err) && !errors.Is(err, intake.ErrTrails)
+}
 
 func (p *pool) run(ctx context.Context, c *conn, calls func(*conn) error) error {
 	defer p.release(c)

@@ -75,7 +75,9 @@ func (l *Log) serveCheckpoint(w http.ResponseWriter, r *http.Request) {
 }
 
 // BytesWait reports whether entries, proposals or a checkpoint are waiting for this validator's links.
-func (l *Log) BytesWait() bool { return l.transfers.giving.Load() > 0 || l.cfg.Mesh.HasQueued(peer.Log) }
+func (l *Log) BytesWait() bool {
+	return l.transfers.giving.Load() > 0 || l.cfg.Mesh.HasQueued(peer.Log)
+}
 
 // skipper passes on a file's head, and what follows resumeAt.
 type skipper struct {

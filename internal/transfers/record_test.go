@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/meridian-network/belay/internal/base/intake"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
 	"github.com/meridian-network/belay/message"
@@ -72,5 +73,19 @@ func BenchmarkStepOf120IdleChains(b *testing.B) {
 	r, _, _ := idleRecord(b, 120)
 	for b.Loop() {
 		r.step(context.Background())
+	}
+}
+
+func TestPeersAreNotAskedForAStandingBlockWhileTheLogNeedsTheLinks(t *testing.T) {
+	r, state, header := idleRecord(t, 1)
+	r.Link = new(intake.Link)
+	chains, now := r.chainsOf(state), time.Now()
+	w := chains[0].want(state.Chain(0), header.Block(), now)
+	w.digested = true
+	for _, reserved := range []bool{true, false} {
+		r.Link.Reserve(reserved)
+		if r.askPeers(t.Context(), chains, now); (w.peers.failures == 0) != reserved {
+			t.Errorf("with the links reserved: %v, they were asked %d times", reserved, w.peers.failures)
+		}
 	}
 }

@@ -2,7 +2,10 @@ package bulk
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/sleep"
@@ -41,4 +44,59 @@ func TestOnATightLinkATurnLastsUntilItsWorkEnds(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each job takes a millisecond, and each piece of work that can wait has a hundred.
+func TestWorkThatCanWaitGetsATenthOfALongBurst(t *testing.T) {
+	onBench(t, func(b *bench) {
+		ctx, cancel := context.WithCancel(b.t.Context())
+		var waiting sync.WaitGroup
+		var pieces atomic.Int64
+		for range 100 {
+			waiting.Go(func() {
+				work, end := b.awaitTurn(ctx, Awaited)
+				defer end()
+				if ctx.Err() == nil {
+					pieces.Add(1)
+					b.push(TaskOf(work), 100, &b.done, func() {})
+				}
+			})
+		}
+		b.noteUnfetched(true)
+		const published = 10_000
+		for range published {
+			b.add(TaskOf(ctx), "")
+			for b.noteUnfetched(true); b.published.Load() > 0; b.runNext() {
+			}
+			if synctest.Wait(); len(b.tasks) > 0 {
+				b.runNext()
+			}
+		}
+		cancel()
+		if waiting.Wait(); pieces.Load() < 8 || pieces.Load() > 11 {
+			b.t.Errorf("beside %d published bytes, it has had %d", published, 100*pieces.Load())
+		}
+	})
+}
+
+func TestWorkWithAPassWaitsBehindNoOtherOnATightLink(t *testing.T) {
+	onBench(t, func(b *bench) {
+		ctx, cancel := context.WithCancel(b.t.Context())
+		defer cancel()
+		b.noteTightLink()
+		_, endSlow := b.awaitTurn(ctx, Awaited)
+		defer endSlow()
+		b.noteUnfetched(true)
+		var passes atomic.Bool
+		admitted, withPass := make(chan string, 3), WithPass(ctx, passes.Load)
+		b.await(ctx, Awaited, "another slow one", admitted)
+		if b.await(withPass, Awaited, "waiting", admitted); len(admitted) > 0 {
+			b.t.Fatalf("%s is admitted with no pass", <-admitted)
+		}
+		passes.Store(true)
+		b.noteTightLink()
+		if b.await(withPass, Spare, "new", admitted); len(admitted) != 2 || <-admitted == "another slow one" || <-admitted == "another slow one" {
+			b.t.Error("not just those with a pass are admitted")
+		}
+	})
 }

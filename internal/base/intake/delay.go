@@ -40,3 +40,14 @@ func (l *Link) leastDelay() time.Duration {
 
 // roundTicks is how many ticks show the effect of a window.
 func (l *Link) roundTicks() int { return min(2+int(l.delay/tick), ticksKept/2) }
+
+// Delay returns how long the link, or a want of CPU, has lately held up even the quickest call.
+func (l *Link) Delay() time.Duration {
+	if l == nil {
+		return 0
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.advance(time.Now())
+	return l.delay
+}

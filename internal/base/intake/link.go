@@ -7,7 +7,7 @@
 //	link.go       whether the link is full
 //	delay.go      how long it holds everything up
 //	transfer.go   whether one read is to blame for being late, and when it may be repeated
-//	rivals.go     when a reply gives way to another with the same bytes
+//	rivals.go     when a reply is given up for another with the same bytes
 //	window.go     how much each connection may have on its way
 //	limit.go      when a read has failed
 //	shortage.go   what a validator that is behind is short of
@@ -69,7 +69,7 @@ type Link struct {
 // tally is what has come in one tick.
 type tally struct {
 	bytes, lingering int64
-	// sharers counts the lingering transfers that kept pace, each once in a round trip.
+	// sharers counts the lingering transfers that had a share, each once in a round trip.
 	sharers int64
 	// busy is set as the tick ends.
 	busy bool

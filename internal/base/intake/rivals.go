@@ -1,67 +1,78 @@
 package intake
 
 import (
+	"errors"
 	"time"
-
-	"github.com/meridian-network/belay/internal/base/sleep"
 )
 
-// Races that began before the link showed that it is full would go on dividing it, for as long as their blocks take.
-// So a reply that trails another of the same transfer, and does not gain on it, is left unread, and TCP stops its sender.
-// It is not given up: the one in front may be false, or may slow down.
+// A race would go on dividing a full link for as long as its block takes. So a reply that trails another of the same
+// transfer, and does not gain on it, is given up. Its sender is asked again if the one in front fails or slows down.
 
 const (
-	// A reply is tried for trialFor, and the link's delay. It is then left for sparePause times as long, unless it
-	// has come gainFactor times as quickly as the one in front.
-	trialFor   = 300 * time.Millisecond
+	// A reply is tried for trialFor, and the link's delay. It goes on if it has come gainFactor times as quickly as the one in front.
+	trialFor   = 500 * time.Millisecond
 	gainFactor = 2
+	// Replies that hold up even the quickest call by contendedDelay really wait for each other, and not for their senders.
+	contendedDelay = leastDepth / 4
 )
+
+// ErrTrails ends a reply that only takes a full link from another with the same bytes.
+var ErrTrails = errors.New("another reply is further on")
 
 // trial is how a reply and the one in front stood when they were last compared.
 type trial struct {
 	began             time.Time
+	front             *Reply
 	bytes, frontBytes int64
 }
 
-// GiveWay is called before a read. It waits while that could only take a tight link from another reply with the same bytes.
-func (r *Reply) GiveWay() {
-	if r == nil || r.transfer.link == nil {
-		return
+// notePlace puts a reply in front once it is clearly so. Those that share a link evenly would pass each other all the time.
+func (r *Reply) notePlace() {
+	if t := r.transfer; !r.doubted && (t.front == nil || r.bytes > t.front.bytes+t.front.bytes/4) {
+		t.front = r
 	}
-	until := r.judgeTrial()
-	if until.IsZero() {
-		return
-	}
-	for time.Now().Before(until) && r.trails() && sleep.For(r.ctx, tick) {
-	}
-	r.trial = trial{}
 }
 
-// judgeTrial returns when a reply that has just lost its trial is to have the next, or else zero.
-func (r *Reply) judgeTrial() (next time.Time) {
-	t, l, last := r.transfer, r.transfer.link, r.trial
+// Err is called before a read. It returns [ErrTrails] once the reply has lost a trial.
+func (r *Reply) Err() error {
+	if r == nil || r.transfer.link == nil || r.bytes == 0 {
+		return nil
+	}
+	t, l, last, now := r.transfer, r.transfer.link, r.trial, time.Now()
+	if now.Sub(last.began) < trialFor {
+		return nil
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now := time.Now()
-	if !last.began.IsZero() && now.Sub(last.began) < trialFor+l.delay {
-		return next
+	if now.Sub(last.began) < trialFor+l.delay {
+		return nil
 	}
-	r.trial = trial{now, r.bytes, t.frontBytes}
-	if last.began.IsZero() || r.bytes-last.bytes >= gainFactor*(t.frontBytes-last.frontBytes) {
-		return next
+	if t.front == nil || t.front == r || r.doubted {
+		r.trial = trial{began: now}
+		return nil
 	}
-	return now.Add(sparePause * trialFor)
+	r.trial = trial{now, t.front, r.bytes, t.front.bytes}
+	gains := last.front != t.front || r.bytes-last.bytes >= gainFactor*(t.front.bytes-last.frontBytes)
+	if !gains && t.isExcused(now) && l.isContended(now) {
+		r.trailed = true
+		return ErrTrails
+	}
+	return nil
 }
 
-// trails reports whether another reply is in front, and getting as much as the link allows.
-func (r *Reply) trails() bool {
-	t, l, now := r.transfer, r.transfer.link, time.Now()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return r.bytes < t.frontBytes && t.isExcused(now) && l.rate(now) > 0
+// Explain returns [ErrTrails] in place of whatever error a decoder has made of that.
+func (r *Reply) Explain(err error) error {
+	if err != nil && r.trailed {
+		return ErrTrails
+	}
+	return err
 }
 
-// Doubt says that a reply is probably false, so that no other gives way to it.
+func (l *Link) isContended(now time.Time) bool {
+	return l.rate(now) > 0 && (l.delay >= contendedDelay || l.lossyTicks() > 0)
+}
+
+// Doubt says that a reply is probably false, so that no other is given up for it.
 func (r *Reply) Doubt() {
 	if r == nil || r.transfer.link == nil {
 		return
@@ -69,8 +80,15 @@ func (r *Reply) Doubt() {
 	t := r.transfer
 	t.link.mu.Lock()
 	defer t.link.mu.Unlock()
-	if !r.doubted && r.bytes >= t.frontBytes {
-		t.frontBytes = 0 // The next bytes of each other reply tell it again.
+	if r.doubted = true; t.front == r {
+		t.front = nil
 	}
-	r.doubted = true
+}
+
+// MayResume reports whether the sender of a reply that trailed should be asked again.
+func (t *Transfer) MayResume() bool {
+	t.link.mu.Lock()
+	hasFront := t.front != nil
+	t.link.mu.Unlock()
+	return !hasFront || t.MayRepeat()
 }

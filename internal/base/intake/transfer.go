@@ -19,6 +19,9 @@ const (
 	// A transfer keeps pace while it gets one part in paceParts of an even share. It is starved once it has not for starvedAfter.
 	paceParts    = 8
 	starvedAfter = 500 * time.Millisecond
+	// The share is that among those which keep pace, or get one part in mostSharers of the link. Were it only the first,
+	// a dozen equal ones that had all been behind for a moment would stay so.
+	mostSharers = paceParts * paceParts
 	// Lost packets starve transfers too, and races lose more packets. So that time doubles with each race, up to maxDoublings.
 	// A link that overflows gets them all, and no spare race, as it has shown that it is the limit.
 	maxDoublings = 3
@@ -44,8 +47,8 @@ type Transfer struct {
 	counted int
 	// races is its part of the link's.
 	races int
-	// frontBytes is the most that one of its replies has brought.
-	frontBytes int64
+	// front, unless nil, is the reply that is furthest on.
+	front *Reply
 	// spareBegan is zero unless it has the spare race.
 	spareBegan time.Time
 }
@@ -135,12 +138,11 @@ func (t *Transfer) End(repeatWon bool) {
 // Reply is what one sender gives of a transfer. Only one goroutine may use it at a time. A nil one counts nothing.
 type Reply struct {
 	transfer *Transfer
-	ctx      context.Context
 	limit    *limit
 	// bytes is how much of it has come. The rest are as in rivals.go.
-	bytes   int64
-	trial   trial
-	doubted bool
+	bytes            int64
+	trial            trial
+	doubted, trailed bool
 	// conn is nil if its window cannot be set. tickBytes have come in the tick with the number tick.
 	conn      *net.TCPConn
 	tick      int
@@ -159,7 +161,7 @@ type Reply struct {
 // On returns the transfer's reply on a connection, which is nil if it is not known. If it is, call [Reply.End].
 // Its bytes put off the limits that [Within] has set on ctx.
 func (t *Transfer) On(ctx context.Context, conn net.Conn) *Reply {
-	r := &Reply{transfer: t, ctx: ctx, limit: limitOf(ctx), conn: tcpOf(conn)}
+	r := &Reply{transfer: t, limit: limitOf(ctx), conn: tcpOf(conn)}
 	if t.link != nil {
 		r.fitWindow()
 	}
@@ -168,7 +170,7 @@ func (t *Transfer) On(ctx context.Context, conn net.Conn) *Reply {
 
 // HandTo makes a reply that was read ahead a part of the transfer that now waits for it. ctx is as in [Transfer.On].
 func (r *Reply) HandTo(ctx context.Context, t *Transfer) {
-	r.transfer, r.ctx, r.limit, r.AtSendersPace = t, ctx, limitOf(ctx), false
+	r.transfer, r.limit, r.AtSendersPace = t, limitOf(ctx), false
 }
 
 // Count takes the bytes that have just been read.
@@ -186,10 +188,9 @@ func (r *Reply) Count(n int) {
 	if l.advance(now); r.first.IsZero() || r.AtSendersPace {
 		r.first = now
 	}
-	l.count(t, bytes, now, now.Sub(r.first) >= lingersAfter)
-	if r.bytes += bytes; !r.doubted {
-		t.frontBytes = max(t.frontBytes, r.bytes)
-	}
+	l.count(r, bytes, now)
+	r.bytes += bytes
+	r.notePlace()
 	newTick := r.tick != l.number
 	if newTick {
 		ticks := int64(l.number - r.tick)
@@ -203,8 +204,8 @@ func (r *Reply) Count(n int) {
 	r.tickBytes += bytes
 }
 
-func (l *Link) count(t *Transfer, bytes int64, now time.Time, lingers bool) {
-	present := l.ago(0)
+func (l *Link) count(r *Reply, bytes int64, now time.Time) {
+	t, present := r.transfer, l.ago(0)
 	present.bytes, t.came = present.bytes+bytes, now
 	l.fair += bytes / l.sharers()
 	// What it missed long ago says nothing of its sender now.
@@ -212,10 +213,11 @@ func (l *Link) count(t *Transfer, bytes int64, now time.Time, lingers bool) {
 	if t.fair = min(l.fair, max(t.fair, l.fair-max(mostOwed, bytes))+paceParts*bytes); t.fair == l.fair {
 		t.keptPace = now
 	}
-	if !lingers {
+	if now.Sub(r.first) < lingersAfter {
 		return
 	}
-	if present.lingering += bytes; t.fair == l.fair && (t.counted == 0 || l.number-t.counted >= l.roundTicks()) {
+	shares := t.fair == l.fair || r.pace >= l.peak/mostSharers
+	if present.lingering += bytes; shares && (t.counted == 0 || l.number-t.counted >= l.roundTicks()) {
 		t.counted = l.number
 		present.sharers++
 	}

@@ -26,7 +26,7 @@ type lateFetches struct {
 	state *safety.State
 	// chains has those with a late fetch.
 	chains []int
-	// paces has, for each chain, the longest of its last fetch and those under way. It is nil unless the link is narrow.
+	// paces has, for each chain, the longest of its last fetch and those under way, or more if it has had none. It is nil unless the link is narrow.
 	paces []time.Duration
 	// oldest is the lowest timestamp that is being fetched, of the chains that are late or last were.
 	oldest uint64
@@ -37,6 +37,9 @@ type lateFetches struct {
 func (p *planner) lateFetches(v view) lateFetches {
 	l := lateFetches{state: v.state, oldest: math.MaxUint64}
 	if !v.link.Narrow() {
+		for _, q := range p.queues {
+			q.lastRead = 0
+		}
 		return l
 	}
 	var underWay []*task
@@ -52,6 +55,9 @@ func (p *planner) lateFetches(v view) lateFetches {
 			if underWay = append(underWay, t); v.now.Sub(t.began) >= lateFetch {
 				l.chains = append(l.chains, t.chain)
 			}
+		}
+		if q.lastRead == 0 {
+			pace = max(pace, quickFetch)
 		}
 		l.paces = append(l.paces, pace)
 	}
@@ -70,7 +76,7 @@ func (l *lateFetches) add(t *task) {
 }
 
 func (l *lateFetches) isQuick(chain int) bool {
-	return chain < len(l.paces) && l.paces[chain] > 0 && l.paces[chain] < quickFetch
+	return chain < len(l.paces) && l.paces[chain] < quickFetch
 }
 
 // mayBeEarly reports whether a block is newer than the next of its chain to become cross-unsafe.

@@ -84,6 +84,8 @@ func (w *world) publish(chain, count int) {
 	w.apply(head)
 }
 
+func noneIndexed(safety.Chain, api.Block) bool { return false }
+
 // pass lets time go by, in heartbeats.
 func (w *world) pass(d time.Duration) {
 	for end := w.now.Add(d); w.now.Before(end); w.now = w.now.Add(50 * time.Millisecond) {
@@ -102,7 +104,7 @@ func (w *world) pass(d time.Duration) {
 		}
 		for i, v := range w.validators {
 			seen := w.past[max(0, len(w.past)-1-v.lagBeats)]
-			seen.team, seen.now, seen.indexed = teams[i], w.now, func(safety.Chain, api.Block) bool { return false }
+			seen.team, seen.now, seen.indexed = teams[i], w.now, noneIndexed
 			seen.resting, seen.hashedBytes, seen.capacity = resting[i], v.hashedBytes, v.capacity
 			seen.link = v.link
 			start, work := v.plan(seen)

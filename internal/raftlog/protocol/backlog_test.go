@@ -195,3 +195,56 @@ func TestAVoterWhoseLinksOnceHeldUpStatusesSoonFindsThatItsQuorumIsGone(t *testi
 		w.fail("it still claims a quorum")
 	}
 }
+
+func TestALeaderThatFallsSilentAfterOneHiccupIsReplacedAtOnce(t *testing.T) {
+	t.Parallel()
+	w, leader, rest := narrowed(t, 1<<30)
+	for _, v := range rest { // Its other bytes keep it in office.
+		s := leader.streamTo(v.name)
+		s.stoppedUntil, s.arrivingUntil = w.now+4*timeout, w.now+4*timeout
+	}
+	w.run(10 * timeout)
+	w.wantNoElection()
+	leader.pause(time.Hour)
+	w.wantAppendWithin(timeout+25*ms, rest[0])
+}
+
+func TestRecordsBeginSmallAfterAnOutageAndNotAfterAFailover(t *testing.T) {
+	t.Parallel()
+	w, leader, rest := narrowed(t, 1<<30)
+	w.run(10 * time.Second)
+	advised := func() uint64 {
+		w.result(rest[0].append(fmt.Sprint(w.now)))
+		w.run(timeout)
+		return rest[0].engine.View().Backlog.RecordBytes
+	}
+	if leader.pause(time.Hour); advised() != 0 {
+		w.fail("after a failover, records are held to %d bytes", advised())
+	}
+	w.cutBetween(rest[0], rest[1])
+	w.run(5 * time.Second)
+	if clear(w.cut); advised() != 32<<10 {
+		w.fail("after an outage, records are held to %d bytes", advised())
+	}
+	if w.run(10 * time.Second); advised() != 0 {
+		w.fail("long after, they are held to %d bytes", advised())
+	}
+}
+
+// The others leave each record to the validator whose turn it is, for as long as that wait.
+func TestALongWaitIsForgottenThoughTheLogStaysBackedUp(t *testing.T) {
+	t.Parallel()
+	const recordBytes = 64 << 10
+	w, leader, _ := narrowed(t, 4*recordBytes)
+	var last *outcome
+	for n := range 20 {
+		last = leader.append(padded(fmt.Sprint(n), recordBytes))
+	}
+	w.result(last)
+	for n := range 12 {
+		w.result(leader.append(padded(fmt.Sprint("alone", n), 2*recordBytes)))
+	}
+	if said := leader.engine.View().Backlog; said.WaitMS == 0 || said.WaitMS > 1000 {
+		w.fail("it says that records wait for %d ms", said.WaitMS)
+	}
+}

@@ -38,3 +38,23 @@ func TestSlowLinksAllAlikeChangeNoLeader(t *testing.T) {
 		w.fail("the leader has changed")
 	}
 }
+
+// Whoever leads has a queue on its link.
+func TestLeadersThatAllLookDistantHandOverEverLessOften(t *testing.T) {
+	t.Parallel()
+	w, all := serving(t, 3, 0)
+	w.run(time.Second)
+	for w.now < 2*time.Minute {
+		for _, v := range all {
+			if v.engine.View().Leader == v.name {
+				v.linkDelay = min(v.linkDelay+10*ms, 80*ms)
+			} else {
+				v.linkDelay = 0
+			}
+		}
+		w.run(40 * ms)
+	}
+	if tries := w.counts["handing the leadership"]; tries < 3 || tries > 3*5 {
+		w.fail("the leadership was handed over %d times", tries)
+	}
+}
