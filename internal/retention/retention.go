@@ -51,11 +51,17 @@ func (k *Keeper) Unserved(chain message.ChainID) bool {
 func withFinalHead(nodes *verdict.Nodes, c safety.Chain) (count int) {
 	final := c.At(c.Height(api.Finalized)).Block
 	for _, r := range nodes.Readings {
-		if time.Since(r.Asked) < verdict.MaxLag && r.Has(final) {
+		if isLatest(r.Reply) && r.Has(final) {
 			count++
 		}
 	}
 	return count
+}
+
+// isLatest reports whether the next reply may simply not have come yet. When polls are slow, that one takes as long as this did.
+// To take those nodes for gone would add syncs and copies to the work of a validator that is already late.
+func isLatest(r verdict.Reply) bool {
+	return time.Since(r.Asked) < verdict.MaxLag+2*min(max(0, r.Answered.Sub(r.Asked)), verdict.MaxLag)
 }
 
 // Voters lists the validators among which the old logs are shared out.

@@ -52,6 +52,7 @@ func TestWorkThatCanWaitGetsATenthOfALongBurst(t *testing.T) {
 		ctx, cancel := context.WithCancel(b.t.Context())
 		var waiting sync.WaitGroup
 		var pieces atomic.Int64
+		b.noteUnfetched(true)
 		for range 100 {
 			waiting.Go(func() {
 				work, end := b.awaitTurn(ctx, Awaited)
@@ -62,7 +63,6 @@ func TestWorkThatCanWaitGetsATenthOfALongBurst(t *testing.T) {
 				}
 			})
 		}
-		b.noteUnfetched(true)
 		const published = 10_000
 		for range published {
 			b.add(TaskOf(ctx), "")

@@ -313,7 +313,7 @@ func TestABacklogMakesNoPlanDearer(t *testing.T) {
 }
 
 func BenchmarkPlan(b *testing.B) {
-	for _, shape := range [][2]int{{12, 1}, {1200, 1}, {12, 20_000}} {
+	for _, shape := range [][2]int{{12, 1}, {1200, 1}, {1200, 60}, {12, 20_000}} {
 		b.Run(fmt.Sprintf("chains=%d/blocks=%d", shape[0], shape[1]), func(b *testing.B) {
 			w := newWorld(b, 1, shape[0])
 			for chain := range shape[0] {
