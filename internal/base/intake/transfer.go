@@ -19,9 +19,14 @@ const (
 	// A transfer keeps pace while it gets one part in paceParts of an even share. It is starved once it has not for starvedAfter.
 	paceParts    = 8
 	starvedAfter = 500 * time.Millisecond
+	// The share is that among those which keep pace, or get one part in mostSharers of the link. Were it only the first,
+	// a dozen equal ones that had all been behind for a moment would stay so.
+	mostSharers = paceParts * paceParts
 	// Lost packets starve transfers too, and races lose more packets. So that time doubles with each race, up to maxDoublings.
 	// A link that overflows gets them all, and no spare race, as it has shown that it is the limit.
 	maxDoublings = 3
+	// It also grows by the link's delay, which a reply on a new connection meets tripsToBegin times before its first byte.
+	tripsToBegin = 3
 	// The spare race is another's after maxSpareWait, whatever has become of it.
 	sparePause   = 10
 	maxSpareWait = 20 * time.Second
@@ -36,10 +41,14 @@ type Transfer struct {
 	// The link's lock guards the rest. The transfer last had its share at keptPace, and has now had it up to the link's fair.
 	keptPace time.Time
 	fair     int64
+	// came is when its latest bytes did.
+	came time.Time
 	// counted is the number of the last tick in which it was a sharer.
 	counted int
 	// races is its part of the link's.
 	races int
+	// front, unless nil, is the reply that is furthest on.
+	front *Reply
 	// spareBegan is zero unless it has the spare race.
 	spareBegan time.Time
 }
@@ -58,6 +67,16 @@ func (l *Link) Begin() *Transfer {
 // HasBegun reports whether any of it has come.
 func (t *Transfer) HasBegun() bool { return t.begun.Load() }
 
+// IsArriving reports whether any of it has just come, so that its request was not lost. A nil one is not.
+func (t *Transfer) IsArriving() bool {
+	if t == nil || t.link == nil {
+		return false
+	}
+	t.link.mu.Lock()
+	defer t.link.mu.Unlock()
+	return time.Since(t.came) < starvedAfter+t.link.delay
+}
+
 // Excused reports whether the link, and not the sender, explains why the transfer is late. A nil one has no excuse.
 func (t *Transfer) Excused() bool {
 	if t == nil || t.link == nil {
@@ -75,7 +94,7 @@ func (t *Transfer) isExcused(now time.Time) bool {
 	if l.overflows() {
 		doublings = maxDoublings
 	}
-	return l.isFull() && now.Sub(t.keptPace) < starvedAfter<<doublings
+	return l.isFull() && now.Sub(t.keptPace) < starvedAfter<<doublings+tripsToBegin*l.delay
 }
 
 // MayRepeat reports whether a late transfer may be asked of another sender too. The caller then does so, and calls [Transfer.End].
@@ -120,10 +139,16 @@ func (t *Transfer) End(repeatWon bool) {
 type Reply struct {
 	transfer *Transfer
 	limit    *limit
+	// bytes is how much of it has come. The rest are as in rivals.go.
+	bytes            int64
+	trial            trial
+	doubted, trailed bool
 	// conn is nil if its window cannot be set. tickBytes have come in the tick with the number tick.
 	conn      *net.TCPConn
 	tick      int
 	tickBytes int64
+	// pace is the bytes that it has had in a tick, on average over about the round trip before that one.
+	pace int64
 	// outOfOrder is nil until its path has been looked at.
 	outOfOrder *uint32
 	clamped    atomic.Bool
@@ -163,9 +188,15 @@ func (r *Reply) Count(n int) {
 	if l.advance(now); r.first.IsZero() || r.AtSendersPace {
 		r.first = now
 	}
-	l.count(t, bytes, now, now.Sub(r.first) >= lingersAfter)
+	l.count(r, bytes, now)
+	r.bytes += bytes
+	r.notePlace()
 	newTick := r.tick != l.number
-	r.tick = l.number
+	if newTick {
+		ticks := int64(l.number - r.tick)
+		r.pace += (r.tickBytes - r.pace*ticks) / max(ticks, int64(l.roundTicks()-1))
+		r.tick, r.tickBytes = l.number, 0
+	}
 	l.mu.Unlock()
 	if newTick {
 		r.fitWindow()
@@ -173,17 +204,20 @@ func (r *Reply) Count(n int) {
 	r.tickBytes += bytes
 }
 
-func (l *Link) count(t *Transfer, bytes int64, now time.Time, lingers bool) {
-	present := l.ago(0)
-	present.bytes += bytes
+func (l *Link) count(r *Reply, bytes int64, now time.Time) {
+	t, present := r.transfer, l.ago(0)
+	present.bytes, t.came = present.bytes+bytes, now
 	l.fair += bytes / l.sharers()
-	if t.fair = min(l.fair, t.fair+paceParts*bytes); t.fair == l.fair {
+	// What it missed long ago says nothing of its sender now.
+	mostOwed := l.peak * int64(starvedAfter/tick) / l.sharers()
+	if t.fair = min(l.fair, max(t.fair, l.fair-max(mostOwed, bytes))+paceParts*bytes); t.fair == l.fair {
 		t.keptPace = now
 	}
-	if !lingers {
+	if now.Sub(r.first) < lingersAfter {
 		return
 	}
-	if present.lingering += bytes; t.fair == l.fair && t.counted != l.number {
+	shares := t.fair == l.fair || r.pace >= l.peak/mostSharers
+	if present.lingering += bytes; shares && (t.counted == 0 || l.number-t.counted >= l.roundTicks()) {
 		t.counted = l.number
 		present.sharers++
 	}
