@@ -37,16 +37,16 @@ const (
 	Subscriptions
 	// Connections are those that are never closed to make room.
 	Connections
+	// Buffers is the bytes that the kernel holds for connections.
+	Buffers
 	resources
 )
 
-var resourceNames = [resources]string{"memory", "held", "subscriptions", "connections"}
+var resourceNames = [resources]string{"memory", "held", "subscriptions", "connections", "buffers"}
 
 const (
 	// A class is overloaded for overloadLasts after a request has waited longWait, or been refused memory.
 	longWait, overloadLasts = 100 * time.Millisecond, time.Second
-	// lookupsEach is how many lookups an account may have under way. A silent node holds one for seconds.
-	lookupsEach = 3
 	// Whatever other keys hold, a key can have one part in assuredParts of a resource. Each of them may take
 	// half of what is left, so twenty would leave nothing. Only operators make keys, which bounds the excess.
 	assuredParts = 64
@@ -69,6 +69,7 @@ type Size struct {
 // Class is a kind of client, and what all of that kind share.
 type Class struct {
 	work, lookups slots
+	sources       sources
 	pools         [resources]*budget.Budget
 	holds         map[Resource]int64
 	refused       [resources]prometheus.Counter
@@ -76,7 +77,7 @@ type Class struct {
 	refusedAt atomic.Pointer[time.Time]
 }
 
-// NewClass returns a class, and registers its metrics.
+// NewClass returns a class, and registers its metrics unless the registry is nil.
 func NewClass(name string, size Size, registry prometheus.Registerer) *Class {
 	c := &Class{holds: size.Holds}
 	c.work.queue.each, c.lookups.queue.each = int(math.Ceil(size.Cores)), lookupsEach

@@ -19,6 +19,7 @@ type Conn struct {
 	// raw is nil if the connection is no socket.
 	raw      syscall.RawConn
 	listener *Listener
+	port     int
 	ctx      context.Context
 	cancel   context.CancelFunc
 
@@ -43,11 +44,14 @@ type Conn struct {
 	// viaProxy is set if each request may be another client's. preamble is set until a proxy's header, and what came with it, have been read.
 	viaProxy bool
 	preamble *bufio.Reader
+	// relayed is what that header said of the client, or nil.
+	relayed *relayed
 
 	// The listener's lock guards these. index is its place among the closable, or -1.
 	origin  *origin
 	index   int
 	kept    Reservation
+	buffers buffers
 	unwatch func() bool
 	closed  bool
 }

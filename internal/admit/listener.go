@@ -29,8 +29,9 @@ type Policy struct {
 	// Regulars, if set, pay instead for the addresses that have shown a key, with one account for each key.
 	// A new connection cannot say whose it is before its handshake, and strangers can ask for any number of those.
 	Regulars *Class
-	// Accepting pays for setting connections up. It is not among the strangers, where a thousand addresses would leave it a thousandth.
-	Accepting *Account
+	// Accepting pays for setting connections up, with an account for each port. It is not among the strangers, where
+	// a thousand addresses would leave it a thousandth.
+	Accepting *Class
 	// Probes pay for /healthz, /readyz and /metrics. Among the strangers, they would keep new connections waiting.
 	Probes *Class
 	// Public, if set, has an account for each address, too.
@@ -51,15 +52,28 @@ type Listener struct {
 	net.Listener
 	ctx    context.Context
 	policy Policy
-	turn   Turn
-	// spare is for the newcomers that connect faster than their own pace.
-	spare *rate.Limiter
+	ports  [ports]port
 
 	mu       sync.Mutex
 	origins  lru.BasicLRU[netip.Addr, *origin]
 	regulars map[netip.Addr]*newcomer
 	// closable has the connections that may be closed to make room.
 	closable []*Conn
+	// sockets has every connection that is open, and is a socket.
+	sockets map[*Conn]struct{}
+}
+
+// ports is how many a [Listener] may have.
+const ports = 2
+
+// port is where connections come in. All that a new one needs, each port has for itself. So a flood on one keeps nobody
+// out of the other, not even at the flood's own address.
+type port struct {
+	index     int
+	turn      Turn
+	accepting *Account
+	// spare is for the newcomers that connect faster than their own pace.
+	spare *rate.Limiter
 }
 
 // origin is an address, or an IPv6 network of 64 bits. It outlives its connections, or hanging up would clear its debts.
@@ -72,29 +86,32 @@ type origin struct {
 
 // Listen wraps a listener. When ctx ends, so do the contexts of its connections.
 func Listen(ctx context.Context, inner net.Listener, policy Policy) *Listener {
-	return &Listener{
-		Listener: inner, ctx: ctx, policy: policy, spare: rate.NewLimiter(sparePace, spareBurst),
+	l := &Listener{
+		Listener: inner, ctx: ctx, policy: policy, sockets: map[*Conn]struct{}{},
 		origins: lru.NewBasicLRU[netip.Addr, *origin](originsKept), regulars: map[netip.Addr]*newcomer{},
 	}
+	for k := range l.ports {
+		l.ports[k] = port{index: k, accepting: policy.Accepting.Open(), spare: rate.NewLimiter(sparePace, spareBurst)}
+	}
+	return l
 }
 
 // Accept implements [net.Listener]. It waits out a shortage of file descriptors, which fasthttp would take for the end.
-func (l *Listener) Accept() (net.Conn, error) { return l.accept(l.Listener, &l.turn) }
+func (l *Listener) Accept() (net.Conn, error) { return l.accept(l.Listener, &l.ports[0]) }
 
-// Also wraps a further listener, whose connections share this one's room and accounts.
+// Also wraps the second port's listener. Once they have shown whose they are, its connections are like the first's.
 func (l *Listener) Also(inner net.Listener) net.Listener { return &further{Listener: inner, first: l} }
 
 type further struct {
 	net.Listener
 	first *Listener
-	turn  Turn
 }
 
-func (f *further) Accept() (net.Conn, error) { return f.first.accept(f.Listener, &f.turn) }
+func (f *further) Accept() (net.Conn, error) { return f.first.accept(f.Listener, &f.first.ports[1]) }
 
-func (l *Listener) accept(from net.Listener, turn *Turn) (net.Conn, error) {
+func (l *Listener) accept(from net.Listener, at *port) (net.Conn, error) {
 	const shortagePause = 20 * time.Millisecond
-	turn.End()
+	at.turn.End()
 	for {
 		inner, err := from.Accept()
 		switch {
@@ -102,16 +119,16 @@ func (l *Listener) accept(from net.Listener, turn *Turn) (net.Conn, error) {
 			time.Sleep(shortagePause)
 		case err != nil:
 			return nil, err
-		case l.hasTimeFor(l.policy.Proxies.behind(inner)):
-			turn.Take(l.ctx, l.policy.Accepting)
-			return l.add(inner)
+		case l.hasTimeFor(l.policy.Proxies.behind(inner), at):
+			at.turn.Take(l.ctx, at.accepting)
+			return l.add(inner, at)
 		default:
 			reset(inner)
 		}
 	}
 }
 
-func (l *Listener) add(inner net.Conn) (net.Conn, error) {
+func (l *Listener) add(inner net.Conn, at *port) (net.Conn, error) {
 	raw, err := socketOf(inner)
 	if err != nil {
 		return nil, err
@@ -120,13 +137,14 @@ func (l *Listener) add(inner net.Conn) (net.Conn, error) {
 		l.forget(victim)
 		go victim.abort() // Closing waits for its reader to wake.
 	}
-	c := &Conn{Conn: inner, raw: raw, listener: l, index: -1, unwatch: func() bool { return false }}
+	c := &Conn{Conn: inner, raw: raw, listener: l, port: at.index, index: -1, unwatch: func() bool { return false }}
 	c.ctx, c.cancel = context.WithCancel(c.reader.In(l.ctx))
 	c.activeAt.Store(time.Now().UnixNano())
 	address := addressOf(inner.RemoteAddr())
 	l.move(c, address)
+	l.watchBuffers(c)
 	if !l.policy.Proxies.include(address) {
-		c.assign(l.newcomerAt(address).account)
+		c.assign(l.newcomerAt(address).at[c.port].account)
 	} else if c.assign(l.policy.ProxyOpens); l.policy.Proxies.Protocol {
 		c.preamble = bufio.NewReader(readerFunc(c.read))
 	} else {
@@ -157,7 +175,7 @@ func (l *Listener) originOf(address netip.Addr) *origin {
 	}
 	from, known := l.origins.Get(address)
 	if !known {
-		from = &origin{address: address, stranger: newStranger(l.policy.Strangers), probes: l.policy.Probes.Open()}
+		from = &origin{address: address, stranger: newNewcomer(l.policy.Strangers, strangerPace, strangerBurst), probes: l.policy.Probes.Open()}
 		if l.policy.Public != nil {
 			from.public = l.policy.Public.Open()
 		}
@@ -184,6 +202,8 @@ func (l *Listener) forget(c *Conn) {
 	if !c.closed {
 		c.closed = true
 		c.kept.Resize(0)
+		c.buffers.loan.Resize(0)
+		delete(l.sockets, c)
 		c.unwatch()
 		l.setClosable(c, false)
 	}

@@ -19,7 +19,7 @@ func newListener(t *testing.T, prepare func(*Listener)) (*Listener, <-chan *Conn
 	}
 	t.Cleanup(func() { _ = inner.Close() })
 	class := NewClass("all", Size{Cores: 1}, prometheus.NewRegistry())
-	l, accepted := Listen(t.Context(), inner, Policy{Strangers: class, Probes: class, Public: class, Room: 8}), make(chan *Conn, 8)
+	l, accepted := Listen(t.Context(), inner, Policy{Accepting: NewClass("accepting", Size{Cores: 1}, nil), Strangers: class, Probes: class, Public: class, Room: 8}), make(chan *Conn, 8)
 	prepare(l)
 	go func() {
 		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
@@ -40,7 +40,7 @@ func dialFrom(t *testing.T, l *Listener, address string) error {
 func TestAnAddressThatConnectsTooFastIsResetAndAnotherIsNot(t *testing.T) {
 	const hasty, other = "127.0.0.2", "127.0.0.3"
 	l, accepted := newListener(t, func(l *Listener) {
-		l.newcomerAt(netip.MustParseAddr(hasty)).pace, l.spare = rate.NewLimiter(0, 1), rate.NewLimiter(0, 1)
+		l.newcomerAt(netip.MustParseAddr(hasty)).at[0].pace, l.ports[0].spare = rate.NewLimiter(0, 1), rate.NewLimiter(0, 1)
 	})
 	setsUp := func(address string) {
 		if err := dialFrom(t, l, address); err != nil {
@@ -78,7 +78,7 @@ func TestAProxysClientThatConnectsTooFastIsResetAndAnotherIsNot(t *testing.T) {
 	_, accepted := newListener(t, func(l *Listener) {
 		l.policy.Proxies = Proxies{Networks: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}, Protocol: true}
 		l.policy.ProxyOpens = l.policy.Strangers.Open()
-		l.newcomerAt(netip.MustParseAddr(hasty)).pace, l.spare = rate.NewLimiter(0, 1), rate.NewLimiter(0, 0)
+		l.newcomerAt(netip.MustParseAddr(hasty)).at[0].pace, l.ports[0].spare = rate.NewLimiter(0, 1), rate.NewLimiter(0, 0)
 		for _, client := range []string{hasty, hasty, other} {
 			conn, err := net.Dial("tcp", l.Addr().String())
 			if err != nil {

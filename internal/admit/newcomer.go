@@ -23,14 +23,20 @@ const (
 
 // newcomer is who a connection is taken for until it has shown whose it is: its address, or the key that this last showed.
 type newcomer struct {
-	account *Account
-	pace    *rate.Limiter
+	at [ports]struct {
+		account *Account
+		pace    *rate.Limiter
+	}
 	// addresses are the last that have shown a key. Each key has room of its own, so that none can push out another's.
 	addresses *lru.BasicLRU[netip.Addr, struct{}]
 }
 
-func newStranger(class *Class) *newcomer {
-	return &newcomer{account: class.Open(), pace: rate.NewLimiter(strangerPace, strangerBurst)}
+func newNewcomer(class *Class, pace rate.Limit, burst int) *newcomer {
+	n := new(newcomer)
+	for k := range n.at {
+		n.at[k].account, n.at[k].pace = class.Open(), rate.NewLimiter(pace, burst)
+	}
+	return n
 }
 
 func (l *Listener) newcomerAt(address netip.Addr) *newcomer {
@@ -49,7 +55,8 @@ func (l *Listener) noteKey(from *origin, key *Account) {
 		return
 	}
 	key.opening.Do(func() {
-		key.regular = &newcomer{l.policy.Regulars.Open(), rate.NewLimiter(regularPace, regularBurst), new(lru.NewBasicLRU[netip.Addr, struct{}](regularsKept))}
+		key.regular = newNewcomer(l.policy.Regulars, regularPace, regularBurst)
+		key.regular.addresses = new(lru.NewBasicLRU[netip.Addr, struct{}](regularsKept))
 	})
 	l.regulars[from.address] = key.regular
 	if oldest, _, full := key.regular.addresses.Add3(from.address, struct{}{}); full && l.regulars[oldest] == key.regular {
@@ -58,14 +65,14 @@ func (l *Listener) noteKey(from *origin, key *Account) {
 }
 
 // hasTimeFor reports whether to set up a new connection from an address.
-func (l *Listener) hasTimeFor(address netip.Addr) bool {
-	if l.policy.Proxies.include(address) || l.newcomerAt(address).pace.Allow() {
+func (l *Listener) hasTimeFor(address netip.Addr, at *port) bool {
+	if l.policy.Proxies.include(address) || l.newcomerAt(address).at[at.index].pace.Allow() {
 		return true
 	}
 	if l.victim() == nil {
-		return l.spare.Allow()
+		return at.spare.Allow()
 	}
-	return l.spare.AllowN(time.Now(), evictionCost)
+	return at.spare.AllowN(time.Now(), evictionCost)
 }
 
 // reset closes a connection so that the kernel keeps nothing of it.

@@ -1,10 +1,11 @@
 package admit
 
 import (
+	"context"
 	"net/netip"
-	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -14,7 +15,7 @@ import (
 // idleListener accepts nothing. It also returns the class of keys.
 func idleListener(t *testing.T) (*Listener, *Class) {
 	class := NewClass("all", Size{Cores: 1}, prometheus.NewRegistry())
-	return Listen(t.Context(), nil, Policy{Strangers: class, Regulars: class, Probes: class, Room: 8}), class
+	return Listen(t.Context(), nil, Policy{Accepting: class, Strangers: class, Regulars: class, Probes: class, Room: 8}), class
 }
 
 func TestAKeyThatIsShownFromManyAddressesPushesOutNoOther(t *testing.T) {
@@ -41,32 +42,37 @@ func TestAFloodOfConnectionsFromItsAddressKeepsNoSequencerOut(t *testing.T) {
 		shared := netip.MustParseAddr("10.0.0.1")
 		l.noteKey(l.originOf(shared), keys.Open())
 		for range 9000 {
-			l.hasTimeFor(shared)
+			l.hasTimeFor(shared, &l.ports[0])
 		}
-		if !l.hasTimeFor(shared) {
+		if !l.hasTimeFor(shared, &l.ports[0]) {
 			t.Error("the sequencer's connection is reset")
 		}
 	})
 }
 
-// The front door counts 64 kB for a connection. A client that sends a body without end, or reads no reply, fills both buffers.
-func TestTheKernelHoldsNoMoreForAConnectionThanIsCounted(t *testing.T) {
-	if known.Bug(t, "D12-bodies", `the kernel may hold \d+ bytes`) {
-		return
-	}
-	l, accepted := newListener(t, func(*Listener) {})
-	if err := dialFrom(t, l, "127.0.0.2"); err != nil {
-		t.Fatal(err)
-	}
-	conn, held := <-accepted, 0
-	defer conn.Close()
-	_ = conn.raw.Control(func(fd uintptr) {
-		for _, buffer := range []int{syscall.SO_RCVBUF, syscall.SO_SNDBUF} {
-			bytes, _ := syscall.GetsockoptInt(int(fd), syscall.SOL_SOCKET, buffer) //nolint:gosec // A descriptor is small.
-			held += bytes
+// The clock stands still here.
+func TestAFloodOfConnectionsKeepsNobodyOutOfTheOtherPort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, keys := idleListener(t)
+		regular, stranger := netip.MustParseAddr("10.0.0.1"), netip.MustParseAddr("10.0.0.2")
+		l.noteKey(l.originOf(regular), keys.Open())
+		for _, shared := range []netip.Addr{regular, stranger} {
+			for l.hasTimeFor(shared, &l.ports[0]) {
+			}
+			var flood, sequencer Turn
+			flood.Take(t.Context(), l.newcomerAt(shared).at[0].account) // It keeps the only slot that its account may have.
+			for k := range spareBurst / 4 {
+				if !l.hasTimeFor(shared, &l.ports[1]) {
+					t.Fatalf("connection %d from %s is reset", k, shared)
+				}
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			if !sequencer.Take(ctx, l.newcomerAt(shared).at[1].account) {
+				t.Errorf("a handshake from %s gets no turn", shared)
+			}
+			cancel()
+			flood.End()
+			sequencer.End()
 		}
 	})
-	if held > 64<<10 {
-		t.Errorf("the kernel may hold %d bytes for a new connection", held)
-	}
 }

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/pires/go-proxyproto"
+	"github.com/pires/go-proxyproto/tlvparse"
 )
 
 // Proxies are trusted to say who their clients are.
@@ -24,13 +25,27 @@ func (p Proxies) include(address netip.Addr) bool {
 	return slices.ContainsFunc(p.Networks, func(network netip.Prefix) bool { return network.Contains(address) })
 }
 
-// Made reports whether a connection is from one of the proxies.
-func (p Proxies) Made(c *Conn) bool { return p.include(addressOf(c.RemoteAddr())) }
+// relayed is a header of the PROXY protocol.
+type relayed struct {
+	client netip.Addr
+	// endedTLS is set if the proxy says that the client spoke TLS to it.
+	endedTLS bool
+}
 
-// IsLocal reports whether the connection is from this machine.
-func (c *Conn) IsLocal() bool {
-	remote := addressOf(c.RemoteAddr())
-	return remote.IsLoopback() || remote == addressOf(c.LocalAddr())
+// Shelter reports whether no network but the proxies' own has carried a connection's bytes as they arrive here. So it is
+// if its client is on this machine, or a proxy has ended TLS. One that reads HTTP is taken to have. One that speaks the
+// PROXY protocol may pass on whatever its client sends, so it must say so. Only the reader may call it.
+func (p Proxies) Shelter(c *Conn) bool {
+	client := addressOf(c.RemoteAddr())
+	endedTLS := p.include(client) && !p.Protocol
+	if c.relayed != nil {
+		client, endedTLS = c.relayed.client, c.relayed.endedTLS
+	}
+	return endedTLS || (c.isLocal(addressOf(c.RemoteAddr())) && c.isLocal(client))
+}
+
+func (c *Conn) isLocal(address netip.Addr) bool {
+	return address.IsLoopback() || address == addressOf(c.LocalAddr())
 }
 
 // Forwarded takes a request's X-Forwarded-For headers. Each proxy appends the address that called it, so the
@@ -70,13 +85,15 @@ func (c *Conn) Answered() {
 	}
 }
 
-// readPreamble returns the client that a header of the PROXY protocol names. A proxy's own health check names none.
-func readPreamble(in *bufio.Reader, proxy netip.Addr) (netip.Addr, error) {
+// readPreamble reads a header of the PROXY protocol. A proxy's own health check names no client, so that is the proxy.
+func readPreamble(in *bufio.Reader, proxy netip.Addr) (relayed, error) {
 	header, err := proxyproto.Read(in)
 	if err != nil || !header.Command.IsProxy() {
-		return proxy, err
+		return relayed{client: proxy}, err
 	}
-	return cmp.Or(addressOf(header.SourceAddr), proxy), nil
+	extras, _ := header.TLVs() // If they are malformed, the proxy has not said so.
+	secured, _ := tlvparse.FindSSL(extras)
+	return relayed{cmp.Or(addressOf(header.SourceAddr), proxy), secured.ClientSSL()}, nil
 }
 
 // behind returns the address that a new connection is for, as far as that can be told without waiting or reading.
@@ -91,19 +108,20 @@ func (p Proxies) behind(conn net.Conn) netip.Addr {
 	if raw, _ := socketOf(conn); raw != nil {
 		_ = raw.Control(func(fd uintptr) { n, _, _ = syscall.Recvfrom(int(fd), arrived, syscall.MSG_PEEK) }) //nolint:gosec // A descriptor is small.
 	}
-	address, _ = readPreamble(bufio.NewReaderSize(bytes.NewReader(arrived[:max(n, 0)]), peekBytes), address)
-	return address
+	header, _ := readPreamble(bufio.NewReaderSize(bytes.NewReader(arrived[:max(n, 0)]), peekBytes), address)
+	return header.client
 }
 
 // readAfterPreamble begins with the PROXY protocol's header, from which on the connection is the client's.
 func (c *Conn) readAfterPreamble(p []byte) (int, error) {
 	if c.account.Load() == c.listener.policy.ProxyOpens {
-		client, err := readPreamble(c.preamble, c.origin.address)
+		header, err := readPreamble(c.preamble, addressOf(c.RemoteAddr()))
 		if err != nil {
 			return 0, err
 		}
-		c.listener.move(c, client)
-		if !c.Serve(c.listener.newcomerAt(c.origin.address).account) {
+		c.relayed = &header
+		c.listener.move(c, header.client)
+		if !c.Serve(c.listener.newcomerAt(header.client).at[c.port].account) {
 			return 0, c.ctx.Err()
 		}
 	}

@@ -42,6 +42,8 @@ type queue struct {
 	// and busy the lanes that have a waiter or a slot.
 	ready         laneHeap
 	waiting, busy int
+	// spare has waiters. A busy key's every request waits, so waiting must allocate nothing.
+	spare sync.Pool
 }
 
 // lane is one account's place in a queue. Its waiters are served in order, but those that have begun their work go first.
@@ -69,9 +71,6 @@ type waiter struct {
 	line          *line
 	ahead, behind *waiter
 }
-
-// A busy key's every request waits, so waiting must allocate nothing.
-var waiters = sync.Pool{New: func() any { return &waiter{granted: make(chan struct{}, 1)} }}
 
 // line has waiters in order of arrival.
 type line struct{ first, last *waiter }
@@ -109,7 +108,10 @@ func (q *queue) join(l *lane, begun bool, now time.Time) *waiter {
 		}
 		l.queuedSince = now
 	}
-	w := waiters.Get().(*waiter)
+	w, _ := q.spare.Get().(*waiter)
+	if w == nil {
+		w = &waiter{granted: make(chan struct{}, 1)}
+	}
 	w.since, w.lane, w.line = now, l, &l.fresh
 	if begun {
 		w.line = &l.begun

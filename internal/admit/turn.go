@@ -42,7 +42,7 @@ func (p *place) enter(ctx context.Context, begun bool) time.Time {
 }
 
 func (s *slots) await(ctx context.Context, w *waiter) (granted bool) {
-	defer waiters.Put(w)
+	defer s.queue.spare.Put(w)
 	select {
 	case <-w.granted:
 		return true
@@ -215,20 +215,4 @@ func Pause(ctx context.Context) *Turn {
 	t := TurnOf(ctx)
 	t.End()
 	return t
-}
-
-// Lookup runs a client's reads from the chains' nodes. Other goroutines do that work, between long waits,
-// so it is timed in slots of its own. Lookup fails, with nothing read, if ctx ends first.
-func Lookup(ctx context.Context, read func()) error {
-	t := Pause(ctx)
-	defer t.Resume()
-	if account, _ := t.state(); account != nil {
-		began := account.lookups.enter(ctx, false)
-		if began.IsZero() {
-			return ctx.Err()
-		}
-		defer account.lookups.exit(began)
-	}
-	read()
-	return nil
 }

@@ -4,8 +4,11 @@ import "time"
 
 const (
 	// A queue that has had work to do for busyTooLong, without a break, is offered more than its client's share can decide.
-	// A burst, or a pause of the validator, is over sooner. The queue is taken to be overloaded until it has refused nothing for as long.
+	// A burst is over sooner. The queue is taken to be overloaded until it has refused nothing for as long.
 	busyTooLong = 100 * time.Millisecond
+	// LeastOverload is how much a client must have brought meanwhile. With less, the validator has only stalled, or
+	// a notice has woken the checks that it held. Either is over within longestStall.
+	LeastOverload, longestStall = 1 << 14, time.Second
 	// An overloaded queue keeps only as much as it can decide in backlogTime, but leastBacklog and leastBatches in any case.
 	// That is as many batches as a client keeps under way when it checks a whole block.
 	backlogTime, leastBacklog, leastBatches = 15 * time.Millisecond, 1024, 4
@@ -19,9 +22,9 @@ type backlog struct {
 	undecided int
 	// trip is how long checks wait for the quorum. That is no backlog, and is long wherever the voters are far apart.
 	trip time.Duration
-	// busySince is zero while there is nothing to decide. Since measuredAt, decided has been decided.
-	busySince, measuredAt time.Time
-	decided               int
+	// busySince is zero while there is nothing to decide. Since measuredAt, decided has been decided, and before that decidedEarlier.
+	busySince, measuredAt   time.Time
+	decided, decidedEarlier int
 	// allowed is what is decided in one trip and backlogTime. It binds until overloadedUntil.
 	allowed         int
 	overloadedUntil time.Time
@@ -34,13 +37,14 @@ func (b *backlog) rest() { b.busySince = time.Time{} }
 func (b *backlog) finish(work int, arrived, now time.Time) {
 	b.undecided, b.decided = b.undecided-work, b.decided+work
 	if b.busySince.IsZero() {
-		b.busySince, b.measuredAt, b.decided = now, now, 0
+		b.busySince, b.measuredAt, b.decided, b.decidedEarlier = now, now, 0, 0
 		b.trip = min(now.Sub(arrived), 2*b.trip+time.Millisecond) // One long wait may have been a pause.
 	}
 	if took := now.Sub(b.measuredAt); took >= paceWindow {
 		b.allowed = max(leastBacklog, int(time.Duration(b.decided)*(b.trip+backlogTime)/took))
-		b.measuredAt, b.decided = now, 0
-		if now.Sub(b.busySince) >= busyTooLong {
+		b.measuredAt, b.decided, b.decidedEarlier = now, 0, b.decidedEarlier+b.decided
+		busy, brought := now.Sub(b.busySince), b.decidedEarlier+b.undecided
+		if busy >= longestStall || (busy >= busyTooLong && brought > LeastOverload) {
 			b.overloadedUntil = now.Add(busyTooLong)
 		}
 	}

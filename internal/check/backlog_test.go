@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/cluster"
 	"github.com/meridian-network/belay/message"
 )
@@ -78,6 +79,70 @@ func TestAnOverloadedQueueAnswersWhatItCanInTimeAndRefusesTheRest(t *testing.T) 
 			if refused := offer(1, 1000); refused > 0 || inTime.Load() < 990 {
 				t.Errorf("%v away, a second after that it refuses %d, and answers %d in time", roundTrip, refused, inTime.Load())
 			}
+		})
+	}
+}
+
+// The load is one entry point's at peak, and takes a hundredth of the queue's time.
+func TestAQueueThatHasOnlyStalledRefusesNothing(t *testing.T) {
+	const claimsEachMillisecond, stall = 20, 400 * time.Millisecond
+	for name, cost := range map[string]struct {
+		// held is how many checks a notice wakes, and again what it takes to decide each. once is what the first takes.
+		held        int
+		once, again time.Duration
+	}{
+		"in one step":                  {held: 1, once: stall},
+		"as a notice wakes its checks": {held: 2000, again: stall / 2000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				notice, decided, once := new(Event), map[uint64]bool{}, cost.once
+				var answered atomic.Int64
+				q := openQueue(scripted(func(q *Question) (api.Answer, *Event) {
+					switch {
+					case q.Wait == 0:
+						time.Sleep(10 * time.Microsecond)
+						answered.Add(1)
+					case !decided[q.ID]:
+						decided[q.ID] = true
+						return notSeen, notice
+					default:
+						time.Sleep(once + cost.again)
+						once = 0
+					}
+					return valid, nil
+				}), nil)
+				ctx, stop := context.WithCancel(t.Context())
+				var answering sync.WaitGroup
+				defer answering.Wait()
+				defer stop()
+				answering.Go(func() {
+					for ctx.Err() == nil {
+						q.Next(ctx)
+					}
+				})
+				held := &Batch{Claims: make([]message.Claim, 1)}
+				for id := range uint64(cost.held) {
+					held.Questions = append(held.Questions, Question{ID: id, Wait: 10 * time.Second, Claims: held.Claims})
+				}
+				q.Submit(held)
+				synctest.Wait()
+				const frames = 2000
+				for k := range frames {
+					if q.Refuses() {
+						t.Fatalf("a frame was refused %d ms after the notice", k)
+					}
+					q.Submit(&Batch{Questions: []Question{{}}, Claims: make([]message.Claim, claimsEachMillisecond)})
+					if k == 0 {
+						time.Sleep(time.Microsecond) // The notice comes while that frame is being decided.
+						notice.Happen()
+					}
+					time.Sleep(time.Millisecond)
+				}
+				if answered.Load() != frames {
+					t.Errorf("%d frames of %d were answered", answered.Load(), frames)
+				}
+			})
 		})
 	}
 }

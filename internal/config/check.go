@@ -223,7 +223,7 @@ func (c *Config) Warnings() (warnings []string) {
 	}
 	admin, _, _ := net.SplitHostPort(c.Listen.Admin)
 	public, _, _ := net.SplitHostPort(c.Listen.RPC)
-	needsTLS := c.Listen.TLS == nil && len(c.Listen.Proxies) == 0 && !c.InsecurePeers
+	needsTLS := c.Listen.TLS == nil && (len(c.Listen.Proxies) == 0 || c.Listen.ProxyProtocol) && !c.InsecurePeers
 	warn(needsTLS && !IsLoopback(admin),
 		"listen.admin takes no token in the clear from another machine: set listen.tls, or name your TLS proxy in listen.proxies")
 	warn(needsTLS && !IsLoopback(public) && c.Listen.Agents == "",

@@ -16,6 +16,8 @@ const maxStrangerConnections, maxMemberConnections = 1024, 3072
 // rooms is a listener that always has room for one more connection, as it closes another for it.
 type rooms struct {
 	net.Listener
+	// handshakes is nil without TLS, where anyone who can connect is a member.
+	handshakes *handshakes
 
 	mu sync.Mutex
 	// Strangers go by their address, and members by their name.
@@ -36,6 +38,7 @@ type guest struct {
 	room   *room // nil once it has left
 	owner  string
 	serial uint64
+	shaking
 }
 
 func newRooms(inner net.Listener) *rooms {
@@ -51,10 +54,13 @@ func (r *rooms) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &guest{Conn: conn, rooms: r}
+	g, origin := &guest{Conn: conn, rooms: r}, originOf(conn.RemoteAddr())
+	if r.handshakes != nil {
+		g.beginHandshake(r.handshakes.accountOf(origin))
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.strangers.enter(g, originOf(conn.RemoteAddr()))
+	r.strangers.enter(g, origin)
 	return g, nil
 }
 
@@ -79,7 +85,7 @@ func (r *room) enter(g *guest, owner string) {
 		}
 		oldest := most[0]
 		oldest.leave()
-		go oldest.Conn.Close() // Closing waits for its reader to wake.
+		go oldest.Close() // Closing waits for its reader to wake.
 	}
 	r.count++
 	r.entered++
@@ -105,6 +111,9 @@ func (g *guest) admit(name string) {
 	if g.room == &g.rooms.strangers {
 		g.leave()
 		g.rooms.members.enter(g, name)
+		if g.rooms.handshakes != nil {
+			g.rooms.handshakes.noteMember(name, originOf(g.RemoteAddr()))
+		}
 	}
 }
 
@@ -112,6 +121,7 @@ func (g *guest) Close() error {
 	g.rooms.mu.Lock()
 	g.leave()
 	g.rooms.mu.Unlock()
+	g.giveUpHandshake()
 	return g.Conn.Close()
 }
 

@@ -6,9 +6,12 @@
 package peer
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/netip"
@@ -16,6 +19,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/meridian-network/belay/api/direct"
 	"github.com/meridian-network/belay/internal/base/latest"
@@ -94,8 +99,9 @@ func (t *Transport) URL(addr, path string) string {
 // Serve answers peers until ctx ends, and then returns nil. It closes the
 // listener. Requests' contexts and accepted streams end with ctx.
 func (t *Transport) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	listener = newRooms(impatientListener{listener})
-	if t.credentials != nil {
+	rooms := newRooms(impatientListener{listener})
+	if listener = rooms; t.credentials != nil {
+		rooms.handshakes = newHandshakes()
 		listener = tls.NewListener(listener, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			settings, _ := t.credentials.current()
 			if hello.ServerName == NewcomerName && t.Newcomers != nil {
@@ -113,6 +119,9 @@ func (t *Transport) Serve(ctx context.Context, listener net.Listener, handler ht
 		WriteTimeout:      exchangeTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          log.New(&complaints{rate.Sometimes{First: 16, Interval: time.Second}}, "", 0),
+		// Or net/http would answer OPTIONS * itself, and keep a stranger's connection open.
+		DisableGeneralOptionsHandler: true,
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); ctx.Err() == nil {
@@ -123,10 +132,12 @@ func (t *Transport) Serve(ctx context.Context, listener net.Listener, handler ht
 
 func (t *Transport) membersOnly(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		g := r.Context().Value(guestKey{}).(*guest)
 		if r.TLS != nil && len(r.TLS.PeerCertificates) == 0 {
-			http.MaxBytesHandler(t.Newcomers, maxHeaderBytes).ServeHTTP(w, r)
+			t.serveNewcomer(w, r, g)
 			return
 		}
+		g.endHandshake()
 		if r.Header.Get(clusterHeader) != t.cluster {
 			http.Error(w, ErrOtherCluster.Error(), http.StatusMisdirectedRequest)
 			return
@@ -144,13 +155,34 @@ func (t *Transport) membersOnly(handler http.Handler) http.Handler {
 			http.Error(w, "this validator is not known by that name: use its address, or add the name to listen.hosts", http.StatusBadRequest)
 			return
 		}
-		if g := r.Context().Value(guestKey{}).(*guest); r.TLS != nil {
+		if r.TLS != nil {
 			g.admit(nameIn(r.TLS))
 		} else {
 			g.admit(originOf(g.RemoteAddr()))
 		}
 		handler.ServeHTTP(w, r)
 	})
+}
+
+// serveNewcomer answers one request, which is read as part of its handshake. Another takes another handshake.
+func (t *Transport) serveNewcomer(w http.ResponseWriter, r *http.Request, g *guest) {
+	w.Header().Set("Connection", "close")
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxHeaderBytes))
+	if err != nil {
+		_ = g.Close()
+		return
+	}
+	g.endHandshake()
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	t.Newcomers.ServeHTTP(w, r)
+}
+
+// complaints logs some of the server's. It has one for each handshake that fails, and anyone can cause those.
+type complaints struct{ rate.Sometimes }
+
+func (c *complaints) Write(text []byte) (int, error) {
+	c.Do(func() { log.Print(string(text)) })
+	return len(text), nil
 }
 
 // mayBeAWebPages reports whether a browser may have sent a request. A page can point a name of its own at this port, and then set any header but Host.

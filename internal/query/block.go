@@ -128,7 +128,7 @@ func olderSettlementBlock(ctx context.Context, nodes *ethrpc.Chain, finalized ap
 		return report, nil
 	}
 	var final api.Block
-	err := lookUpFor(ctx, func(ctx context.Context) (err error) {
+	err := lookUpFor(ctx, nodes, func(ctx context.Context) (err error) {
 		final, err = nodes.AncestorOf(ctx, finalized, asked.Number)
 		return lookupError(report.ChainID, err)
 	})

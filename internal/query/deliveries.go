@@ -64,7 +64,7 @@ func (e *Explainer) findDeliveries(ctx context.Context, at transfers.Moment, log
 		return nil, nil
 	}
 	awaitRecord(ctx, func() bool { return e.Transfers.Arriving(at) })
-	return found, lookUpFor(ctx, func(ctx context.Context) error {
+	return found, lookUpFor(ctx, ofDeliveries, func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, maxRecordSearch)
 		defer cancel()
 		var all map[transfers.Delivery]bool

@@ -41,7 +41,7 @@ func confirmUnknown(ctx context.Context, nodes *ethrpc.Chain, hash common.Hash, 
 // confirmLackOn says retry unless enough nodes have some block, and lack a hash. One that is behind, or pruned, lacks final blocks too.
 func confirmLackOn(ctx context.Context, nodes *ethrpc.Chain, hash common.Hash, on api.Block) error {
 	var lacked bool
-	err := lookUpFurther(ctx, func(ctx context.Context) (err error) {
+	err := lookUpFurther(ctx, nodes, func(ctx context.Context) (err error) {
 		lacked, err = nodes.LacksOn(ctx, hash, on)
 		return err
 	})
@@ -91,7 +91,7 @@ func (e *Explainer) finalInPlaceOf(ctx context.Context, c safety.Chain, anchor a
 // confirmLackFrom is [confirmLackOn], for both ends of the final blocks from some number up.
 func confirmLackFrom(ctx context.Context, nodes *ethrpc.Chain, hash common.Hash, number uint64, finalized api.Block) error {
 	var oldest api.Block
-	if err := lookUpFurther(ctx, func(ctx context.Context) (err error) {
+	if err := lookUpFurther(ctx, nodes, func(ctx context.Context) (err error) {
 		oldest, err = nodes.AncestorOf(ctx, finalized, number)
 		return err
 	}); err != nil {

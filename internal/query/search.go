@@ -43,7 +43,7 @@ type located struct {
 func (s *search) run(ctx context.Context) (found located, err error) {
 	id := s.at.State.Chain(s.chain).ID()
 	var named common.Hash
-	err = lookUpFor(ctx, func(ctx context.Context) (err error) {
+	err = lookUpFor(ctx, s.nodes, func(ctx context.Context) (err error) {
 		if named, err = s.nodes.BlockOf(ctx, s.hash); errors.Is(err, ethrpc.ErrNotFound) {
 			return nil
 		}
@@ -59,7 +59,7 @@ func (s *search) run(ctx context.Context) (found located, err error) {
 		read = s.readUndone
 	}
 	var unread error
-	err = lookUpFurther(ctx, func(ctx context.Context) error {
+	err = lookUpFurther(ctx, s.nodes, func(ctx context.Context) error {
 		found, unread = read(ctx)
 		return unread
 	})
@@ -68,8 +68,8 @@ func (s *search) run(ctx context.Context) (found located, err error) {
 }
 
 // lookUpFurther is [lookUpFor], for reads that follow a first. Unless they wait for the ration, an eager client spends all of it on that one.
-func lookUpFurther(ctx context.Context, read func(context.Context) error) error {
-	return lookUpFor(ctx, func(ctx context.Context) error {
+func lookUpFurther(ctx context.Context, nodes *ethrpc.Chain, read func(context.Context) error) error {
+	return lookUpFor(ctx, nodes, func(ctx context.Context) error {
 		for waited := time.Duration(0); ; waited += rationPause {
 			if err := read(ctx); !errors.Is(err, ethrpc.ErrRationed) || waited >= rationPatience || !sleep.For(ctx, rationPause) {
 				return err

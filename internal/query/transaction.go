@@ -35,10 +35,13 @@ const (
 	maxSearchedTransactions = ethrpc.ListedTransactions / 2
 )
 
-// lookUpFor runs a client's reads within the nodes' ration, and charges it for them.
+// These are the sources of the lookups that begin in the record of transfers, and may go on to any chain's nodes.
+const ofDeliveries, ofUndone = "deliveries", "undone"
+
+// lookUpFor runs a client's reads within the nodes' ration, and charges it for them. Their source is one of those, or a chain's nodes.
 // They outlast a client that gives up, whose next try then finds them cached.
-func lookUpFor(ctx context.Context, read func(context.Context) error) (err error) {
-	overloaded := admit.Lookup(ctx, func() {
+func lookUpFor(ctx context.Context, source any, read func(context.Context) error) (err error) {
+	overloaded := admit.Lookup(ctx, source, func() {
 		ctx, cancel := context.WithTimeout(ethrpc.ForClient(context.WithoutCancel(ctx)), lookupTimeout)
 		defer cancel()
 		err = read(ctx)
@@ -102,7 +105,7 @@ func (e *Explainer) transaction(ctx context.Context, chain message.ChainID, hash
 		return unknown, quorum.ErrNoQuorum
 	}
 	if err == nil && report.Standing != api.Live {
-		err = lookUpFor(ctx, func(ctx context.Context) error { return confirmNotLive(ctx, nodes, state.Chain(i), hash, found.named) })
+		err = lookUpFor(ctx, nodes, func(ctx context.Context) error { return confirmNotLive(ctx, nodes, state.Chain(i), hash, found.named) })
 	}
 	if next := skip + uint64(len(found.receipt.Logs)); next < found.receipt.Count {
 		report.Next = hexutil.Uint64(next)

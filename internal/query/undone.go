@@ -41,7 +41,7 @@ func (e *Explainer) Undone(ctx context.Context, number uint64, cursor *api.Undon
 		})
 		return collecting && cursor == nil
 	})
-	err = lookUpFor(ctx, func(ctx context.Context) (err error) {
+	err = lookUpFor(ctx, ofUndone, func(ctx context.Context) (err error) {
 		page, err = e.undonePage(ctx, snapshot, notices[0], cursor)
 		return err
 	})

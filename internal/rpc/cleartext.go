@@ -21,9 +21,9 @@ var errKeyInTheClear = &api.Error{
 		"or have it set listen.tls, or name your TLS proxy in listen.proxies",
 }
 
-// isExposed reports whether what a connection carries may have been overheard. A named proxy is taken to have ended TLS.
+// isExposed reports whether what a connection carries may have been overheard.
 func (s *Server) isExposed(conn *admit.Conn, secured bool) bool {
-	return !secured && !s.trustsNetwork && !conn.IsLocal() && !s.proxies.Made(conn)
+	return !secured && !s.trustsNetwork && !s.proxies.Shelter(conn)
 }
 
 // dropExposedKey takes from a sender of the public listener a key that it has sent in the clear.

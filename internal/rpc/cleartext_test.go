@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+	"github.com/pires/go-proxyproto"
+	"github.com/pires/go-proxyproto/tlvparse"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/admit"
@@ -82,6 +84,7 @@ func TestNoKeyOrTokenIsTakenInTheClearFromAnotherMachine(t *testing.T) {
 	}{
 		"from another machine":      {"10.0.0.2", rpc.Options{}, false},
 		"past the proxies":          {"10.0.0.2", rpc.Options{Proxies: proxies}, false},
+		"from a proxy that relays":  {"10.0.1.2", rpc.Options{Proxies: admit.Proxies{Networks: proxies.Networks, Protocol: true}}, false},
 		"from a named proxy":        {"10.0.1.2", rpc.Options{Proxies: proxies}, true},
 		"over HTTPS":                {"10.0.0.2", rpc.Options{TLS: https}, true},
 		"from loopback":             {"127.0.0.2", rpc.Options{}, true},
@@ -99,7 +102,11 @@ func TestNoKeyOrTokenIsTakenInTheClearFromAnotherMachine(t *testing.T) {
 				scheme = "https://"
 			}
 
-			status, body, wrongKey := postAs(t, certified.Client(), scheme+public.Addr().String(), rpctest.SequencerKey)
+			client := certified.Client()
+			if c.options.Proxies.Protocol {
+				client = prefaced(2, "192.0.2.1")
+			}
+			status, body, wrongKey := postAs(t, client, scheme+public.Addr().String(), rpctest.SequencerKey)
 			if status != http.StatusOK || strings.Contains(body, `"result":false`) != c.taken || (wrongKey == "") != c.taken {
 				t.Errorf("a key gets %d and %s, with %s: %q", status, body, api.WrongKeyHeader, wrongKey)
 			}
@@ -111,6 +118,39 @@ func TestNoKeyOrTokenIsTakenInTheClearFromAnotherMachine(t *testing.T) {
 			status, body, _ = postAs(t, certified.Client(), scheme+admin.Addr().String(), token)
 			if (status == http.StatusOK) != c.taken || strings.Contains(body, "needs HTTPS") == c.taken {
 				t.Errorf("a token gets %d and %s", status, body)
+			}
+		})
+	}
+}
+
+// Such a proxy may pass on a client's bytes as they are, and so plain HTTP from anywhere.
+func TestAKeyCountsBehindThePROXYProtocolOnlyIfTheProxyHasEndedTLS(t *testing.T) {
+	saying := func(client byte) []proxyproto.TLV {
+		extra, err := tlvparse.PP2SSL{Client: client, TLV: []proxyproto.TLV{{Type: proxyproto.PP2_SUBTYPE_SSL_VERSION, Value: []byte("TLSv1.3")}}}.Marshal()
+		must(t, err)
+		return []proxyproto.TLV{extra}
+	}
+	for name, c := range map[string]struct {
+		proxy  string
+		client *http.Client
+		taken  bool
+	}{
+		"version 1":                     {"10.0.1.2", prefaced(1, "192.0.2.1"), false},
+		"version 2":                     {"10.0.1.2", prefaced(2, "192.0.2.1"), false},
+		"it says that there was no TLS": {"10.0.1.2", prefaced(2, "192.0.2.1", saying(0)...), false},
+		"it says that there was":        {"10.0.1.2", prefaced(2, "192.0.2.1", saying(tlvparse.PP2_BITFIELD_CLIENT_SSL)...), true},
+		"its own machine's client":      {"10.0.1.2", prefaced(1, "127.0.0.1"), false},
+		"it is on this machine":         {"127.0.0.1", prefaced(1, "192.0.2.1"), false},
+		"so is its client":              {"127.0.0.1", prefaced(1, "127.0.0.1"), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := rpc.New(new(rpctest.Backend), behind("127.0.0.1/32", true))
+			server.Handle("test_keyless", rpc.WithoutParams(func(ctx context.Context) (bool, error) { return caller.Keyless(ctx), nil }))
+			public, admin := listenAsIfFor(t, c.proxy), listenAsIfFor(t, c.proxy)
+			defer background.Start(func(ctx context.Context) { _ = server.Serve(ctx, public, admin) })()
+			status, body, wrongKey := postAs(t, c.client, "http://"+public.Addr().String(), rpctest.SequencerKey)
+			if status != http.StatusOK || strings.Contains(body, `"result":false`) != c.taken || (wrongKey == "") != c.taken {
+				t.Errorf("a key gets %d and %s, with %s: %q", status, body, api.WrongKeyHeader, wrongKey)
 			}
 		})
 	}

@@ -227,6 +227,31 @@ func TestSubscriptionsCannotAllBeSeized(t *testing.T) {
 	s.servesAnotherAddress()
 }
 
+// manyChains takes any key for a chain's, but the entry point's.
+type manyChains struct{ rpctest.Backend }
+
+func (b *manyChains) Key(token []byte) (api.Key, bool) {
+	if string(token) != rpctest.EntryKey {
+		token = []byte(rpctest.SequencerKey)
+	}
+	return b.Backend.Key(token)
+}
+
+func TestSixHundredSequencersSubscriptionsLeaveAnEntryPointItsOwn(t *testing.T) {
+	door := open(t, rpctest.NewServer(new(manyChains)))
+	subscribe := func(key string, times int) {
+		if reply := ask(t, dial(t, door.URL, keyed(key)), batchOf(times, callOf("belay_subscribe", `"notices","0xffff"`))); strings.Contains(reply, "error") {
+			t.Fatalf("%s got %s", key, reply)
+		}
+	}
+	for k := range 150 {
+		subscribe(fmt.Sprint("chain-", k), 4) // Each has four sequencers, which spares connections.
+	}
+	for range 32 {
+		subscribe(rpctest.EntryKey, 8)
+	}
+}
+
 func TestHeldChecksCannotTakeAllOfAClientsMemory(t *testing.T) {
 	s := newSiege(t, 1000)
 	never := strings.NewReplacer(`"minLevel":"cross-unsafe"`, `"wait":30000,"minLevel":"finalized"`).Replace(checkCall(true))

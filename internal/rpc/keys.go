@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/meridian-network/belay/internal/admit"
 	"github.com/meridian-network/belay/internal/base/sleep"
@@ -55,6 +56,8 @@ type keyholder struct {
 	revoke         context.CancelFunc
 	singles        *singles
 	allowance      allowance
+	// subscriptions has room for those of a chain's key that are on no account.
+	subscriptions *semaphore.Weighted
 }
 
 // accountOf returns the account that a caller is served on now, and its key if that is in force.
@@ -83,7 +86,7 @@ func (s *Server) holderOf(token []byte) *keyholder {
 		life, revoke := context.WithCancel(context.Background())
 		fresh := &keyholder{
 			hash: hash, token: bytes.Clone(token), revoke: revoke,
-			account: s.classes.keyed.OpenUntil(life), aside: s.classes.aside.Open(),
+			account: s.classes.keyed.OpenUntil(life), aside: s.classes.aside.Open(), subscriptions: semaphore.NewWeighted(ownSubscriptions),
 		}
 		fresh.singles = s.newSingles(fresh)
 		holder, _ = s.keyholders.LoadOrStore(hash, fresh)

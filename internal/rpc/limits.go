@@ -42,8 +42,11 @@ const (
 	keyShare, asideShare = 2, 1.0 / 2
 	// shortDecodeBytes is how much encoding/json can read in a short turn. It cannot yield.
 	shortDecodeBytes = 64 << 10
-	// keyedSubscriptions is for all keys. A sequencer needs one, and a notice wakes them all at once.
-	keyedSubscriptions = 512
+	// keyedSubscriptions is for all keys, as a notice wakes them all at once. A chain's key first has ownSubscriptions,
+	// so that however many chains there are, their sequencers leave those to the others.
+	keyedSubscriptions, ownSubscriptions = 512, 4
+	// leastBuffers is what the kernel may hold for a class's connections however little memory it has. One can hold megabytes.
+	leastBuffers = 64 << 20
 )
 
 // What things take of memory, beside their buffers.
@@ -78,7 +81,7 @@ type classes struct {
 	strangers, probes, adminStrangers, adminProbes *admit.Class
 	// regulars are new connections from an address that has shown a key.
 	regulars *admit.Class
-	// accepting has an account for each listener.
+	// accepting has an account for each port.
 	accepting *admit.Class
 	// room is how many connections the public may have.
 	room int
@@ -90,6 +93,7 @@ func (c *classes) init(limits Limits, registry prometheus.Registerer) {
 	c.room = int(min(uint64(third/connectionBytes), openfiles.Limit()/4))
 	c.keyed = admit.NewClass("keyed", admit.Size{Cores: cores * keyShare, Holds: map[admit.Resource]int64{
 		admit.Memory: 2 * third, admit.Held: third, admit.Subscriptions: keyedSubscriptions, admit.Connections: int64(c.room),
+		admit.Buffers: max(third, leastBuffers),
 	}}, registry)
 	publicCores := cmp.Or(limits.PublicCores, cores*publicShare)
 	// A sequencer needs its checks answered, and before that it needs the blocks that they name digested.
@@ -97,6 +101,7 @@ func (c *classes) init(limits Limits, registry prometheus.Registerer) {
 	urgent := func() bool { return digesting() || c.keyed.AtWork() }
 	c.public = admit.NewClass("public", admit.Size{Cores: publicCores, Shared: true, Yields: urgent, Holds: map[admit.Resource]int64{
 		admit.Memory: 2 * third, admit.Held: third, admit.Subscriptions: 2 * third / subscriptionBytes,
+		admit.Buffers: max(third, leastBuffers),
 	}}, registry)
 	c.aside = admit.NewClass("keyed-aside", admit.Size{Cores: cores * asideShare}, registry)
 	small := admit.Size{Cores: cores * strangersShare, Shared: true}

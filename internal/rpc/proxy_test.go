@@ -19,11 +19,14 @@ import (
 )
 
 // prefaced dials with a header of the PROXY protocol that names a client.
-func prefaced(version byte, client string) *http.Client {
+func prefaced(version byte, client string, extras ...proxyproto.TLV) *http.Client {
 	return &http.Client{Transport: &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, network, address)
 		if err == nil {
-			_, err = proxyproto.HeaderProxyFromAddrs(version, &net.TCPAddr{IP: net.ParseIP(client), Port: 1}, conn.RemoteAddr()).WriteTo(conn)
+			header := proxyproto.HeaderProxyFromAddrs(version, &net.TCPAddr{IP: net.ParseIP(client), Port: 1}, conn.RemoteAddr())
+			if err = header.SetTLVs(extras); err == nil {
+				_, err = header.WriteTo(conn)
+			}
 		}
 		return conn, err
 	}}}

@@ -15,6 +15,7 @@ import (
 	"github.com/meridian-network/belay/internal/admit"
 	"github.com/meridian-network/belay/internal/base/latest"
 	"github.com/meridian-network/belay/internal/base/sleep"
+	"github.com/meridian-network/belay/internal/check"
 	"github.com/meridian-network/belay/message"
 )
 
@@ -24,9 +25,8 @@ import (
 
 const (
 	// A client is overloading once it has kept the validator behind for behindTooLong. A burst is over sooner.
+	// A stream must also have brought [check.LeastOverload] checks in that time.
 	behindTooLong = 100 * time.Millisecond
-	// A stream must also have brought leastOverload checks in that time. With fewer, the validator has only stalled.
-	leastOverload = 1 << 14
 	// Such a client's frames are refused once they may have waited for frameWait, and its long requests for requestWait.
 	// A frame has yet to wait in its stream's queue.
 	frameWait, requestWait = 15 * time.Millisecond, 25 * time.Millisecond
@@ -86,7 +86,7 @@ func (l *lag) refuses(checks int, behindSince, now time.Time) bool {
 	}
 	l.checks += checks
 	behind := now.Sub(behindSince)
-	isOverloading := now.Before(l.overloadedUntil) || (behind > behindTooLong && l.checks > leastOverload)
+	isOverloading := now.Before(l.overloadedUntil) || (behind > behindTooLong && l.checks > check.LeastOverload)
 	if !isOverloading || behind < frameWait || l.refusedInARow == maxRefusedInARow {
 		l.refusedInARow = 0
 		return false

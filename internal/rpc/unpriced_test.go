@@ -59,7 +59,7 @@ func takeNoMoreThanThePublicsCores(t *testing.T, call string) {
 
 // Transaction takes as long, to read from a node.
 func (b *laborious) Transaction(ctx context.Context, _ message.ChainID, _ common.Hash, _ api.TransactionOptions) (api.TransactionReport, error) {
-	return api.TransactionReport{}, admit.Lookup(ctx, func() { _, _ = b.Exposure(ctx, message.ChainID{}, 0) })
+	return api.TransactionReport{}, admit.Lookup(ctx, b, func() { _, _ = b.Exposure(ctx, message.ChainID{}, 0) })
 }
 
 func TestASequencerCannotFillTheAgreedLogWithAnnouncements(t *testing.T) {

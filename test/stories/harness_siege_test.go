@@ -224,6 +224,14 @@ func (s *siege) metric(v *node, name string) (sum float64) {
 	return sum
 }
 
+// syncing sums the time that the voters have waited for their disks. A disk that others share can make a halt late.
+func (s *siege) syncing() (seconds float64) {
+	for _, v := range s.voters {
+		seconds += s.metric(v, "belay_log_fsync_seconds_sum")
+	}
+	return seconds
+}
+
 // usage returns a validator's CPU time and its peak resident memory.
 func (v *node) usage() (cpu time.Duration, peakMB int) {
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", v.process.Process.Pid))
@@ -352,6 +360,7 @@ func (s *siege) holdsFor(span time.Duration) {
 	ctx, cancel := context.WithCancel(s.t.Context())
 	defer cancel()
 	elections := s.metric(s.voters[0], "belay_log_leader_changes_total")
+	synced := s.syncing()
 	cpu, _ := s.voters[0].usage()
 	sent, began := s.sent.Load(), time.Now()
 	var mu sync.Mutex
@@ -424,6 +433,7 @@ func (s *siege) holdsFor(span time.Duration) {
 	_, peakMB := s.voters[0].usage()
 	figures := fmt.Sprintf("%.1f MB/s, %.2f cores, %d MB, %.0f elections", float64(sent)/1e6/span.Seconds()/float64(len(s.targets)),
 		(used-cpu).Seconds()/span.Seconds(), peakMB, s.metric(s.voters[0], "belay_log_leader_changes_total")-elections)
+	figures += fmt.Sprintf(", %.2f s in syncs", s.syncing()-synced)
 	defer func() { s.t.Log("figures:", figures) }()
 	limits := map[string]time.Duration{"check": 50 * time.Millisecond, "newcomer": time.Second, "halt": s.haltWithin, "notice": 2 * time.Second}
 	var late []string

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/config"
+	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/internal/rpc"
 	"github.com/meridian-network/belay/test/proctest"
 )
@@ -115,11 +116,30 @@ func TestIsolationFromHandshakes(t *testing.T) {
 	}
 }
 
-// shakeHands gives the attackers processes of their own. In this one, thousands of them would keep the sequencer from its turn.
+// Whoever asks for the newcomers' name needs no certificate, and gets a whole handshake.
+func TestIsolationFromHandshakesOnThePeerPort(t *testing.T) {
+	for _, atOnce := range []int{256, 1400} {
+		t.Run(strconv.Itoa(atOnce), func(t *testing.T) {
+			s := newSiege(t, manyAddresses, nil, func(s *siege) { certifyPeers(t, s.voters) })
+			s.haltWithin = 250 * time.Millisecond
+			s.shakeHandsAt(atOnce, func(v *node) string { return v.config.Listen.Peer })
+			s.holdsFor(8 * time.Second)
+			s.voters[2].stop()
+			s.voters[2].launch()
+			s.voters[2].ready()
+		})
+	}
+}
+
 func (s *siege) shakeHands(atOnce int) {
+	s.shakeHandsAt(atOnce, func(v *node) string { return v.config.Listen.RPC })
+}
+
+// shakeHandsAt gives the attackers processes of their own. In this one, thousands of them would keep the sequencer from its turn.
+func (s *siege) shakeHandsAt(atOnce int, address func(*node) string) {
 	for _, v := range s.targets {
 		attacker := exec.CommandContext(s.t.Context(), os.Args[0])
-		attacker.Env = []string{fmt.Sprintf("%s=%d %s", handshakesVariable, atOnce, v.config.Listen.RPC)}
+		attacker.Env = []string{fmt.Sprintf("%s=%d %s", handshakesVariable, atOnce, address(v))}
 		proctest.Start(s.t, attacker, os.Stderr)
 		s.t.Cleanup(func() { _ = attacker.Wait() })
 	}
@@ -138,7 +158,7 @@ func init() {
 	if _, err := fmt.Sscan(os.Getenv(handshakesVariable), &atOnce, &v.config.Listen.RPC); err != nil {
 		return
 	}
-	s := &siege{who: manyAddresses, trusted: &tls.Config{InsecureSkipVerify: true}} //nolint:gosec // The story is not about trust.
+	s := &siege{who: manyAddresses, trusted: &tls.Config{InsecureSkipVerify: true, ServerName: peer.NewcomerName}} //nolint:gosec // The story is not about trust.
 	for range atOnce {
 		go func() {
 			for ; ; time.Sleep(10 * time.Millisecond) {

@@ -30,8 +30,15 @@ import (
 
 // certified begins a story with voters that have certificates and the authority's key, as `belay init` leaves them.
 func certified(t *testing.T, count int, options ...func(*node)) (*network, []*node) {
-	n, dir := newNetwork(t), filepath.Join(t.TempDir(), "certificates")
+	n := newNetwork(t)
 	voters := n.found(count)
+	certifyPeers(t, voters, options...)
+	start(voters...)
+	return n, voters
+}
+
+func certifyPeers(t *testing.T, voters []*node, options ...func(*node)) {
+	dir := filepath.Join(t.TempDir(), "certificates")
 	var members []provision.Member
 	for _, v := range voters {
 		members = append(members, provision.Member{Name: v.config.Name, Host: v.host(), Voter: true})
@@ -42,8 +49,6 @@ func certified(t *testing.T, count int, options ...func(*node)) (*network, []*no
 		}
 	}
 	must(t, provision.Reissue(dir, "cases", members))
-	start(voters...)
-	return n, voters
 }
 
 func (v *node) host() string {
