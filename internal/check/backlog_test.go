@@ -87,28 +87,30 @@ func TestAnOverloadedQueueAnswersWhatItCanInTimeAndRefusesTheRest(t *testing.T) 
 func TestAQueueThatHasOnlyStalledRefusesNothing(t *testing.T) {
 	const claimsEachMillisecond, stall = 20, 400 * time.Millisecond
 	for name, cost := range map[string]struct {
-		// held is how many checks a notice wakes, and again what it takes to decide each. once is what the first takes.
-		held        int
-		once, again time.Duration
+		// A notice wakes held checks, each of which takes again. first has what the first frames take.
+		held  int
+		again time.Duration
+		first []time.Duration
 	}{
-		"in one step":                  {held: 1, once: stall},
+		"in one step":                  {held: 1, first: []time.Duration{2 * time.Millisecond, stall}},
 		"as a notice wakes its checks": {held: 2000, again: stall / 2000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				notice, decided, once := new(Event), map[uint64]bool{}, cost.once
+				notice, decided := new(Event), map[uint64]bool{}
 				var answered atomic.Int64
 				q := openQueue(scripted(func(q *Question) (api.Answer, *Event) {
 					switch {
 					case q.Wait == 0:
 						time.Sleep(10 * time.Microsecond)
-						answered.Add(1)
+						if k := int(answered.Add(1)); k <= len(cost.first) {
+							time.Sleep(cost.first[k-1])
+						}
 					case !decided[q.ID]:
 						decided[q.ID] = true
 						return notSeen, notice
 					default:
-						time.Sleep(once + cost.again)
-						once = 0
+						time.Sleep(cost.again)
 					}
 					return valid, nil
 				}), nil)

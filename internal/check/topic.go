@@ -1,9 +1,12 @@
 package check
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/safety"
@@ -39,10 +42,16 @@ type topic struct {
 	overdue bool
 	// found is set if all the checks' logs have been found. several is set if they have more than one, so that any notice matters.
 	found, several bool
+	// owner is zero, unless the checks also lack logs in other blocks, which no outlook covers. Only the backstop finds
+	// those absent. So it then stands for their key, whose own checks alone can put that off.
+	owner uint64
 }
 
+// ownerOf returns a number for a key, which is not zero.
+func ownerOf(key common.Hash) uint64 { return binary.LittleEndian.Uint64(key[:]) | 1 }
+
 // topicOf returns the topic of the check that was last decided on some evidence, if its retry has one.
-func topicOf(e *Evidence, q *Question, reason api.Reason) (t topic, ok bool) {
+func topicOf(e *Evidence, q *Question, reason api.Reason, key common.Hash) (t topic, ok bool) {
 	if reason == api.ReasonHalted {
 		return topic{chain: noChain}, true
 	}
@@ -52,7 +61,10 @@ func topicOf(e *Evidence, q *Question, reason api.Reason) (t topic, ok bool) {
 	t.chain, _ = e.State.IndexOf(e.holdUp.claim.ChainID)
 	c := e.State.Chain(t.chain)
 	t.number, t.posted = min(e.holdUp.claim.BlockNumber, c.Top()+maxAhead), q.Posted
-	t.found, t.several = !e.holdUp.unfound, len(q.Claims) > 1
+	t.found, t.several = e.holdUp.unfound == nil, len(q.Claims) > 1
+	if e.holdUp.lacksLogsElsewhere() {
+		t.owner = ownerOf(key)
+	}
 	switch t.overdue = e.holdUp.overdue; {
 	case t.overdue && e.holdUp.reason == absentOverdue:
 		t.number, t.level = c.Top()+1, api.LocalUnsafe
@@ -140,9 +152,17 @@ type topics struct {
 	// ofChain has the same events, from those of noChain on. unvouched has those of that kind, and some that have ended.
 	ofChain   [][]*topicEvent
 	unvouched []*topicEvent
-	// joined counts the checks that have joined an open event, by its kind.
-	joined [kinds]int
+	// joined counts the checks that have joined an open event, for each crowd that has any.
+	joined map[crowd]*int
 }
+
+// crowd is the checks that share a backstop.
+type crowd struct {
+	kind  kind
+	owner uint64
+}
+
+func (t topic) crowd() crowd { return crowd{t.kind(), t.owner} }
 
 // kind says how a topic's checks may come to have an answer though it has not changed.
 type kind int
@@ -151,7 +171,6 @@ const (
 	unfound kind = iota
 	found
 	halted
-	kinds
 )
 
 func (t topic) kind() kind {
@@ -167,8 +186,9 @@ func (t topic) kind() kind {
 type topicEvent struct {
 	Event
 	topic
-	// place is its place among its chain's. joined is its part of [topics.joined].
+	// place is its place among its chain's. joined is its part of crowdJoined, which is in [topics.joined].
 	place, joined int
+	crowdJoined   *int
 	began         time.Time
 	life          *time.Timer
 	// Its checks were decided with one outlook, unless mixed is set.
@@ -191,18 +211,18 @@ func (all *topics) join(t topic, decidedOn *safety.State) *Event {
 	}
 	e.mixed = e.mixed || decidedWith != e.decidedWith
 	e.joined++
-	all.joined[t.kind()]++
+	*e.crowdJoined++
 	return &e.Event
 }
 
-// backstopOf returns how long a topic's checks wait if nothing changes. During a halt, or while digesting is behind, most
+// backstop returns how long a topic's checks wait if nothing changes. During a halt, or while digesting is behind, most
 // checks are held, and to decide them all at lookPace would take the time that the blocks need.
-func (all *topics) backstopOf(t topic) time.Duration {
+func (e *topicEvent) backstop() time.Duration {
 	least := lookPace
-	if t.kind() == found {
+	if e.kind() == found {
 		least = foundPace
 	}
-	return max(least, min(backstopPerCheck*time.Duration(all.joined[t.kind()]), maxWait)).Truncate(lookPace)
+	return max(least, min(backstopPerCheck*time.Duration(*e.crowdJoined), maxWait)).Truncate(lookPace)
 }
 
 // nextLook returns when to ring for a topic whose backstop is some time away.
@@ -218,7 +238,7 @@ func (all *topics) ring(e *topicEvent) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	same := !e.mixed && e.outlook(all.latestState()) == e.decidedWith
-	if left := all.backstopOf(e.topic) - time.Since(e.began); same && left > 0 && !all.hasEnded(e) {
+	if left := e.backstop() - time.Since(e.began); same && left > 0 && !all.hasEnded(e) {
 		e.life.Reset(e.nextLook(left))
 	} else {
 		all.end(e)
@@ -230,15 +250,18 @@ var alreadyHappened = map[bool]*Event{false: {happened: true}, true: {happened: 
 
 func (all *topics) begin(t topic) *topicEvent {
 	if all.open == nil {
-		all.open = map[topic]*topicEvent{}
+		all.open, all.joined = map[topic]*topicEvent{}, map[crowd]*int{}
+	}
+	if all.joined[t.crowd()] == nil {
+		all.joined[t.crowd()] = new(int)
 	}
 	for len(all.ofChain) <= t.chain-noChain {
 		all.ofChain = append(all.ofChain, nil)
 	}
 	list := &all.ofChain[t.chain-noChain]
-	e := &topicEvent{Event: Event{overdue: t.overdue}, topic: t, place: len(*list), began: time.Now()}
+	e := &topicEvent{Event: Event{overdue: t.overdue}, topic: t, place: len(*list), crowdJoined: all.joined[t.crowd()], began: time.Now()}
 	all.open[t], *list = e, append(*list, e)
-	e.life = time.AfterFunc(t.nextLook(all.backstopOf(t)), func() { all.ring(e) })
+	e.life = time.AfterFunc(t.nextLook(e.backstop()), func() { all.ring(e) })
 	if t.unvouched {
 		if all.unvouched = append(all.unvouched, e); len(all.unvouched) == 1 {
 			go all.watchUnvouched()
@@ -260,7 +283,9 @@ func (all *topics) end(e *topicEvent) {
 		return
 	}
 	delete(all.open, e.topic)
-	all.joined[e.kind()] -= e.joined
+	if *e.crowdJoined -= e.joined; *e.crowdJoined == 0 {
+		delete(all.joined, e.crowd())
+	}
 	list := &all.ofChain[e.chain-noChain]
 	(*list)[len(*list)-1].place = e.place
 	*list = swapOut(*list, e.place)

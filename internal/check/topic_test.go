@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/meridian-network/belay/api"
@@ -19,6 +20,8 @@ import (
 type holding struct {
 	*scene
 	topics topics
+	// key is whose checks come next.
+	key common.Hash
 	// mu is held while the scene changes.
 	mu sync.Mutex
 }
@@ -70,7 +73,7 @@ func (h *holding) hold(want api.Reason, level api.Level, claims ...message.Claim
 	}
 	q := &Question{Claims: claims, MinLevel: level, Executing: api.Executing{Timestamp: hexutil.Uint64(h.now.Unix())}}
 	reason := e.check(q, hits).Reason
-	topic, ok := topicOf(e, q, reason)
+	topic, ok := topicOf(e, q, reason, h.key)
 	if reason != want || !ok {
 		h.Fatalf("it got %q, and not %q, or has no topic", reason, want)
 	}
@@ -162,6 +165,26 @@ func TestACheckOfSeveralComingBlocksWaitsForTheNewest(t *testing.T) {
 		h.woken("after the older block", false, both)
 		h.grow(0)
 		h.woken("after the newer", true, both)
+	})
+}
+
+// The check waits for the younger block, and the older log may turn out absent meanwhile.
+func TestNoOtherClientsChecksPutOffOneThatLacksLogsInSeveralBlocks(t *testing.T) {
+	withHolding(t, func(h *holding) {
+		older, younger := claimOf(0, h.grow(0), 0), claimOf(1, h.grow(1), 0)
+		older.BlockNumber, older.Timestamp = 2, older.Timestamp+2
+		younger.BlockNumber, younger.Timestamp = 3, younger.Timestamp+4
+		h.now = h.now.Add(4 * time.Second)
+		var ofOne, ofBoth *Event
+		for range 2 * foundPace / backstopPerCheck {
+			ofOne, ofBoth = h.hold(api.ReasonNotSeen, api.CrossUnsafe, younger), h.hold(api.ReasonNotSeen, api.CrossUnsafe, older, younger)
+		}
+		h.key = common.Hash{2}
+		keyed := h.hold(api.ReasonNotSeen, api.CrossUnsafe, older, younger)
+		h.grow(0)
+		time.Sleep(lookPace)
+		h.woken("once the older block has come", true, keyed)
+		h.woken("while their client has so many", false, ofOne, ofBoth)
 	})
 }
 
@@ -285,7 +308,7 @@ func TestChecksThatRestOnAnOverdueChainWantNoPollAndSleepUntilItsNextBlock(t *te
 			}
 		}
 		e := decide(forged)
-		ofForged, _ := topicOf(e, new(Question), api.ReasonUnconfirmed)
+		ofForged, _ := topicOf(e, new(Question), api.ReasonUnconfirmed, h.key)
 		events := []*Event{h.hold(api.ReasonUnconfirmed, api.CrossUnsafe, own), h.hold(api.ReasonUnconfirmed, api.CrossUnsafe, dependent)}
 		time.Sleep(foundPace / 2)
 		events = append(events, h.topics.join(ofForged, h.state))

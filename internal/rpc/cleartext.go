@@ -18,7 +18,7 @@ var errTokenInTheClear = errors.New(
 var errKeyInTheClear = &api.Error{
 	Code: api.CodeUnauthorized,
 	Message: "a key from another machine needs HTTPS: call the validator's listen.agents, which is port 9653 by default, " +
-		"or have it set listen.tls, or name your TLS proxy in listen.proxies",
+		"or have it set listen.tls, or name your TLS proxy in listen.proxies. With the PROXY protocol, its header must say that it ended TLS",
 }
 
 // isExposed reports whether what a connection carries may have been overheard.

@@ -4,6 +4,7 @@ package stories
 
 import (
 	"bytes"
+	"crypto/tls"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -33,6 +34,15 @@ func (g *gathering) Write(p []byte) (int, error) {
 		return g.held.Write(p)
 	}
 	return g.Conn.Write(p)
+}
+
+// clientHello returns the first message of a handshake.
+func clientHello(settings *tls.Config) []byte {
+	var hello bytes.Buffer
+	here, there := net.Pipe()
+	_ = there.Close()
+	_ = tls.Client(&gathering{Conn: here, held: &hello}, settings).Handshake()
+	return hello.Bytes()
 }
 
 // frameOf returns a WebSocket frame, masked with zeros.

@@ -28,20 +28,23 @@ import (
 func TestIsolationOfNodesFromChecksWhoeverAsks(t *testing.T) {
 	fromEach(t, attackers, func(t *testing.T, who attacker) {
 		const blocks, span = 4000, 5 * time.Second
+		old := genesisTime - 3*expiryWindow
 		s := newSiege(t, who, func(n *network) {
+			n.A = chaintest.New("A", 1, old)
 			for range blocks {
 				n.A.Add(slices.Repeat([]chaintest.Log{hello}, 200)...)
 			}
-			n.A.Move(n.A.Head().ChildAt(genesisTime + 3*expiryWindow))
+			n.A.Move(n.A.Head().ChildAt(genesisTime)) // Nothing has expired while any chain could still consume it.
 		}, nil)
 		s.targets = s.voters[:1]
+		s.awaitHistory()
 		var requests, replied atomic.Int64
 		s.voters[0].endpoints[s.A].Tamper(chaintest.Everything, func(reply string) string { requests.Add(1); replied.Add(int64(len(reply))); return reply })
 		time.Sleep(span)
 		usual, usualBytes := requests.Swap(0), replied.Swap(0)
 		stop := s.attack(1, func(ctx context.Context, v *node) {
-			body := forgeries(64, genesisTime+10, func() message.Position {
-				return message.Position{ChainID: s.A.ID, BlockNumber: 1 + rand.Uint64N(blocks), Timestamp: genesisTime}
+			body := forgeries(64, old+10, func() message.Position {
+				return message.Position{ChainID: s.A.ID, BlockNumber: 1 + rand.Uint64N(blocks), Timestamp: old}
 			})
 			asking, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
 			defer cancel()
@@ -51,11 +54,22 @@ func TestIsolationOfNodesFromChecksWhoeverAsks(t *testing.T) {
 		time.Sleep(span)
 		perSecond, mbPerSecond := float64(requests.Load()-usual)/span.Seconds(), float64(replied.Load()-usualBytes)/(1<<20)/span.Seconds()
 		stop()
-		t.Logf("%.0f kB/s of checks cost the node %.0f more requests and %.1f MiB a second", float64(s.sent.Load())/1e3/span.Seconds(), perSecond, mbPerSecond)
+		t.Logf("%.0f kB/s of checks cost the node %.0f more requests and %.1f MiB a second, beside its usual %.0f",
+			float64(s.sent.Load())/1e3/span.Seconds(), perSecond, mbPerSecond, float64(usual)/span.Seconds())
 		if perSecond > 2*20 || mbPerSecond > 2*8 {
 			t.Error("its ration is 20 requests and 8 MiB")
 		}
+		if perSecond < 5 {
+			t.Error("the checks had next to nothing read")
+		}
 	})
+}
+
+// awaitHistory waits until the voters read no more of the past for themselves. That is several times what checks may have read.
+func (s *siege) awaitHistory() {
+	for _, v := range s.voters {
+		v.hasFilled()
+	}
 }
 
 // besiegeTheArchive begins a siege in which only the archive has A's past.
@@ -67,9 +81,7 @@ func besiegeTheArchive(t *testing.T, who attacker) (s *siege, past []*block) {
 			v.config.Archive, v.config.Tuning.IndexBudgetMB = &store.Archive, 1
 		}
 	})
-	for _, v := range s.voters {
-		v.hasFilled()
-	}
+	s.awaitHistory()
 	for _, v := range s.voters {
 		v.stop()
 		must(t, os.RemoveAll(filepath.Join(v.config.DataDir, "index")))

@@ -4,7 +4,6 @@ package stories
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -109,11 +108,7 @@ func TestIsolationFromHandshakesBehindAProxy(t *testing.T) {
 		withTLS(s)
 	})
 	s.targets = s.voters[:1]
-	var hello bytes.Buffer
-	here, there := net.Pipe()
-	_ = there.Close()
-	_ = tls.Client(&gathering{Conn: here, held: &hello}, s.trusted).Handshake()
-	opening := append([]byte("PROXY TCP4 203.0.113.7 127.0.0.1 1000 443\r\n"), hello.Bytes()...)
+	opening := append([]byte("PROXY TCP4 203.0.113.7 127.0.0.1 1000 443\r\n"), clientHello(s.trusted)...)
 	s.attack(3000, func(ctx context.Context, v *node) {
 		ctx, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
 		defer cancel()

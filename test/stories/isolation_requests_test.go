@@ -118,16 +118,33 @@ func TestIsolationFromHandshakes(t *testing.T) {
 
 // Whoever asks for the newcomers' name needs no certificate, and gets a whole handshake.
 func TestIsolationFromHandshakesOnThePeerPort(t *testing.T) {
-	for _, atOnce := range []int{256, 1400} {
-		t.Run(strconv.Itoa(atOnce), func(t *testing.T) {
+	for name, attack := range map[string]func(*siege){
+		"whole":    func(s *siege) { s.shakeHandsAt(1400, func(v *node) string { return v.config.Listen.Peer }) },
+		"replayed": func(s *siege) { s.attack(500, s.replayHelloToPeers()); time.Sleep(2 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
 			s := newSiege(t, manyAddresses, nil, func(s *siege) { certifyPeers(t, s.voters) })
 			s.haltWithin = 250 * time.Millisecond
-			s.shakeHandsAt(atOnce, func(v *node) string { return v.config.Listen.Peer })
+			attack(s)
 			s.holdsFor(8 * time.Second)
 			s.voters[2].stop()
 			s.voters[2].launch()
 			s.voters[2].ready()
 		})
+	}
+}
+
+// replayHelloToPeers begins a handshake, and waits for its first reply. That costs the attacker next to nothing.
+func (s *siege) replayHelloToPeers() func(context.Context, *node) {
+	hello := clientHello(&tls.Config{InsecureSkipVerify: true, ServerName: peer.NewcomerName}) //nolint:gosec // The story is not about trust.
+	return func(ctx context.Context, v *node) {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		if conn := s.dial(ctx, &node{config: &config.Config{Listen: config.Listen{RPC: v.config.Listen.Peer}}}); conn != nil {
+			n, _ := conn.Write(hello)
+			s.sent.Add(int64(n))
+			_, _ = conn.Read(make([]byte, 1))
+		}
 	}
 }
 
