@@ -52,7 +52,7 @@ func TestTheKernelHoldsNoMoreForAClientThanIsCounted(t *testing.T) {
 					held, open = held+c.buffers.loan.size, open+1
 					continue
 				}
-				eventually.Holds(t, "the socket is closed", func() bool { return c.Conn.SetDeadline(time.Time{}) != nil })
+				eventually.Holds(t, "the socket is closed", func() bool { return c.SetDeadline(time.Time{}) != nil })
 			}
 			if held == 0 || held > share || open > share/(16<<10) {
 				t.Errorf("%d of its connections are open, and hold %d bytes", open, held)
