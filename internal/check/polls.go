@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/meridian-network/belay/internal/ingest"
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
@@ -44,7 +43,7 @@ func severalChains(sources []int) bool {
 // await has each poll made, and then happen. Each of its waits has its own bound.
 func (c *Checker) await(all polls, keyed bool) {
 	if len(all) > 0 && all[0].round.asksEnough(keyed) {
-		go func() { awaitTogether(c.Sources(), all) }()
+		go func() { c.awaitTogether(all) }()
 		return
 	}
 	for _, p := range all {
@@ -57,8 +56,8 @@ func (c *Checker) await(all polls, keyed bool) {
 
 // awaitTogether makes the first wait of all a batch's polls. Their requests leave together, and nearly always return
 // together, so one goroutine does. It waits only for nodes that were quick until now, and only until they are late.
-func awaitTogether(sources *ingest.Sources, all polls) {
-	ctx, since := context.Background(), all[0].round.fresh()
+func (c *Checker) awaitTogether(all polls) {
+	ctx, sources, since := context.Background(), c.Sources(), all[0].round.fresh()
 	for _, p := range all {
 		p.round.polls++
 		p.late = askEnough(sources, p.wanted, since)
@@ -70,11 +69,12 @@ func awaitTogether(sources *ingest.Sources, all polls) {
 			inTime = sources.Watcher(p.wanted[k]).AwaitFirst(ctx, since, p.late[k])
 		}
 		if inTime {
+			p.round.noteReplies(sources, p.wanted)
 			p.Happen()
 			continue
 		}
 		go func() {
-			awaitEnough(ctx, sources, p.wanted, since, p.late)
+			c.awaitEnough(ctx, p.round, p.wanted, p.late)
 			p.Happen()
 		}()
 	}

@@ -40,22 +40,34 @@ func TestCheckIsQuickThoughTheVotersAreFarApart(t *testing.T) {
 	}
 }
 
-// Settlement makes a block just then. The limit is ten times the promised one, so that no busy machine passes for the bug.
+// Settlement makes a block just as the node stops answering, so the check must wait for that block to be agreed.
+// It is timed on the fake clock, where only waits count.
 func TestCheckOfAForgeryIsQuickJustAfterASpareNodeDies(t *testing.T) {
-	needsRealProcesses("the time that a check takes")
-	if known.Bug(t, "E5", `SLOW: just after a node died`) {
-		return
-	}
-	n, v, nodes := replicated(t)
-	forgery := forged(n.A.Add(hello).Message(0))
-	for range 10 {
-		v.sees(n.A, "healthy healthy healthy")
-		v.says(forgery, "invalid no-such-log")
-		nodes[2].Hold(chaintest.Everything)
-		n.S.Add()
-		if took := v.takes(forgery, "invalid no-such-log"); took > 10*checkTime {
-			t.Fatalf("SLOW: just after a node died, the check took %v", took)
-		}
-		nodes[2].Heal()
+	for _, whose := range []string{"chain", "settlement"} {
+		t.Run(whose, func(t *testing.T) {
+			var ofSettlement []*chaintest.Endpoint
+			n, v, nodes := replicated(t, func(v *node) { ofSettlement = v.threeNodes(v.S, v) })
+			if whose == "settlement" {
+				nodes = ofSettlement
+			}
+			forgery := forged(n.A.Add(hello).Message(0))
+			for round := range 12 {
+				if round == 6 {
+					v.client = v.sequencerOf(n.B) // A key's checks ask the nodes in another order.
+				}
+				v.sees(n.A, "healthy healthy healthy")
+				v.sees(n.S, "healthy healthy healthy")
+				v.says(forgery, "invalid no-such-log")
+				spare := nodes[1+round%2]
+				spare.Hold(chaintest.Everything)
+				n.S.Add()
+				if took := v.takes(forgery, "invalid no-such-log"); took > 2*checkTime {
+					t.Fatalf("just after a node died, the check took %v", took)
+				}
+				spare.Heal()
+				polls := spare.Polls()
+				waitFor(t, "the node's return", func() bool { return spare.Polls() >= polls+2 })
+			}
+		})
 	}
 }

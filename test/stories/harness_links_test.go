@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -84,6 +85,8 @@ func answerDNS(conn net.Conn, address func(label string) net.IP) {
 type way struct {
 	delay atomic.Int64
 	cut   atomic.Bool
+	// repliesLate has each reply to a request take a minute. The streams, with their heartbeats, go on.
+	repliesLate atomic.Bool
 	// listener takes the connections that the sender dials.
 	listener net.Listener
 }
@@ -161,7 +164,11 @@ func (w *way) carry(ctx context.Context, from, to net.Conn) {
 			if err != nil {
 				return
 			}
-			pieces <- piece{slices.Clone(buffer[:read]), time.Now().Add(time.Duration(w.delay.Load()))}
+			delay := time.Duration(w.delay.Load())
+			if w.repliesLate.Load() && bytes.HasPrefix(buffer[:read], []byte("HTTP/")) {
+				delay = time.Minute
+			}
+			pieces <- piece{slices.Clone(buffer[:read]), time.Now().Add(delay)}
 		}
 	}()
 	defer to.Close()

@@ -200,12 +200,30 @@ func (h hashing) compare(other hashing) error {
 }
 
 // secondAmong returns nil once one of some validators has hashed a block as another has.
-// Only a cluster's one voter makes do with hashing it again itself, if none of them can: it has a quorum without any other.
+// Only a cluster's one voter makes do with hashing it again itself, if they are dead or slow: it has a quorum without any other.
 func (d *Digester) secondAmong(ctx context.Context, o order, hashers []hasher, first hashing) error {
-	_, err := d.firstToAgree(ctx, o, hashers, first.compare)
-	if err != nil && !errors.Is(err, errHashingsDiffer) && d.onlyVoter() {
-		o.again = true
-		_, err = d.firstToAgree(ctx, o, []hasher{{self: true}}, first.compare)
+	if !d.onlyVoter() {
+		_, err := d.firstToAgree(ctx, o, hashers, first.compare)
+		return err
+	}
+	again := o
+	again.again = true
+	ctx, differ := context.WithCancelCause(ctx)
+	defer differ(nil)
+	patience := max(readerPatience, d.patienceFor(o.class))
+	_, err := hedge.First(ctx, 2, patience, func(ctx context.Context, k int, _ func(time.Duration)) (_ int, err error) {
+		if k == 0 {
+			k, err = d.firstToAgree(ctx, o, hashers, first.compare)
+		} else {
+			k, err = d.firstToAgree(ctx, again, []hasher{{self: true}}, first.compare)
+		}
+		if errors.Is(err, errHashingsDiffer) {
+			differ(err)
+		}
+		return k, err
+	})
+	if cause := context.Cause(ctx); errors.Is(cause, errHashingsDiffer) {
+		return cause // No hashing that agrees outweighs one that differs.
 	}
 	return err
 }

@@ -85,3 +85,25 @@ func (w *Watcher) AwaitEnough(ctx context.Context, since, late time.Time) {
 func (w *watched) concurSince(since time.Time) bool {
 	return w.Concur(verdict.Window{Since: since, Now: since}, (*verdict.Reading).InStep)
 }
+
+// Replies reports whether `agree` nodes have answered a request since a time. Its count grows with each further node that
+// does, and with each that then reaches the agreed head.
+func (w *Watcher) Replies(since time.Time) (count int, enough bool) {
+	nodes, answered := w.Nodes(), 0
+	for _, r := range nodes.Readings {
+		if r.Asked.Before(since) {
+			continue
+		}
+		if answered++; r.InStep() {
+			count++
+		}
+	}
+	if nodes.Safe != nil {
+		for _, r := range nodes.Safe.Readings {
+			if !r.Asked.Before(since) {
+				count++
+			}
+		}
+	}
+	return count + answered, answered >= nodes.Agree
+}
