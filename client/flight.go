@@ -21,13 +21,12 @@ type flight struct {
 	unsure []outcome
 	// replied is closed once each call has had a result.
 	replied chan struct{}
-	// mostPassed, unless nil, is called once three quarters of the calls have ended their passes here. It must not block.
-	mostPassed func()
+	// takenUp, unless nil, is called once the validator is known to have looked at the checks. It must not block.
+	takenUp func()
 
 	stages []stage
 	// unreplied counts the calls that are asked, and open those that are not over.
 	unreplied, open int
-	passed          int
 }
 
 // stage is how far one check of a flight has come.
@@ -73,6 +72,8 @@ type flights struct {
 	// open has the flights that await results, by their IDs.
 	open   []*flight
 	nextID uint64
+	// takenUp is the ID below which the validator has looked at every check.
+	takenUp uint64
 	// held counts the checks that the validator holds.
 	held int
 	// heardAt is when the last frame came. readyAt is when the validator last showed a quorum, or began to hold checks.
@@ -149,8 +150,8 @@ func (fs *flights) take(f *flight, result *checkstream.Result, in *incoming) {
 	} else if result.Held {
 		next = heldToo
 	}
-	if endsPass {
-		f.notePassed()
+	if endsPass && said.err == nil { // A malformed check is refused without waiting its turn.
+		fs.noteTakenUp(f)
 	}
 	r := fs.move(f, i, next, said)
 	r.endedPass, r.released = endsPass, r.released || (endsPass && next == over)
@@ -160,11 +161,18 @@ func (fs *flights) take(f *flight, result *checkstream.Result, in *incoming) {
 	}
 }
 
-func (f *flight) notePassed() {
-	if f.passed++; f.mostPassed != nil && 4*f.passed >= 3*f.Count {
-		f.mostPassed()
-		f.mostPassed = nil
+// noteTakenUp is given a flight of which one check has been decided. A validator takes frames in their order. So a
+// check of this or an earlier flight that has no result yet is waiting for a node or a log, and not in its queue.
+func (fs *flights) noteTakenUp(decided *flight) {
+	if decided.FirstID < fs.takenUp {
+		return
 	}
+	for _, f := range fs.open[fs.placeOf(fs.takenUp) : fs.placeOf(decided.FirstID)+1] {
+		if f.takenUp != nil {
+			f.takenUp()
+		}
+	}
+	fs.takenUp = decided.ID(decided.Count)
 }
 
 // move takes a check to a later stage.

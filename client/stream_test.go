@@ -123,30 +123,56 @@ func TestAnAnswerDoesNotWaitForTheRestOfItsBatch(t *testing.T) {
 	}
 }
 
-// The validator never answers the first check of a frame, as if that waited for a second hashing.
-func TestBatchesWithOneSlowCheckEachKeepNoOtherFromLeaving(t *testing.T) {
+// The validator never answers some checks, as if they waited for a node or a second hashing.
+func TestBatchesWithSlowChecksKeepNoOtherFromLeaving(t *testing.T) {
 	const batches, each = 300, 256
+	for name, isSlow := range map[string]func(id uint64) bool{
+		"one of each batch":            func(id uint64) bool { return id%each == 0 },
+		"all but one of each batch":    func(id uint64) bool { return id%each != 0 },
+		"all of three batches in four": func(id uint64) bool { return id/each%4 != 3 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			belay := (&cluster{urls: []string{answeringAllBut(t, isSlow)}}).connect(t, client.Options{})
+			var answered, quick atomic.Int64
+			for id := range uint64(batches * each) {
+				if !isSlow(id) {
+					quick.Add(1)
+				}
+			}
+			one := client.Submission{Check: checkOf(0), Done: func(api.Answer, error) { answered.Add(1) }}
+			belay.SubmitAll(slices.Repeat([]client.Submission{one}, batches*each))
+			eventually.Holds(t, "all the others are answered", func() bool { return answered.Load() == quick.Load() })
+		})
+	}
+}
+
+// answeringAllBut returns the URL of a validator that says valid at once to each check on its stream, or else nothing.
+func answeringAllBut(t *testing.T, isSlow func(id uint64) bool) string {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{checkstream.Protocol}})
+		if err != nil {
+			return
+		}
+		defer conn.CloseNow() // The client's Close waits for the checks that have no answer.
 		for err == nil {
 			conn.SetReadLimit(checkstream.MaxFrameBytes)
 			var frame []byte
 			_, frame, err = conn.Read(t.Context())
 			var out checkstream.ResultWriter
 			if in, kind := checkstream.Open(frame); kind == checkstream.Checks {
-				for k, header := 1, in.Header(); k < header.Count; k++ {
-					out.Add(&checkstream.Result{ID: header.ID(k), Answer: valid})
+				for k, header := 0, in.Header(); k < header.Count; k++ {
+					if !isSlow(header.ID(k)) {
+						out.Add(&checkstream.Result{ID: header.ID(k), Answer: valid})
+					}
 				}
+			}
+			if len(out.Frame) > 0 {
 				err = conn.Write(t.Context(), websocket.MessageBinary, out.Frame)
 			}
 		}
 	}))
 	t.Cleanup(server.Close)
-	belay := (&cluster{urls: []string{server.URL}}).connect(t, client.Options{})
-	var answered atomic.Int64
-	one := client.Submission{Check: checkOf(0), Done: func(api.Answer, error) { answered.Add(1) }}
-	belay.SubmitAll(slices.Repeat([]client.Submission{one}, batches*each))
-	eventually.Holds(t, "all the others are answered", func() bool { return answered.Load() == batches*(each-1) })
+	return server.URL
 }
 
 func TestACheckThatIsTooLargeFailsAlone(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/meridian-network/belay/test/known"
 )
 
 const beat = 50 * time.Millisecond
@@ -161,17 +163,19 @@ func TestASlowValidatorTakesItsShareBackWhenTheOthersCannotCarryIt(t *testing.T)
 	r.wantSlow("once the others are overloaded")
 }
 
-func TestAVerySlowValidatorDelaysABacklogNoMoreThanADeadOne(t *testing.T) {
-	catchUp := func(takes ...time.Duration) time.Duration {
-		r := newRace(t, len(takes), 60)
-		r.blockLogs, r.takes = largeLogs, takes
-		r.rounds(3)
-		for chain := range r.chains {
-			r.publish(chain, 3)
-		}
-		return r.roundsOnTime(8)
+// catchUp returns the longest that a block waits after a deep rollback, by how long each validator's fetches take.
+func catchUp(t *testing.T, takes ...time.Duration) time.Duration {
+	r := newRace(t, len(takes), 60)
+	r.blockLogs, r.takes = largeLogs, takes
+	r.rounds(3)
+	for chain := range r.chains {
+		r.publish(chain, 3)
 	}
-	dead, slow := catchUp(6*beat, 6*beat), catchUp(6*beat, 5*time.Second, 6*beat)
+	return r.roundsOnTime(8)
+}
+
+func TestAVerySlowValidatorDelaysABacklogNoMoreThanADeadOne(t *testing.T) {
+	dead, slow := catchUp(t, 6*beat, 6*beat), catchUp(t, 6*beat, 5*time.Second, 6*beat)
 	if slow > dead+time.Second {
 		t.Errorf("a block waited %v beside a slow validator, and %v without it", slow, dead)
 	}
@@ -254,5 +258,43 @@ func TestABlockWhoseDigestMayOnlyBeWaitingForTheLogIsNotOvertaken(t *testing.T) 
 	r.takes[1], r.logWait = time.Hour, 3*time.Second
 	if took := r.rounds(1); took < r.logWait || took > r.logWait+time.Second {
 		t.Errorf("its blocks were overtaken after %v", took)
+	}
+}
+
+// Its fetches take under a second, so it takes its share back once the others are overloaded.
+func TestAValidatorThatIsThreeTimesAsSlowDelaysABacklogLittleMoreThanADeadOne(t *testing.T) {
+	dead, slow := catchUp(t, 6*beat, 6*beat), catchUp(t, 6*beat, 18*beat, 6*beat)
+	if slow > dead+time.Second {
+		t.Errorf("a block waited %v beside a slow validator, and %v without it", slow, dead)
+	}
+}
+
+func TestValidatorsThatAreAlikeRepeatNothingOfABacklog(t *testing.T) {
+	r := newRace(t, 3, 60)
+	r.blockLogs, r.takes = largeLogs, slices.Repeat([]time.Duration{6 * beat}, 3)
+	r.rounds(1)
+	r.reads = 0
+	for chain := range r.chains {
+		r.publish(chain, 5)
+	}
+	if r.rounds(1); r.reads != 6*60 {
+		t.Errorf("%d blocks were read %d times", 6*60, r.reads)
+	}
+}
+
+// Two validators need 1.7 s of every 2 s. What they lose before they overtake the third, they are slow to make up.
+func TestNearFullLoadAValidatorThatSlowsDelaysLittleMoreThanADeadOne(t *testing.T) {
+	if known.Bug(t, "E5", `a block waited \S+ beside a slow validator`) {
+		return
+	}
+	worst := func(takes ...time.Duration) time.Duration {
+		r := newRace(t, len(takes), 120)
+		r.blockLogs, r.takes = largeLogs, slices.Repeat(takes[:1], len(takes))
+		r.rounds(1)
+		r.takes = takes
+		return r.roundsOnTime(4)
+	}
+	if dead, slow := worst(7*beat, 7*beat), worst(7*beat, 28*beat, 7*beat); slow > dead+time.Second {
+		t.Errorf("a block waited %v beside a slow validator, and %v without it", slow, dead)
 	}
 }
