@@ -9,6 +9,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -173,6 +174,7 @@ func (c *campaign) scene(name string, cost int64) job {
 	return job{name, cost, func(dir string, log io.Writer) (findings, error) {
 		played := c.command(log, "strict", "play", name, dir).Run()
 		f, err := judgeFolder(dir, log)
+		f.putDownLateness(markedScenes[name])
 		return f, errors.Join(played, err)
 	}}
 }
@@ -253,9 +255,10 @@ const (
 func (f findings) addReport(path string) error {
 	var report struct {
 		Name           string
-		InvalidBecause []string `json:"invalid_because"`
-		SpeedKept      bool     `json:"speed_kept"`
-		MemoryMB       float64  `json:"validator_memory_mb"`
+		InvalidBecause []string         `json:"invalid_because"`
+		SpeedKept      bool             `json:"speed_kept"`
+		MemoryMB       float64          `json:"validator_memory_mb"`
+		OpenBugs       map[string]int64 `json:"open_bugs"`
 		Promises       map[string]struct {
 			Rules map[string]struct{ Examined, Violations int64 }
 		}
@@ -269,6 +272,9 @@ func (f findings) addReport(path string) error {
 			t := f.of(cmp.Or(judgesRules[name], "P12") + " meridian's judge: " + name)
 			t.examined, t.broken = counts.Examined, counts.Violations
 		}
+	}
+	for bug, breaches := range report.OpenBugs {
+		f.of(judgesRules["chain-told"]+" meridian's judge: chain-told").putDown(bug, breaches) // Its report gives no rule.
 	}
 	if report.MemoryMB > 0 {
 		f.broke(ruleMemory, report.MemoryMB <= memoryBoundMB)
@@ -351,7 +357,7 @@ func (c *campaign) playOne(j job) {
 	}
 	outcome := "held"
 	if err = errors.Join(err, f.failure()); err != nil {
-		outcome = strings.ReplaceAll(err.Error(), "\n", "; ")
+		outcome = strings.ReplaceAll(err.Error(), "\n", "; ") + f.verdict()
 	}
 	fmt.Printf("%s  %-26s %s\n", time.Now().Format(time.TimeOnly), j.name, outcome)
 }
@@ -406,11 +412,29 @@ func (c *campaign) report(titles []string, out io.Writer) (failure error) {
 		}
 		fmt.Fprintf(out, "P%-3d %-13s %-60.60s  %s\n", i+1, word, title, detail)
 	}
+	c.countRuns(out)
 	fmt.Fprintf(out, "\nThe seeds began at %d. The evidence is in %s.\n", c.seed, c.out)
 	if len(c.failed) > 0 {
 		failure = fmt.Errorf("these runs failed: %s", strings.Join(c.failed, ", "))
 	}
 	return errors.Join(failure, sum.failure())
+}
+
+// countRuns says how many runs held, and how each of the others failed.
+func (c *campaign) countRuns(out io.Writer) {
+	held := 0
+	fmt.Fprintln(out)
+	for _, name := range slices.Sorted(maps.Keys(c.results)) {
+		switch f := c.results[name]; {
+		case slices.Contains(c.failed, name):
+			fmt.Fprintf(out, "%-30s gave no valid record\n", name)
+		case f.failure() != nil:
+			fmt.Fprintf(out, "%-30s %v%s\n", name, f.failure(), f.verdict())
+		default:
+			held++
+		}
+	}
+	fmt.Fprintf(out, "%d of %d runs held.\n", held, len(c.results))
 }
 
 func (c *campaign) breakers(promise int) (names []string) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -22,6 +23,8 @@ type sketch struct {
 	blocks  byte
 	notices hexutil.Uint64
 	via     map[*history.Block]*api.ChainBlock // for its notice
+	// rebuildOn, unless nil, takes the anchor's place in a notice.
+	rebuildOn *api.Block
 }
 
 func after(seconds float64) moment { return 1000*second + moment(seconds*float64(second)) }
@@ -91,7 +94,7 @@ func (s *sketch) notice(at float64, cause api.Cause, blocks ...*history.Block) {
 	n.Fault = api.ChainBlock{ChainID: s.run.Chains[blocks[0].Chain].ID, Block: *named(blocks[0])}
 	for _, b := range blocks {
 		c := s.run.Chains[b.Chain]
-		n.Chains = append(n.Chains, api.Fall{ChainID: c.ID, FirstReplaced: named(b), LastReplaced: named(b), RebuildOn: &c.Anchor, Via: s.via[b]})
+		n.Chains = append(n.Chains, api.Fall{ChainID: c.ID, FirstReplaced: named(b), LastReplaced: named(b), RebuildOn: cmp.Or(s.rebuildOn, &c.Anchor), Via: s.via[b]})
 	}
 	s.out.Write(&history.Notices{Received: after(at), After: uint64(s.notices - 1), Notices: []api.Notice{n}})
 }
@@ -105,7 +108,7 @@ func (s *sketch) valid(at float64, chain int, level api.Level) {
 	s.out.Write(&history.Check{Messages: []history.Message{lastLog(chain)}, MinLevel: level, Timestamp: 1, Attempts: []history.Attempt{answer}})
 }
 
-func (s *sketch) want(t *testing.T, rule string, broken bool) {
+func (s *sketch) want(t *testing.T, rule string, broken bool) findings {
 	t.Helper()
 	s.out.Write(&s.run)
 	s.out.Write(&history.End{At: after(19)})
@@ -114,6 +117,7 @@ func (s *sketch) want(t *testing.T, rule string, broken bool) {
 	if got := f.of(rule); err != nil || got.examined == 0 || got.broken > 0 != broken {
 		t.Errorf("%s: got %+v and the error %v; want broken to be %v", rule, got, err, broken)
 	}
+	return f
 }
 
 // A source leaves its block at 2 s, and takes that back. After the notice it is posted with its consumer, which is then called cross-safe.
