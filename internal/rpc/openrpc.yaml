@@ -471,7 +471,7 @@ methods:
           type: object
           properties:
             stillAbandoned: { type: array, items: { $ref: "#/components/schemas/ChainIDOrName" }, description: "every chain that is abandoned, and is to stay so; retired ones need no naming" }
-            votersStopped: { type: boolean, description: "the operator's word that every voter which was given up has stopped. It skips the wait for the takeover, which must still be posted unless the restore ran on an old voter's machine" }
+            votersStopped: { type: boolean, description: "the operator's word that every voter which was given up has stopped. It skips the wait for the takeover, which must still be posted unless the restore ran on an old voter's machine that is known to have missed nothing" }
             giveUp: { type: array, items: { type: string }, description: "accepts the loss of acts and notices that another log holds, or of any revocation of the keys in force; a refusal lists those, and gives their codes" }
             reason: { type: string }
             by: { type: string }
@@ -571,7 +571,7 @@ methods:
     params: [{ name: name, required: true, schema: { type: string } }, { $ref: "#/components/contentDescriptors/attribution" }]
     result: { $ref: "#/components/contentDescriptors/nothing" }
   - name: admin_skipVoters
-    summary: Stops waiting for some dead voters, on the operator's word that the others' disks are as they were left. It needs no quorum.
+    summary: Stops waiting for some dead voters, on the operator's word that the others' disks are as they were left. It needs an archive, and no quorum.
     tags: [{ name: admin }]
     paramStructure: by-position
     params: [{ name: names, required: true, schema: { type: array, items: { type: string } } }, { $ref: "#/components/contentDescriptors/attribution" }]

@@ -84,6 +84,8 @@ func (w *world) publish(chain, count int) {
 	w.apply(head)
 }
 
+func noneIndexed(safety.Chain, api.Block) bool { return false }
+
 // pass lets time go by, in heartbeats.
 func (w *world) pass(d time.Duration) {
 	for end := w.now.Add(d); w.now.Before(end); w.now = w.now.Add(50 * time.Millisecond) {
@@ -102,7 +104,7 @@ func (w *world) pass(d time.Duration) {
 		}
 		for i, v := range w.validators {
 			seen := w.past[max(0, len(w.past)-1-v.lagBeats)]
-			seen.team, seen.now, seen.indexed = teams[i], w.now, func(safety.Chain, api.Block) bool { return false }
+			seen.team, seen.now, seen.indexed = teams[i], w.now, noneIndexed
 			seen.resting, seen.hashedBytes, seen.capacity = resting[i], v.hashedBytes, v.capacity
 			seen.link = v.link
 			start, work := v.plan(seen)
@@ -311,7 +313,7 @@ func TestABacklogMakesNoPlanDearer(t *testing.T) {
 }
 
 func BenchmarkPlan(b *testing.B) {
-	for _, shape := range [][2]int{{12, 1}, {1200, 1}, {12, 20_000}} {
+	for _, shape := range [][2]int{{12, 1}, {1200, 1}, {1200, 60}, {12, 20_000}} {
 		b.Run(fmt.Sprintf("chains=%d/blocks=%d", shape[0], shape[1]), func(b *testing.B) {
 			w := newWorld(b, 1, shape[0])
 			for chain := range shape[0] {
