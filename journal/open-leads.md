@@ -45,7 +45,6 @@ Testing models showed these on real processes, or found them by reading. None ha
 - A restore that voids a block waits up to four block times for that chain, and says nothing meanwhile.
 - Three blocks of settlement that came at once, with one timestamp, seemed not to lower its least gap: later notices did not wait. Blocks 250 ms apart do lower it.
 - The status says nothing of a retired chain's posted blocks that were never read.
-- Seed 20270113033 at 341ab28e has a late notice that the judge does not know. Settlement counted as read only at each of its blocks. So a refutation's second concurrence waited for the next one, for a posted forgery and then again for its published sibling.
 
 ## Seen, and not traced
 
