@@ -12,9 +12,16 @@ No run had a wrong answer or a false notice. The other 65 seeds, and the nine, w
 
 | Seeds | What broke | Cause |
 |---|---|---|
-| 460113, 460237, 460250, 81100024 | 4 to 12 retries beside a spare node, within 0.11 s of a head's becoming 8 s old | `early-freeze`. Cured. |
+| 460113, 460237, 460250, 81100024 | 4 to 10 retries beside a spare node, within 0.3 s of a head's becoming 8 s old | `early-freeze`. Cured. |
 | 81100024, before | A forgery's notice took 12.3 s too. | Not traced again. It was put down to `C-slow-settlement` [before](last-checks.md). It passed afterwards, and no cure was for that. |
 | 81100008, both times | Invalid: 98.2% and 93.7% of the messages were offered in time. No violation. | The simulator's own checks were 90 and 140 ms late at the p99. It has not been played on idle cores. |
 | 100004, 460047, 460227 | Notices took up to 31 s, with retries, and once a slow recovery. | The simulator's own checks were 250 to 880 ms late, beside a build and three simulations. The same programs passed all three when the cores were a fifth idle, and it was under 20 ms late. Why starvation costs that much was not traced. |
 
-The rate of `early-freeze` was lower than [at the last count](last-checks.md), 14 of 30. A seed fails only if some check falls in a gap of about 0.1 s.
+The rate of `early-freeze` was lower than [at the last count](last-checks.md), 14 of 30. A seed fails only if some check falls in that gap.
+
+## Simulated seeds beside them
+
+About 1,450 new seeds ran, across the gate's changes of that time. None gave a wrong answer. One was late with no listed cause, which showed [a refutation that waited twice](bugs/refutation-waited-twice.md).
+The last 660 ran with that cured, and with the first repair of the rule for ties: 240 with words, 190 with derived chains, and 230 with tangles. None failed, and ten met listed issues.
+
+The simulation did not find the two wrong answers of the first rule for ties. Its tangles give the posted block no other reason to be invalid, and name no real log of the other branch.
