@@ -196,6 +196,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Breaking the cures for stopped clocks, second hashings and skips](breaking-clocks-hashings-and-skips.md): seven holes that were mended.
 - [Trying to break the cures for unsaved logs, overheard keys and stuck pools](breaking-saved-logs-and-keys.md): one piece of wrong advice, and what held.
 - [Trying to break the quicker log and core](breaking-the-quicker-log.md): upgrades under faults, and states compared between releases.
+- [Testing 62735a4c](testing-62735a4c.md): eleven bugs, what held, and the leads.
 
 ## Runs and bugs
 

@@ -3,14 +3,9 @@
 [The known issues](../README.md#known-issues) have the bugs that a test shows. These are suspicions, and ground that no testing model has covered.
 [Another page](traced-leads.md) has those that were traced. [`recorder.patch`](experiments/recorder.patch) has a harness, and a checker that shares no code with Belay's judges.
 
-## Seen at 12f1ce31, and not yet looked at again
-
-Testing models showed these on real processes, or found them by reading. None has a marked test yet.
-
-- One chain's hung node stops lookups on every chain. A slow reader delays a sole voter's notice.
-
 ## Left by the testers of the latest cures
 
+- [The testers of 62735a4c](testing-62735a4c.md#leads) left five.
 - `--forget-old-secrets` at a fresh voter, with an early backup, may drop a later `auto_halt` with no warning.
 - [The cures for unsaved logs and overheard keys](breaking-saved-logs-and-keys.md) and [the quicker log](breaking-the-quicker-log.md) each leave leads. The filling of a block from go-ethereum's pool, and the sum of a header's timestamp, were only read.
 - No second model has tried the last rules for [full links](lateness-is-not-loss.md#what-is-left), the reserved share of checks, or the bound on the state.
