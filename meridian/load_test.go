@@ -32,9 +32,6 @@ func atPeakOnACoreEach(t *testing.T, rest string) *judge.Report {
 }
 
 func TestAtPeakASlowLinkCausesNoRetryAfterARollback(t *testing.T) {
-	if known.BugAlone(t, "E5", `SLOW: the healthy validators said retry`) {
-		return
-	}
 	report := atPeakOnACoreEach(t, `
 duration: 40s
 checks: {per_second: 10000}

@@ -15,9 +15,9 @@ These are the longest waits in the model, with three validators and blocks every
 | 60 or 120; 300 ms; 900 ms | backlog | 5.95 s | 8 s or more | 6.4 s |
 | 120; 300 ms; 6 s | onset | 1.45 s | 2.65 s | **2.65 s** |
 | 120; 350 ms; 1.4 s | onset | 1.7 s | 4.75 s | **3.35 s** |
-| 120; 350 ms; 700 ms | steady | 1.7 s | 3.85 s | **3.35 s** |
+| 120; 350 ms; 700 ms | steady | 1.7 s | 3.65 s | **3.35 s** |
 
-**What it costs.** Beside a validator that is 1.5 to 3 times as slow, up to 15% of a backlog's blocks are read twice, where it was about 9%. Validators that are alike repeat none. Nothing changes while the link is full.
+**What it costs.** Beside a validator that is 1.5 to 3 times as slow, 6 to 15% of a backlog's blocks are read twice, where it was 3 to 17%. Validators that are alike repeat none. Nothing changes while the link is full.
 
 **What failed.** The first try took any block that had no claim. `TestNeitherLagNorABacklogMakesMoreWork` then started 4,000 blocks 5,750 times. A heartbeat lists only 1,023 claims, and a validator that trails the log misses a claim that has ended. Both now forbid it.
 

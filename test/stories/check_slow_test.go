@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/chaintest"
 	"github.com/meridian-network/belay/test/known"
@@ -67,6 +70,50 @@ func TestCheckOfAForgeryIsQuickJustAfterASpareNodeDies(t *testing.T) {
 				spare.Heal()
 				polls := spare.Polls()
 				waitFor(t, "the node's return", func() bool { return spare.Polls() >= polls+2 })
+			}
+		})
+	}
+}
+
+// A check is timed from a second after its answer is certain. The forgery's proof needs a block of A from 2 s after it.
+func TestCheckOfAForgersLogIsQuick(t *testing.T) {
+	if known.Bug(t, "E5", `SLOW: a second after the forgery, it says retry`) {
+		return
+	}
+	n, voters := threeVoters(t)
+	a1, _ := n.startWithPair(voters...)
+	forger := n.B.Add(hello, consume(forged(a1.Message(0))))
+	time.Sleep(time.Second)
+	check := checkOf(forger.Message(0), api.CrossUnsafe)
+	check.WaitMS = hexutil.Uint64(checkTime.Milliseconds())
+	if got := voters[0].ask(check); got != "invalid invalid-block" {
+		t.Errorf("SLOW: a second after the forgery, it says %s", got)
+	}
+}
+
+// One check needs settlement's node, which does not answer. The other, in its batch, needs no node at all.
+func TestCheckIsNotHeldUpByAnotherOfItsBatch(t *testing.T) {
+	open := known.Table{"JSON": {Bug: "E5", Failure: `SLOW: it was answered with the other`}}
+	for _, transport := range []string{"stream", "JSON"} {
+		t.Run(transport, func(t *testing.T) {
+			if open.Bug(t) {
+				return
+			}
+			n, v := alone(t)
+			a1 := n.A.Add(hello)
+			n.S.Add(post(a1))
+			v.shows("cross-safe", a1)
+			belay, err := newClient([]string{"http://" + v.config.Listen.RPC}, client.Options{Timeout: patience, JSON: transport == "JSON"})
+			must(t, err)
+			t.Cleanup(belay.Close)
+			slow, expired := checkOf(a1.Message(0), api.CrossSafe), checkOf(a1.Message(0), api.CrossSafe)
+			expired.Executing.Timestamp += expiryWindow
+			order := make(chan string, 2)
+			tell := func(answer api.Answer, _ error) { order <- inWords(answer) }
+			v.endpoints[n.S].Hold(chaintest.Everything)
+			belay.SubmitAll([]client.Submission{{Check: slow, Done: tell}, {Check: expired, Done: tell}})
+			if first := <-order; first != "invalid expired" {
+				t.Errorf("SLOW: it was answered with the other, after %s", first)
 			}
 		})
 	}
