@@ -93,7 +93,7 @@ func TestCheckOfAForgersLogIsQuick(t *testing.T) {
 
 // One check needs settlement's node, which does not answer. The other, in its batch, needs no node at all.
 func TestCheckIsNotHeldUpByAnotherOfItsBatch(t *testing.T) {
-	open := known.Table{"JSON": {Bug: "E5", Failure: `SLOW: it was answered with the other`}}
+	open := known.Table{"JSON": {Bug: "E5", Failure: `SLOW: it waited \S+ for the other`}}
 	for _, transport := range []string{"stream", "JSON"} {
 		t.Run(transport, func(t *testing.T) {
 			if open.Bug(t) {
@@ -108,12 +108,17 @@ func TestCheckIsNotHeldUpByAnotherOfItsBatch(t *testing.T) {
 			t.Cleanup(belay.Close)
 			slow, expired := checkOf(a1.Message(0), api.CrossSafe), checkOf(a1.Message(0), api.CrossSafe)
 			expired.Executing.Timestamp += expiryWindow
-			order := make(chan string, 2)
-			tell := func(answer api.Answer, _ error) { order <- inWords(answer) }
+			answered := make(chan string, 1)
 			v.endpoints[n.S].Hold(chaintest.Everything)
-			belay.SubmitAll([]client.Submission{{Check: slow, Done: tell}, {Check: expired, Done: tell}})
-			if first := <-order; first != "invalid expired" {
-				t.Errorf("SLOW: it was answered with the other, after %s", first)
+			began := time.Now()
+			belay.SubmitAll([]client.Submission{
+				{Check: slow, Done: func(api.Answer, error) {}},
+				{Check: expired, Done: func(answer api.Answer, _ error) { answered <- inWords(answer) }},
+			})
+			if got := <-answered; got != "invalid expired" {
+				t.Errorf("it says %s", got)
+			} else if took := time.Since(began); took > 10*checkTime {
+				t.Errorf("SLOW: it waited %v for the other", took)
 			}
 		})
 	}
