@@ -81,7 +81,8 @@ func TestCheckOfAForgersLogIsQuick(t *testing.T) {
 		return
 	}
 	n, voters := threeVoters(t)
-	a1, _ := n.startWithPair(voters...)
+	a1 := n.A.Add(hello)
+	voters[0].shows("cross-unsafe", a1)
 	forger := n.B.Add(hello, consume(forged(a1.Message(0))))
 	time.Sleep(time.Second)
 	check := checkOf(forger.Message(0), api.CrossUnsafe)
