@@ -10,7 +10,7 @@ For a second hashing the voter begins its own after 900 ms, and the first to agr
 
 **What it costs.** A sole voter whose processor errs twice alike was caught by a slow reader, and now is not. That is the known issue `spoiled-fingerprint`, which a dead reader always left open.
 
-**Tests.** `TestForgery_ASlowReaderDoesNotHoldUpASoleVotersNotice` and `…Answer`. Before, neither came within a minute. Now they take 2.2 and 1.1 s.
+**Tests.** `TestForgery_ASlowReaderDoesNotHoldUpASoleVotersNotice` and `…Answer`. Before, neither came within a minute. Now they take 2.2 and 1.1 s. In the case that first showed it, on real processes, a forgery fell after 13.1 s at 62735a4c, and two after 4.0 s each with the cure.
 
 **Wrong guesses.** A reader with held receipts passed without the cure, as it read the voter's copy. So did one whose requests were held, as the server closed those connections after 2 s.
 And with only the reader's replies held, the reader refuted the block itself.

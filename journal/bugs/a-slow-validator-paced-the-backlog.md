@@ -27,3 +27,5 @@ These are the longest waits in the model, with three validators and blocks every
 No real run was made at that size.
 
 **Tests.** `TestAValidatorThatIsThreeTimesAsSlowDelaysABacklogLittleMoreThanADeadOne` and `TestValidatorsThatAreAlikeRepeatNothingOfABacklog`. `TestNearFullLoadAValidatorThatSlowsDelaysLittleMoreThanADeadOne` is marked.
+
+`TestAtPeakASlowLinkCausesNoRetryAfterARollback` has lost its mark. Its workload held once at 62735a4c and once with this cure, with a core for each validator, of which the busiest used 0.6. So that was the processor, and not this cure. It may fail on a slower one.
