@@ -14,7 +14,7 @@ Of the 26 that had failed, 12 are marked scenes, and two need 8 and 15 cores. Th
 | `features-812000001`, `-812000002` | 11.4 s | the second was played, and was late | `childless-rival`. In both the chain builds one rival at 29 s, and nothing for over 9 s. |
 | `holders`, `disks-retired-chain`, `exposure`, chaos 1624000006 | held | not played | The first three had failed on full cores. The checker's error in the last did not show again, and is not mended. |
 | Four other storms, and chaos 1624000003 | not played | held | |
-| `routes` | not played | P38: one round of blocks took 1.8 s to be cross-unsafe | The machine's. In those 4 s the host withheld 26 and 36% of the three cores, against under 10% in most of the run, and the simulator was late. REPLAY |
+| `routes` | not played | P38: one round of blocks took 1.8 s to be cross-unsafe | The machine's. In those 4 s the host withheld 26 and 36% of the three cores, against under 10% in most of the run, and the simulator was late. A replay held. |
 
 **Not played:** the three runs at peak, the 12 marked scenes, the planted lies, and 78 other runs that had held. So this does not show P10. [Slow checks](slow-checks.md) has shorter runs at peak.
 

@@ -21,11 +21,11 @@ All were valid, with no violation. The host withheld at most 7 core-seconds, and
 
 `stock-peak`'s first 42 s have two rollbacks, so its p99 is higher than a whole run's.
 
-- **`fan-out`.** Over 95% of the slow checks now name a block that a notice undoes, and they end with that notice. The judge times a check from 1 s after its answer is certain, and the notice takes 1.36 s. So each rollback makes about 460 checks wait for 220 ms, and three make 1.3%.
+- **`fan-out`.** About 95% of the slow checks now name a block that a notice undoes, and they end with that notice. The judge times a check from 1 s after its answer is certain, and the notice takes 1.36 s. So each rollback makes about 460 checks wait for 220 ms, and three make 1.3%.
 - **Its extra second** came when two chains rolled back at once, and the first's notice told the second to rebuild on a block that it had itself replaced. The second's drop was then thrown away, and settlement was read again. That rule of the gate has been deleted, which is the whole gain above.
 - **`stock-peak`.** The same, with a wait for the rival's child. A sixth of the slow checks are sound, but name the block that takes a dropped one's place. It cannot be agreed before the notice. Up to a tenth are sound and untouched: they took 55 to 75 ms, in the burst of the rebuild.
 - **A forgery** (K13) takes 4 s with 2 s blocks, as its source must show a timestamp from 2 s after it. In one run of `fan-out`, 2,387 checks of the forger and its dependents waited for that, 1.7% of all.
-- **After every voter was down** (K11), 0.3 to 1.5% of the checks took over 50 ms, within 2 s of the return. Most named blocks that had yet to be read, or were forgeries. The client already paces those that had piled up. Nothing was changed for this, and the gap between the rows is not shown to be a gain.
+- **After every voter was down** (K11), 0.3 to 1.5% of the checks took over 50 ms, within 2 s of the return. Many named blocks that had yet to be read. Up to half were valid at a first attempt that took 0.4 to 1 s, which was not traced. The client already paces those that had piled up. Nothing was changed for this, and the gap between the rows is not shown to be a gain.
   On five cores for everything, at three quarters of the load, the p99 was 131 ms, and the cores were 99% busy meanwhile.
 
 ## Are sound checks held up with them?
