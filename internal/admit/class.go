@@ -177,14 +177,18 @@ func (c *Class) OpenUntil(ctx context.Context) *Account {
 // Class returns the account's class.
 func (a *Account) Class() *Class { return a.class }
 
-// QueuedFor returns how long the account has had work waiting for a turn, without a break.
-func (a *Account) QueuedFor() time.Duration {
+// StaysQueued reports whether the account has had work waiting for a turn, without a break, for longer than first.
+// Refusing its work makes such a break. So for as long after that was last so, it need only be longer than again.
+func (a *Account) StaysQueued(first, again time.Duration) bool {
+	l, now := &a.work.lane, time.Now()
 	a.work.slots.mu.Lock()
 	defer a.work.slots.mu.Unlock()
-	if a.work.lane.waiting == 0 {
-		return 0
+	queued := now.Sub(l.queuedSince)
+	stays := l.waiting > 0 && (queued > first || (queued > again && now.Sub(l.stayedAt) < first))
+	if stays {
+		l.stayedAt = now
 	}
-	return time.Since(a.work.lane.queuedSince)
+	return stays
 }
 
 // TakeSpent returns the time that the account has been charged since the last call, lookups aside.

@@ -56,8 +56,8 @@ type lane struct {
 	begun, fresh line
 	// untaken is as in [Account.TakeSpent].
 	untaken time.Duration
-	// queuedSince is when it last came to have a waiter.
-	queuedSince time.Time
+	// queuedSince is when it last came to have a waiter. stayedAt is when [Account.StaysQueued] last held.
+	queuedSince, stayedAt time.Time
 	// index is its place among the ready lanes, if isReady.
 	index           int
 	isReady, isBusy bool

@@ -2,6 +2,7 @@ package admit
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -188,4 +189,26 @@ func TestOneHandshakeGoesBeforeACrowdThatHasJustArrived(t *testing.T) {
 		}
 		q.finish(newcomer, quantum, now)
 	}
+}
+
+func TestAnAccountStaysQueuedOnlyAfterLongerThanAStallTheFirstTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const first, again = time.Second, 100 * time.Millisecond
+		account := NewClass("all", Size{Cores: 1}, nil).Open()
+		for k, c := range []struct {
+			idle, queued time.Duration
+			want         bool
+		}{{0, first / 2, false}, {0, first / 2, false}, {0, 2 * first, true}, {0, again / 2, false}, {0, 2 * again, true}, {first, 2 * again, false}} {
+			time.Sleep(c.idle)
+			var working, waiting Turn
+			working.Take(t.Context(), account)
+			go func() { waiting.Take(t.Context(), account); waiting.End() }()
+			time.Sleep(c.queued)
+			if got := account.StaysQueued(first, again); got != c.want {
+				t.Errorf("in spell %d, of %v, it stays queued: %v", k, c.queued, got)
+			}
+			working.End()
+			synctest.Wait()
+		}
+	})
 }

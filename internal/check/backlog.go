@@ -6,9 +6,11 @@ const (
 	// A queue that has had work to do for busyTooLong, without a break, is offered more than its client's share can decide.
 	// A burst is over sooner. The queue is taken to be overloaded until it has refused nothing for as long.
 	busyTooLong = 100 * time.Millisecond
-	// LeastOverload is how much a client must have brought meanwhile. With less, the validator has only stalled, or
-	// a notice has woken the checks that it held. Either is over within longestStall.
-	LeastOverload, longestStall = 1 << 14, time.Second
+	// LeastOverload is how much a client must have brought meanwhile. With less, the validator has only stalled.
+	LeastOverload = 1 << 14
+	// LongestStall is how long it may take to get over a stall, or over the checks that come again after a notice.
+	// Until then, a queue is not overloaded by what it can decide in half of that time.
+	LongestStall = time.Second
 	// An overloaded queue keeps only as much as it can decide in backlogTime, but leastBacklog and leastBatches in any case.
 	// That is as many batches as a client keeps under way when it checks a whole block.
 	backlogTime, leastBacklog, leastBatches = 15 * time.Millisecond, 1024, 4
@@ -43,11 +45,15 @@ func (b *backlog) finish(work int, arrived, now time.Time) {
 	if took := now.Sub(b.measuredAt); took >= paceWindow {
 		b.allowed = max(leastBacklog, int(time.Duration(b.decided)*(b.trip+backlogTime)/took))
 		b.measuredAt, b.decided, b.decidedEarlier = now, 0, b.decidedEarlier+b.decided
-		busy, brought := now.Sub(b.busySince), b.decidedEarlier+b.undecided
-		if busy >= longestStall || (busy >= busyTooLong && brought > LeastOverload) {
+		if b.isOverloadedAfter(now.Sub(b.busySince)) {
 			b.overloadedUntil = now.Add(busyTooLong)
 		}
 	}
+}
+
+func (b *backlog) isOverloadedAfter(busy time.Duration) bool {
+	isDeep := busy*time.Duration(b.undecided) > LongestStall/2*time.Duration(b.decidedEarlier)
+	return busy >= LongestStall || (busy >= busyTooLong && isDeep && b.decidedEarlier+b.undecided > LeastOverload)
 }
 
 // refuses reports whether new work is to be refused.

@@ -85,15 +85,18 @@ func TestAnOverloadedQueueAnswersWhatItCanInTimeAndRefusesTheRest(t *testing.T) 
 
 // The load is one entry point's at peak, and takes a hundredth of the queue's time.
 func TestAQueueThatHasOnlyStalledRefusesNothing(t *testing.T) {
-	const claimsEachMillisecond, stall = 20, 400 * time.Millisecond
+	const claimsEachMillisecond, stall, resentID = 20, 400 * time.Millisecond, 1 << 20
 	for name, cost := range map[string]struct {
 		// A notice wakes held checks, each of which takes again. first has what the first frames take.
 		held  int
 		again time.Duration
 		first []time.Duration
+		// resent is how many frames of 256 the client sends at the notice, each of which takes 4 ms.
+		resent int
 	}{
 		"in one step":                  {held: 1, first: []time.Duration{2 * time.Millisecond, stall}},
 		"as a notice wakes its checks": {held: 2000, again: stall / 2000},
+		"as its client asks again":     {held: 1, resent: 100},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -101,6 +104,8 @@ func TestAQueueThatHasOnlyStalledRefusesNothing(t *testing.T) {
 				var answered atomic.Int64
 				q := openQueue(scripted(func(q *Question) (api.Answer, *Event) {
 					switch {
+					case q.ID == resentID:
+						time.Sleep(4 * time.Millisecond)
 					case q.Wait == 0:
 						time.Sleep(10 * time.Microsecond)
 						if k := int(answered.Add(1)); k <= len(cost.first) {
@@ -129,6 +134,9 @@ func TestAQueueThatHasOnlyStalledRefusesNothing(t *testing.T) {
 				}
 				q.Submit(held)
 				synctest.Wait()
+				for range cost.resent {
+					q.Submit(&Batch{Questions: []Question{{ID: resentID}}, Claims: make([]message.Claim, 256)})
+				}
 				const frames = 2000
 				for k := range frames {
 					if q.Refuses() {

@@ -176,7 +176,7 @@ func (to *barrage) stop() {
 
 func TestBatchesThatStayBehindAreRefusedUnlessTheyAreASequencers(t *testing.T) {
 	door := open(t, rpctest.NewServer(&laboured{work: func() { time.Sleep(60 * time.Millisecond) }}))
-	connections := 2*runtime.GOMAXPROCS(0) + 16 // more than a key has slots
+	connections := 4*runtime.GOMAXPROCS(0) + 16 // so that some wait even if all of a key's slots come free at once
 	entry := newBarrage(t, door.URL, rpctest.EntryKey, connections)
 	sequencer := newBarrage(t, door.URL, rpctest.SequencerKey, connections)
 	sent := 0

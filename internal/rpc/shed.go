@@ -25,7 +25,8 @@ import (
 
 const (
 	// A client is overloading once it has kept the validator behind for behindTooLong. A burst is over sooner.
-	// A stream must also have brought [check.LeastOverload] checks in that time.
+	// A stream must also have brought [check.LeastOverload] checks in that time. Requests do not say how many they have, so
+	// at first those must have queued for [check.LongestStall].
 	behindTooLong = 100 * time.Millisecond
 	// Such a client's frames are refused once they may have waited for frameWait, and its long requests for requestWait.
 	// A frame has yet to wait in its stream's queue.
@@ -53,7 +54,7 @@ func (x *exchange) isShed() bool {
 	if x.server.hasHadItsShare(x.key) {
 		return true
 	}
-	isOverloading := time.Since(x.caller.conn.BehindSince()) >= requestWait && x.account.QueuedFor() > behindTooLong
+	isOverloading := time.Since(x.caller.conn.BehindSince()) >= requestWait && x.account.StaysQueued(check.LongestStall, behindTooLong)
 	return isOverloading && x.server.late.Add(1)%(maxRefusedInARow+1) != 0
 }
 
