@@ -3,6 +3,8 @@ package rpc
 import (
 	"testing"
 	"time"
+
+	"github.com/meridian-network/belay/test/known"
 )
 
 // asker sends a frame each millisecond. One that is taken costs some time, and its checks are held or answered.
@@ -78,5 +80,22 @@ func TestAKeyThatCostsMoreThanItsPartEvenToRefuseStillHasSomeChecksTaken(t *test
 	}
 	if taken != 4 {
 		t.Errorf("%d frames were taken", taken)
+	}
+}
+
+func TestAKeyThatTakesEveryCoreIsHeldBackWhileBlocksAreShortOfCPU(t *testing.T) {
+	if known.Bug(t, "answered-flood", `it still takes 4.0 cores`) {
+		return
+	}
+	const all, lasts = 4, 10 * time.Second
+	r, flood := &reserve{cores: all * reservedShare, short: func() bool { return true }}, &asker{cost: all * time.Millisecond, isAnswered: true}
+	for since := -lasts; since < lasts; since += time.Millisecond {
+		if since == 0 {
+			flood.spent = 0
+		}
+		flood.ask(r, time.Unix(100, 0).Add(since))
+	}
+	if taken := flood.spent.Seconds() / lasts.Seconds(); taken > all/2 {
+		t.Errorf("it still takes %.1f cores of %d", taken, all)
 	}
 }

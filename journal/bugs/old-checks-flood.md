@@ -94,3 +94,22 @@ A run with counters gave 38, while checks had only 27 blocks fetched in 5 s. So 
 
 Meridian's two tests that are marked E5, `TestAtPeakASlowLinkCausesNoRetryAfterARollback` and `TestAtPeakChecksAreQuickAfterEveryVoterWasDown`, were not run.
 The cures of second hashings may make the first pass, and its mark would then fail it. What the yield costs a validator of two cores at its capacity was not timed.
+
+## The stories again, from 62735a4c on
+
+Each ran alone, on five cores of a virtual Xeon: one for each voter, and two for the attackers and the sequencer. Builds and a second siege shared those cores during about a third of the first set. No limit was changed.
+
+| Build | Stories | Result |
+|---|---|---|
+| 62735a4c | The first 25, up to `FromAMethodThatNobodyPriced` | 24 passed. A sequencer's p99 was 45 ms at most, and a new connection took 440. |
+| With [the buffers counted](d12-floods.md#later), and [the peer port's share](peer-handshakes.md) | Seven others; `FromTinyFrames` and `FromVastBodiesThatNeverEnd` again; the peer port's | All passed, with 35 and 334 ms at most. |
+
+`FromAnotherKeyThatHangsUp`, Meridian's two tests and `flood.yaml` were not run.
+
+**The failure** was one halt of 256 ms, where 250 are allowed, in the flood of pings. A notice was 0.6 s later than usual too, while checks took 9 ms. So commits stalled, as in two cases above, and others were using that disk. It was not shown, and did not come again.
+Each siege now prints the time that the voters spent in syncs, so that the next such failure says so.
+
+**`OfNodesFromChecksWhoeverAsks` was wrong.** Its blocks had not expired, as two other chains stood at their time, so the backfill read them all. Its three cases gave -43, 24 and -54 requests a second, against a limit of 40.
+The blocks are now old enough, the test waits for the history, and it also demands that the checks cause some reads. From many addresses it then gave 25, beside a usual 11.
+
+**Peers' work is still charged to nobody.** The two sieges of a long history passed without that, with 45 and 43 ms, though builds shared their cores.
