@@ -13,7 +13,7 @@ import (
 // A request with such a key is served as the public's, so that a sequencer's checks go on while it is put right.
 
 var errTokenInTheClear = errors.New(
-	"an admin token from another machine needs HTTPS: set listen.tls, name your TLS proxy in listen.proxies, or use a tunnel")
+	"an admin token from another machine needs HTTPS: set listen.tls, name your TLS proxy in listen.proxies without proxy_protocol, or use a tunnel")
 
 var errKeyInTheClear = &api.Error{
 	Code: api.CodeUnauthorized,

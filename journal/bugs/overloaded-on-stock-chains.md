@@ -9,7 +9,7 @@ It showed in one run of three at cf3234a8, and in two of six since. One of those
 Checks wait over a second for a rollback's proof, and are all decided again at its notice, while the rebuilt blocks are hashed. That is such a spell.
 The judge applies that rule only beside a faulty node, which is why it showed at the workload's second rollback.
 
-Six runs of that workload, with four rollbacks each, logged every spell of over 50 ms. They had 15 cores of a quiet virtual EPYC. Each spell that was printed came 1.3 to 1.6 s after a rollback.
+Six runs of that workload, with four rollbacks each, logged every spell of over 50 ms. They had 15 cores of a quiet virtual EPYC. Those that were printed came 10 s apart, as the rollbacks did, and at the notices' part of the second.
 Six lasted 107 to 135 ms. In those a queue decided 4,200 to 13,100 messages, with 2,000 to 6,300 waiting at most. **None of the six runs refused a frame,** not even the three with the old rule.
 So the spells are measured, and that they caused the refusals on the slower machine is inferred. The test shows that such a spell does so under the old rule.
 
