@@ -49,12 +49,15 @@ type backlog struct {
 	// longestWait was noted at longestAt.
 	longestWait time.Duration
 	longestAt   time.Time
+	uncommitted uncommitted
 }
 
-// newBacklog is that of a new term. After an outage the first records would be of full size, before anything is known of
+// newBacklog is that of a new term. After an outage or a resignation the first records would be of full size, before anything is known of
 // the streams. So they begin small, as if the log had just been backed up.
 func (e *Engine) newBacklog() backlog {
-	if e.now.Sub(e.servedAt) < calmTimeouts*e.cfg.Timeout {
+	if timeout := e.cfg.Timeout; e.now.Sub(e.servedAt) >= calmTimeouts*timeout {
+		e.resignations.stayUntil = e.now.Add(trialTimeouts * timeout)
+	} else if e.now.Sub(e.resignations.others) >= abstainTimeouts*timeout {
 		return backlog{}
 	}
 	return backlog{backedUpAt: e.now, recordBytes: streamRoomBytes}

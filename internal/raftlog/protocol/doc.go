@@ -13,7 +13,7 @@
 //   - A history has a name, and no clock orders two of them. Where two have parted, an operator chooses (history.go).
 //   - Nothing waits for a validator's own disk but its acknowledgement of entries (writes.go).
 //   - Raft's election timer is never run. Heartbeats show a lost leader sooner (peers.go),
-//     and decide who stands (election.go).
+//     and decide who stands (election.go). A leader whose own link holds the log up resigns (resign.go).
 //   - Lateness is not loss. A record is sent to each leader once (requests.go), a large one waits for room on
 //     the streams (backlog.go), and what has been fetched for a rejoin is kept (fetch.go).
 package protocol

@@ -39,6 +39,7 @@ func (e *Engine) lead() {
 	case e.writeTime() > e.cfg.Timeout/2:
 		// Commits go on without this disk, but then they wait for the slower of the others.
 		e.handOver(stuckTimeouts, writesWithin(e.writeTime()/4))
+	case e.resignIfLagging():
 	default:
 		e.handOverIfDistant()
 	}

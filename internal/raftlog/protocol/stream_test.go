@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
@@ -67,7 +68,7 @@ func (s *stream) sendFrame() {
 	if s.sentBytes += bytes; p.isProposal {
 		s.proposalBytes += bytes
 	}
-	takes, isLast := time.Duration(bytes)*time.Second/time.Duration(v.bytesPerSecond), p.leftBytes == 0
+	takes, isLast := time.Duration(bytes)*time.Second/time.Duration(cmp.Or(v.ownBytesPerSecond, v.bytesPerSecond)), p.leftBytes == 0
 	if v.connected(v.name, s.to) {
 		s.arrivingUntil = v.now + takes
 	}

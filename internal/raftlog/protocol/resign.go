@@ -1,0 +1,99 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+// A leader whose own link is narrow holds up every validator. A hand-over would wait for all that is queued on that link.
+// So it resigns, and costs no more than a dead one would: the others elect one of themselves, and send it their records.
+//
+// Only that shows whether the others' links are any wider. If the next leader lags too, they are not, and it stays.
+
+const (
+	// A leader lags once a record has waited lagTimeouts, and lagTrips of the others' round trips, in which TCP gets up to speed.
+	lagTimeouts, lagTrips = 5, 5
+	// It stands in no election for abstainTimeouts, as long as the others can do without it.
+	abstainTimeouts = 20
+	// A leader is on trial for trialTimeouts after a resignation. If it lags by then, it stays for stayTimeouts.
+	// The first after an outage stays for trialTimeouts, as any would lag behind that backlog.
+	trialTimeouts, stayTimeouts = 100, 600
+)
+
+// resignations is what a validator knows of them.
+type resignations struct {
+	// own is when it last resigned, and others when it last heard that another had.
+	own, others time.Time
+	stayUntil   time.Time
+}
+
+// uncommitted is an entry that the leader is timing. It is zero while all are committed.
+type uncommitted struct {
+	index uint64
+	since time.Time
+}
+
+// lag returns about how long the oldest record has waited that the leader has taken.
+func (e *Engine) lag() (lag time.Duration) {
+	b, committed := &e.member.backlog, e.member.raft.BasicStatus().GetCommit()
+	if committed >= b.uncommitted.index {
+		b.uncommitted = uncommitted{}
+		if last := e.member.last().Index; last > committed {
+			b.uncommitted = uncommitted{last, e.now}
+		}
+	} else {
+		lag = e.now.Sub(b.uncommitted.since)
+	}
+	if len(b.waiting) > 0 {
+		lag = max(lag, e.now.Sub(b.waiting[0].since))
+	}
+	return lag
+}
+
+// resignIfLagging reports whether the leader has resigned.
+func (e *Engine) resignIfLagging() bool {
+	m, r, lag := e.member, &e.resignations, e.lag()
+	if lag < lagTimeouts*e.cfg.Timeout || e.now.Before(r.stayUntil) || m.raft.BasicStatus().LeadTransferee != raft.None {
+		return false
+	}
+	quickDisk := writesWithin(e.cfg.Timeout / 4)
+	wouldKeepUp := func(s *Status) bool {
+		return quickDisk(s) && s.QuorumMicros != 0 && lag >= lagTimeouts*e.cfg.Timeout+lagTrips*micros(s.QuorumMicros)
+	}
+	if !e.othersAreAQuorum(wouldKeepUp) {
+		return false
+	}
+	if e.now.Sub(r.others) < trialTimeouts*e.cfg.Timeout {
+		r.stayUntil = e.now.Add(stayTimeouts * e.cfg.Timeout)
+		return false
+	}
+	e.cfg.Logger.Info("agreed log: giving up the leadership, as records wait for this voter's link")
+	r.own = e.now
+	e.takeTerm(&Status{Term: m.term + 1})
+	return true
+}
+
+// abstains reports whether this voter has just resigned, and leaves the election to the others.
+func (e *Engine) abstains() bool {
+	return e.now.Sub(e.resignations.own) < abstainTimeouts*e.cfg.Timeout && e.othersAreAQuorum(func(*Status) bool { return true })
+}
+
+// othersAreAQuorum reports whether one other voter hears enough more to do without this one, all of which pass a test.
+func (e *Engine) othersAreAQuorum(test func(*Status) bool) bool {
+	m := e.member
+	statusOf := func(other Member) *Status {
+		if s := e.linked(other.Name); other.ID != m.id && s != nil && s.ID == other.ID && s.Votes && test(s) {
+			return s
+		}
+		return nil
+	}
+	return slices.ContainsFunc(m.roster.Members, func(hub Member) bool {
+		said := statusOf(hub)
+		return said != nil && m.roster.quorum(func(other Member) bool {
+			s := statusOf(other)
+			return other.ID == hub.ID || s != nil && slices.Contains(said.Hears, other.Name) && slices.Contains(s.Hears, hub.Name)
+		})
+	})
+}

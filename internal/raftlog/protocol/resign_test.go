@@ -1,0 +1,69 @@
+package protocol_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+const resigns = "giving up the leadership"
+
+// burst has each of some voters append large records, and returns how long the slowest took.
+func (w *world) burst(at ...*validator) (slowest time.Duration) {
+	var all []*outcome
+	for k := range 2 * len(at) {
+		all = append(all, at[k%len(at)].append(padded(fmt.Sprint(w.now, k), 128<<10)))
+	}
+	for _, appended := range all {
+		slowest = max(slowest, w.result(appended).took)
+	}
+	return slowest
+}
+
+func TestALeaderWhoseOwnLinkNarrowsCostsLittleMoreThanADeadOne(t *testing.T) {
+	t.Parallel()
+	w, _, _ := narrowed(t, 1<<27)
+	for range 3 {
+		w.run(15 * time.Second)
+		leader, rest := w.leader()
+		leader.ownBytesPerSecond = 128 << 10
+		if took := w.burst(rest...); took > time.Second {
+			w.fail("the others' records took %v", took)
+		}
+		leader.ownBytesPerSecond = 0
+	}
+}
+
+func TestOnLinksThatAreAllNarrowOnlyOneLeaderResigns(t *testing.T) {
+	t.Parallel()
+	w, _, _ := narrowed(t, 256<<10)
+	for w.run(15 * time.Second); w.now < time.Minute; {
+		w.burst(w.validators...)
+	}
+	if w.counts[resigns] != 1 {
+		w.fail("%d have resigned", w.counts[resigns])
+	}
+}
+
+func TestALeaderThatTheOthersNeedDoesNotResign(t *testing.T) {
+	t.Parallel()
+	w, leader, rest := narrowed(t, 1<<27)
+	w.cutBetween(rest[0], rest[1])
+	w.run(15 * time.Second)
+	leader.ownBytesPerSecond = 128 << 10
+	if w.burst(rest...); w.counts[resigns] > 0 {
+		w.fail("it has")
+	}
+}
+
+func TestALeaderThatHasResignedStandsAgainIfTheOthersAreParted(t *testing.T) {
+	t.Parallel()
+	w, leader, rest := narrowed(t, 1<<27)
+	w.run(15 * time.Second)
+	leader.ownBytesPerSecond = 128 << 10
+	rest[0].append(padded("large", 256<<10))
+	w.await("it resigns", func() bool { return w.counts[resigns] > 0 })
+	leader.ownBytesPerSecond = 0
+	kill(rest[0])
+	w.wantAppendWithin(5*timeout, rest[1])
+}
