@@ -27,6 +27,7 @@ const (
 	fullTimeouts, calmTimeouts = 1, 10
 	// A record should then take the streams no longer than recordTimeouts. The size that is advised doubles in each calmTimeouts.
 	recordTimeouts = 3
+	cautiousFor    = 2 * time.Second
 )
 
 // Backlog is what the leader knows of the records that wait for its streams. It is zero while they have room.
@@ -39,6 +40,10 @@ type Backlog struct {
 
 // backlog is the leader's, in one term.
 type backlog struct {
+	// began is when the term did. If cautious is set, records are small for cautiousFor from then.
+	began    time.Time
+	cautious bool
+
 	waiting []waitingRecord // oldest first
 	// fullSince is when the streams last ran out of room, with fullBytes to send. It is zero while they have room.
 	fullSince time.Time
@@ -52,15 +57,14 @@ type backlog struct {
 	uncommitted uncommitted
 }
 
-// newBacklog is that of a new term. After an outage or a resignation the first records would be of full size, before anything is known of
-// the streams. So they begin small, as if the log had just been backed up.
+// newBacklog is that of a new term. After an outage or a resignation the first records would be of full size, before
+// anything is known of the streams. So they begin small.
 func (e *Engine) newBacklog() backlog {
-	if timeout := e.cfg.Timeout; e.now.Sub(e.servedAt) >= calmTimeouts*timeout {
-		e.resignations.stayUntil = e.now.Add(trialTimeouts * timeout)
-	} else if e.now.Sub(e.resignations.others) >= abstainTimeouts*timeout {
-		return backlog{}
+	afterOutage := e.now.Sub(e.servedAt) >= calmTimeouts*e.cfg.Timeout
+	if afterOutage {
+		e.resignations.stayUntil = e.now.Add(stayAfterOutage)
 	}
-	return backlog{backedUpAt: e.now, recordBytes: streamRoomBytes}
+	return backlog{began: e.now, cautious: afterOutage || e.now.Sub(e.resignations.others) < abstainFor}
 }
 
 type waitingRecord struct {
@@ -185,6 +189,9 @@ func (e *Engine) backlog() (said Backlog) {
 	}
 	b := &m.backlog
 	if b.backedUpAt.IsZero() {
+		if b.cautious && e.now.Sub(b.began) < cautiousFor {
+			said.RecordBytes = streamRoomBytes
+		}
 		return said
 	}
 	calms := e.now.Sub(b.backedUpAt) / (calmTimeouts * e.cfg.Timeout)

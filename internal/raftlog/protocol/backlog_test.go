@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // narrowed returns three voters whose links carry so much each way.
@@ -246,5 +247,21 @@ func TestALongWaitIsForgottenThoughTheLogStaysBackedUp(t *testing.T) {
 	}
 	if said := leader.engine.View().Backlog; said.WaitMS == 0 || said.WaitMS > 1000 {
 		w.fail("it says that records wait for %d ms", said.WaitMS)
+	}
+}
+
+// The leader waits only for the streams to a quorum. The other voter learns of its halt once it has all that came before.
+func TestAHaltThroughAVoterOnANarrowerLinkPassesItsBacklog(t *testing.T) {
+	if known.Bug(t, "halt-behind-entries", `the halt took`) {
+		return
+	}
+	const recordBytes = 32 << 10
+	w, leader, rest := narrowed(t, 8*recordBytes)
+	leader.streamTo(rest[0].name).bytesPerSecond = 4 * recordBytes
+	for n := range 40 {
+		w.result(leader.append(padded(fmt.Sprint(n), recordBytes)))
+	}
+	if took := w.result(rest[0].append("urgent")).took; took > 2*time.Second {
+		t.Errorf("the halt took %v", took)
 	}
 }

@@ -12,14 +12,17 @@ import (
 //
 // Only that shows whether the others' links are any wider. If the next leader lags too, they are not, and it stays.
 
+// These are no multiples of the timeout, as what a slow validator may cost the others is not.
 const (
-	// A leader lags once a record has waited lagTimeouts, and lagTrips of the others' round trips, in which TCP gets up to speed.
-	lagTimeouts, lagTrips = 5, 5
-	// It stands in no election for abstainTimeouts, as long as the others can do without it.
-	abstainTimeouts = 20
-	// A leader is on trial for trialTimeouts after a resignation. If it lags by then, it stays for stayTimeouts.
-	// The first after an outage stays for trialTimeouts, as any would lag behind that backlog.
-	trialTimeouts, stayTimeouts = 100, 600
+	// A leader lags once records have waited leastLag, and lagTrips of the others' round trips, in which TCP gets up to speed.
+	leastLag, lagTrips = 500 * time.Millisecond, 4
+	// The others' disks are not why, if they write within quickWrite. A write that has taken leastLag so far counts as more.
+	quickWrite = leastLag / 20
+	// It stands in no election for abstainFor, as long as the others can do without it.
+	abstainFor = 2 * time.Second
+	// A leader is on trial for trialFor after a resignation. If it lags by then, it stays for stayFor.
+	// The first after an outage stays for stayAfterOutage, as any would lag behind that backlog.
+	trialFor, stayFor, stayAfterOutage = 8 * time.Second, time.Minute, 8 * time.Second
 )
 
 // resignations is what a validator knows of them.
@@ -52,21 +55,31 @@ func (e *Engine) lag() (lag time.Duration) {
 	return lag
 }
 
+// waited returns how long this member's oldest record has waited for the present leader. It may still be on its way there.
+func (e *Engine) waited() (longest time.Duration) {
+	for _, r := range e.requests {
+		if r.proposal != nil && r.proposal.Change == nil {
+			longest = max(longest, e.now.Sub(r.began))
+		}
+	}
+	return min(longest, e.now.Sub(e.member.backlog.began))
+}
+
 // resignIfLagging reports whether the leader has resigned.
 func (e *Engine) resignIfLagging() bool {
 	m, r, lag := e.member, &e.resignations, e.lag()
-	if lag < lagTimeouts*e.cfg.Timeout || e.now.Before(r.stayUntil) || m.raft.BasicStatus().LeadTransferee != raft.None {
+	if e.now.Before(r.stayUntil) || m.raft.BasicStatus().LeadTransferee != raft.None {
 		return false
 	}
-	quickDisk := writesWithin(e.cfg.Timeout / 4)
 	wouldKeepUp := func(s *Status) bool {
-		return quickDisk(s) && s.QuorumMicros != 0 && lag >= lagTimeouts*e.cfg.Timeout+lagTrips*micros(s.QuorumMicros)
+		waits := max(lag, micros(s.WaitedMicros)) >= leastLag+lagTrips*micros(s.QuorumMicros)
+		return waits && s.Term == m.term && s.QuorumMicros != 0 && writesWithin(quickWrite)(s)
 	}
 	if !e.othersAreAQuorum(wouldKeepUp) {
 		return false
 	}
-	if e.now.Sub(r.others) < trialTimeouts*e.cfg.Timeout {
-		r.stayUntil = e.now.Add(stayTimeouts * e.cfg.Timeout)
+	if e.now.Sub(r.others) < trialFor {
+		r.stayUntil = e.now.Add(stayFor)
 		return false
 	}
 	e.cfg.Logger.Info("agreed log: giving up the leadership, as records wait for this voter's link")
@@ -77,7 +90,7 @@ func (e *Engine) resignIfLagging() bool {
 
 // abstains reports whether this voter has just resigned, and leaves the election to the others.
 func (e *Engine) abstains() bool {
-	return e.now.Sub(e.resignations.own) < abstainTimeouts*e.cfg.Timeout && e.othersAreAQuorum(func(*Status) bool { return true })
+	return e.now.Sub(e.resignations.own) < abstainFor && e.othersAreAQuorum(func(*Status) bool { return true })
 }
 
 // othersAreAQuorum reports whether one other voter hears enough more to do without this one, all of which pass a test.

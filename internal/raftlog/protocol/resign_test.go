@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/meridian-network/belay/internal/raftlog/protocol"
 )
 
 const resigns = "giving up the leadership"
@@ -32,6 +34,21 @@ func TestALeaderWhoseOwnLinkNarrowsCostsLittleMoreThanADeadOne(t *testing.T) {
 		}
 		leader.ownBytesPerSecond = 0
 	}
+}
+
+func TestALeaderThatRecordsAreSlowToReachResigns(t *testing.T) {
+	t.Parallel()
+	w, leader, rest := narrowed(t, 1<<27)
+	w.run(15 * time.Second)
+	w.intercept = func(m *protocol.Message) bool { return m.Proposal != nil && m.To == leader.name }
+	alone := rest[0].append("alone")
+	if w.run(2 * time.Second); w.counts[resigns] > 0 {
+		w.fail("it resigns for one voter, whose own link may be why")
+	}
+	if took := w.burst(rest[1]); took > time.Second {
+		w.fail("the records took %v", took)
+	}
+	w.result(alone)
 }
 
 func TestOnLinksThatAreAllNarrowOnlyOneLeaderResigns(t *testing.T) {

@@ -16,6 +16,8 @@ type stream struct {
 	to          string
 	small, bulk []*parcel
 	sending     bool
+	// bytesPerSecond, unless zero, is what it carries in place of its validator's.
+	bytesPerSecond int
 	// stoppedUntil holds everything up, as a lost packet does.
 	stoppedUntil time.Duration
 	// arrivingUntil is when the last frame came, or will have come.
@@ -68,7 +70,7 @@ func (s *stream) sendFrame() {
 	if s.sentBytes += bytes; p.isProposal {
 		s.proposalBytes += bytes
 	}
-	takes, isLast := time.Duration(bytes)*time.Second/time.Duration(cmp.Or(v.ownBytesPerSecond, v.bytesPerSecond)), p.leftBytes == 0
+	takes, isLast := time.Duration(bytes)*time.Second/time.Duration(cmp.Or(s.bytesPerSecond, v.ownBytesPerSecond, v.bytesPerSecond)), p.leftBytes == 0
 	if v.connected(v.name, s.to) {
 		s.arrivingUntil = v.now + takes
 	}
