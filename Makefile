@@ -173,7 +173,7 @@ floods: build
 # Narrow links and capped CPU, with each kind of burst, and at 150% and 300% of capacity. It takes half an hour.
 .PHONY: overload
 overload: build
-	go test -tags overload -run 'Narrowest|ACapHolds' -count 1 ./meridian/internal/fault ./meridian/internal/runner
+	go test -tags overload -run 'Narrowest|ACapHolds|OnNearlyFullLinks' -count 1 -p 1 ./meridian ./meridian/internal/fault ./meridian/internal/runner
 	scripts/overload.sh
 
 # Hostile chains and nodes, timed against the promises: every story in a file with the tag "timed".

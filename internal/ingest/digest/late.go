@@ -112,7 +112,12 @@ func (l *lateFetches) compare(a, b *task) int {
 // One chain alone does not count, or its huge blocks could hold back every other's second hashings.
 func (l *lateFetches) takeAllOf(link intake.State) bool { return link.Tight() && len(l.chains) > 1 }
 
-// spares reports whether a chain's second hashings need not wait behind other chains' blocks. They do for the CPU.
+// spares reports whether a chain's second hashings need not wait behind other chains' blocks. They do for the CPU,
+// and while the chain is behind itself.
 func (p *planner) spares(chain int) bool {
-	return p.inFullUse == intake.OfLink && p.late.isQuick(chain)
+	if p.inFullUse != intake.OfLink || !p.late.isQuick(chain) {
+		return false
+	}
+	c := p.late.state.Chain(chain)
+	return c.At(c.Top()).Time <= c.At(min(c.Height(api.CrossUnsafe)+1, c.Top())).Time+trailsAfter
 }

@@ -59,7 +59,7 @@ func TestALateChainsBacklogLeavesTheOthersTheirTurn(t *testing.T) {
 	}
 }
 
-func TestAQuickChainsSecondHashingsWaitOnlyForTheCPU(t *testing.T) {
+func TestAQuickChainsSecondHashingsWaitForNoOtherChainsNodes(t *testing.T) {
 	w := heldWorld(t, 2, beat, leaveWaiting)
 	p := &w.validators[0].planner
 	if p.spares(0) || !p.spares(1) {
@@ -67,6 +67,10 @@ func TestAQuickChainsSecondHashingsWaitOnlyForTheCPU(t *testing.T) {
 	}
 	if p.inFullUse = intake.OfCPU; p.spares(1) {
 		t.Error("it is spared while the hashers are busy")
+	}
+	w.publish(1, 2*trailsAfter)
+	if w.pass(beat); p.spares(1) || !p.late.isQuick(1) {
+		t.Error("it is spared while it is behind")
 	}
 }
 

@@ -73,14 +73,18 @@ func (e *Engine) quorumMicros(pick func([]uint64) uint64) uint64 {
 	return near[voters/2]
 }
 
+func isMuchNearer(s *Status, thanMicros uint64) bool {
+	return s.QuorumMicros != 0 && 2*micros(s.QuorumMicros)+minGain < micros(thanMicros)
+}
+
 // handOverIfDistant holds the leader's best round trip against the others' worst, so that jitter moves no leader.
 func (e *Engine) handOverIfDistant() {
-	own, gain := e.quorumMicros(slices.Min[[]uint64]), uint64(minGain.Microseconds())
-	if own <= gain {
+	own := e.quorumMicros(slices.Min[[]uint64])
+	if micros(own) <= minGain {
 		return
 	}
 	quickDisk := writesWithin(e.cfg.Timeout / 4)
-	nearer := func(s *Status) bool { return s.QuorumMicros != 0 && 2*s.QuorumMicros+gain < own && quickDisk(s) }
+	nearer := func(s *Status) bool { return isMuchNearer(s, own) && quickDisk(s) }
 	m := e.member
 	pause, last := time.Duration(stuckTimeouts)<<min(max(0, m.distantTries-1), maxPauseDoublings), m.handingAt
 	if e.handOver(pause, nearer); m.handingAt.Equal(last) {

@@ -65,15 +65,36 @@ func (e *Engine) waited() (longest time.Duration) {
 	return min(longest, e.now.Sub(e.member.backlog.began))
 }
 
+// waitedAt is that of another voter. Its next status may be behind the same record.
+func (e *Engine) waitedAt(name string) time.Duration {
+	s := e.linked(name)
+	if s == nil || s.WaitedMicros == 0 || s.Term != e.member.term {
+		return 0
+	}
+	return micros(s.WaitedMicros) + e.now.Sub(e.peer(name).heardAt)
+}
+
 // resignIfLagging reports whether the leader has resigned.
 func (e *Engine) resignIfLagging() bool {
 	m, r, lag := e.member, &e.resignations, e.lag()
 	if e.now.Before(r.stayUntil) || m.raft.BasicStatus().LeadTransferee != raft.None {
 		return false
 	}
+	longest := lag
+	for _, other := range m.roster.Members {
+		if other.Votes {
+			longest = max(longest, e.waitedAt(other.Name))
+		}
+	}
+	if longest < leastLag {
+		return false
+	}
+	own := e.quorumMicros(slices.Max[[]uint64])
 	wouldKeepUp := func(s *Status) bool {
-		waits := max(lag, micros(s.WaitedMicros)) >= leastLag+lagTrips*micros(s.QuorumMicros)
-		return waits && s.Term == m.term && s.QuorumMicros != 0 && writesWithin(quickWrite)(s)
+		// One voter's records may wait for its own link. They do not, if even this one's nearest quorum has become far.
+		trip := micros(s.QuorumMicros)
+		waits := max(lag, e.waitedAt(e.nameOf(s.ID))) >= leastLag+lagTrips*trip || isMuchNearer(s, own) && longest >= leastLag+trip
+		return waits && s.Term == m.term && trip != 0 && writesWithin(quickWrite)(s)
 	}
 	if !e.othersAreAQuorum(wouldKeepUp) {
 		return false

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
+	"github.com/meridian-network/belay/test/known"
 )
 
 const resigns = "giving up the leadership"
@@ -83,4 +84,22 @@ func TestALeaderThatHasResignedStandsAgainIfTheOthersAreParted(t *testing.T) {
 	leader.ownBytesPerSecond = 0
 	kill(rest[0])
 	w.wantAppendWithin(5*timeout, rest[1])
+}
+
+// It takes its own narrow link for a sign that all are narrow.
+func TestASecondLeaderWhoseLinkNarrowsSoonAfterTheFirstResignsToo(t *testing.T) {
+	if known.Bug(t, "narrow-leader", `beside leader 2, the others' records took`) {
+		return
+	}
+	w, _, _ := narrowed(t, 1<<27)
+	w.run(15 * time.Second)
+	for k := range 2 {
+		leader, rest := w.leader()
+		leader.ownBytesPerSecond = 128 << 10
+		if took := w.burst(rest...); took > time.Second {
+			t.Errorf("beside leader %d, the others' records took %v", k+1, took)
+		}
+		leader.ownBytesPerSecond = 0
+		w.run(3 * time.Second)
+	}
 }
