@@ -87,6 +87,8 @@ None of these was built.
 
 ## What stands in the way
 
+Later work took up [halts and hand-overs](bugs/halt-behind-entries.md), [a narrow leader](bugs/a-narrow-leader-kept-the-lead.md) and [rejoins](bugs/rejoin-starts-over.md).
+
 - **No order on a stream helps when its packets are lost.** [Downloads must not overfill the link](bugs/log-on-full-links.md#with-nodes-on-the-same-link).
 - **On links that are over half full in the calm, a halt takes more than 2 s** while the log catches up. Blocks' logs and transfers go by other connections, which take their share of the link.
 - **The leader waits for a quorum's streams only.** The other follower can fall seconds behind, and a halt through it then fails.

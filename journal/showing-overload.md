@@ -30,7 +30,7 @@ Each figure is one run, on 2 to 4 cores of a busy Xeon with AVX-512, often besid
 | `link-outage`, agents, 131 Mbit/s | 52 s behind and not level, 88% wasted | 4763a9d0: level after 10 s, 27% |
 | `link-rollback`, agents, 131 Mbit/s | 22 s behind and not level, 80% wasted | not run |
 | `link-300`, 62 Mbit/s | no useful work, 95% wasted, a halt took 3.1 s | 4763a9d0: none, 25%. ffff805f: 8,700 useful logs/s, 36%, a halt 0.4 s |
-| The same with a queue of 2 s | not run | ffff805f: **still collapses.** 530 useful logs/s, 70%, a halt 0.5 s |
+| The same with a queue of 2 s | not run | ffff805f: **still collapsed.** 530 useful logs/s, 70%, a halt 0.5 s. [That was cured later.](a-long-queue.md) |
 | `link-150` with a queue of 5 ms | not run | 71ae7874: 15,400 useful logs/s, 44% wasted, a halt 0.1 s |
 | `cpu-outage` | level after 15 s, 33% wasted | 4763a9d0: not level, but on a machine that had too few cores for the run |
 | `cpu-outage`, half the load, on 0.3 core | 44 s behind and not level, 73% wasted | ffff805f: level after 14 s, 24% |

@@ -10,4 +10,7 @@
 
 **Test.** `TestAVoterWhoseLinksOnceHeldUpStatusesSoonFindsThatItsQuorumIsGone`.
 
-**What is left.** For some seconds after a link has held up statuses, a leader that falls silent is replaced later than it was: after up to seven timeouts, in place of one. That was not timed on real processes.
+A second model read that cure, and found no fault in it.
+
+**One hiccup** also had a silent leader replaced after up to seven timeouts, in place of one, for some seconds. A hold-up now counts only once there has been a second, and as at most twice that one.
+The test is `TestALeaderThatFallsSilentAfterOneHiccupIsReplacedAtOnce`. On a link that keeps holding statuses up, it still takes up to seven. Neither was timed on real processes.

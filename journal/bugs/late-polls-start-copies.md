@@ -1,6 +1,4 @@
-# Late polls make a validator sync and copy those chains' logs
-
-**Open.** It costs time, and no answer is wrong.
+# Late polls made a validator sync and copy those chains' logs
 
 **Who found it.** A model that was profiling validators with too few cores.
 
@@ -8,6 +6,8 @@
 
 **The cause.** A chain counts as unserved once no node has answered a request of the last second. Its index may then be the only copy, so the validator syncs it, and copies what it lacks from its peers. It does not ask whether it is itself the slow one.
 
-**Why it is left.** To wait longer would put off the saving of a last copy when the nodes have really gone, and that outranks time. A cure could spare the chains that a peer still hears.
+**The cure.** A node's last reply counts for twice as long as it took, beyond that second, and for 3 s at most. The next reply cannot be expected sooner.
 
-It has no test.
+**Cost.** If a chain's nodes go just when its polls are slow, its last copies are saved up to 2 s later. With quick polls nothing changes.
+
+**Test.** `TestANodeWhosePollsAreLateIsNotTakenForGone`. The case with 300 chains was not run again. Polls that are quick, but are sent over a second apart, still set it off.

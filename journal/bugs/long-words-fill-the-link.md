@@ -1,7 +1,5 @@
 # Peers' words filled a thin link, and kept the log slow
 
-**Only partly cured.**
-
 **Who found it.** A model that was drawing thin links in the simulation. It is a lead, and was not shown on real processes.
 
 **How it showed.** Six validators had links of 9 Mbit/s, and settlement had blocks of 250 ms. Replies to `/word` took 70% of every link, 14 s after the fault had ended. A cascade missed its 10 s.
@@ -12,12 +10,15 @@
 
 **Test.** `TestAPeerWhoseWordIsLongIsAskedLessOftenButBeforeThatIsOld`.
 
-**The seed still fails.** It is 6000094. In the 12 s after its fault, all words took 2.8 MB/s without the cure and 1.0 with it, of links that carry 6.6 in all. Both runs broke *recovery* at 60 s, with the log about 40 blocks of settlement behind. Why it stays behind was not traced.
+**The seed still failed.** It was 6000094. In the 12 s after its fault, all words took 2.8 MB/s without the cure and 1.0 with it, of links that carry 6.6 in all. Both runs broke *recovery* at 60 s, with the log about 40 blocks of settlement behind. Why it stays behind was not traced.
 
 **A try that showed no gain.** [Passing on only once what several peers say alike](../experiments/distinct-words.patch) left 1.4 MB/s, in one run, which broke *cascade*.
 
 **Cost.** While settlement's blocks wait for the log, an unannounced rollback's notice can be 150 ms later.
 
-**What is left.** A word still grows with the backlog, up to 256 blocks. Sending only what has changed would end that, and needs a new format. Most of a block's entry is the 16 blocks that lead to it, which the entries could share.
+**A second cure.** Most of a block's entry is the 16 blocks that lead to it, which the next entry repeats. So a word that names several blocks is compressed, for an asker that says that it takes that. Earlier releases do not.
+The test is `TestAnAnswerIsCompressedOnlyForAnAskerThatTakesIt`. Its gain in that seed was not measured, as the seed no longer draws that run. A word still grows with the backlog, up to 256 blocks.
+
+SEEDS
 
 A seed draws another run after any change. Look for it with `make simulate SEED=6000000 SEEDS=1000`. A trace says how full each link is.

@@ -10,6 +10,8 @@ Its download ran on beside the next one's, and the leader's stream still carried
 
 **Cure.** [Rules 4, 6 and 8](../full-links.md#the-rules). No disk is trusted: what is kept came from running members of the same generation, and is only in memory.
 
-**Still open.** It now ends, but took 17 to 28 s on links that other work had nearly filled. The promise is 15 s.
+**It then ended, but took 17 to 28 s,** where the promise is 15. The download had one connection's share, beside scores that carried orders for second hashings, even to the voter that was rejoining.
+Now a validator whose entries or checkpoint have waited 200 ms says so in its heartbeat, and all put off those orders and their copies of transfers, for at most 30 s in a minute.
+In one run each, a log of 3.2 MB took 26.3 s at 62735a4c, and one of 4.7 MB takes 11.5 s, of which its bytes need 9.4. The voter received 6.3 MB, and not 22.
 
-**Tests.** `internal/raftlog/protocol/fetch_test.go`, and `TestADownloadGoesOnFromWhatHasCome`.
+**Tests.** `internal/raftlog/protocol/fetch_test.go`, `TestADownloadGoesOnFromWhatHasCome`, `TestWorkThatCanWaitLeavesTheLinksToALogThatIsPressed` and `TestPeersAreNotAskedForAStandingBlockWhileTheLogNeedsTheLinks`.

@@ -8,4 +8,7 @@
 The leader was killed at 81 s, and returned with an empty disk. From about 135 s no block became cross-unsafe. No answer was wrong.
 
 **The cause** was not traced. Each validator had 5 to 6 busy cores of 8, up to 8 GB, and 16,700 open files of the 20,000 allowed. One lost 2.2 cores to its host, and logged hundreds of nodes as not answering.
-Its link carried only 50 MB/s. [Late polls start copies](late-polls-start-copies.md), which may be a part of it. [The work for each chain](../work-for-each-chain.md) lists what still grows with the square of the chains.
+Its link carried only 50 MB/s. Two things that may have been a part of it are cured, but the run was not repeated.
+[Late polls started copies](late-polls-start-copies.md). And each plan looked at up to 128 blocks of every chain, under the lock that all fetches need: two minutes behind, a plan took 70 ms. The chains now share a bound, and it takes 11.
+Those are one run each of a benchmark on busy cores, with three validators and with one. The test is `TestTheBacklogOfManyChainsMakesNoPlanLongerThanThatOf120`.
+[The work for each chain](../work-for-each-chain.md) lists what still grows with the square of the chains.

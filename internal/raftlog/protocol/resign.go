@@ -22,7 +22,7 @@ const (
 	abstainFor = 2 * time.Second
 	// A leader is on trial for trialFor after a resignation. If it lags by then, it stays for stayFor.
 	// The first after an outage stays for stayAfterOutage, as any would lag behind that backlog.
-	trialFor, stayFor, stayAfterOutage = 8 * time.Second, time.Minute, 8 * time.Second
+	trialFor, stayFor, stayAfterOutage = 10 * time.Second, time.Minute, 10 * time.Second
 )
 
 // resignations is what a validator knows of them.
