@@ -39,7 +39,14 @@ Useful work comes in steps of about 2,300, as each timestamp has to end. Waste i
 | A reply that trails is paused (four runs, with small changes) | 0 to 7,200 | 8,300 to 10,800 | 34 to 49% | 0.2 to 1.9 |
 | It is given up; a chain is quick only by a fetch on the narrow link; the 64th | **12,300** | 14,000 | **16%** | 0.3 |
 
-FIGURES
+These are one run each with all of it, on two to four cores. *Before* is from the earlier entries, unless it names 62735a4c.
+
+| | Before | Now |
+|---|---|---|
+| `link-300-long-queue`, all 40 s: useful logs a second; waste; slowest halt | 0; 70%; 2.3 s, at 62735a4c | 13,000; 13%; 0.3 s |
+| `link-300` with agents, 35 Mbit/s: useful logs a second; waste | 13,100; 39% | 18,300; 5% |
+| `link-outage`, side by side: level after; waste | not in 27 s; 35%, at 62735a4c | 18 s; 15%. Beside another run on the same cores, 24 s. |
+| `cpu-outage`: level after; waste | 7 to 15 s; 24 to 33% | 5 s; 11%. Second hashings were a sixth of the work. |
 
 ## What failed
 

@@ -21,12 +21,17 @@ Nothing tells its own narrow link from links that are all narrow, but to try. So
 **Wrong guesses.** The first cure timed only the leader's own log, and never acted. The records were waiting on their way *to* the leader, so each status now says how long its sender's have. Those statuses were a second late too.
 Its times were also multiples of the election timeout, which is 500 ms between regions.
 
-FIGURES
+These are the finder's workloads, in one run each.
 
-**Cost.** On links that are all narrow there is one election a minute, and waiting records are sent again. A burst between distant voters may also set one off. That was not measured.
+| | 62735a4c | Now |
+|---|---|---|
+| 100 ms apart, 2 Mbit/s for 36 s: needless retries at the others; a late notice | 430 to 10,110, in three runs; in two of them | 2; none. Freshness p99 was 2.3 s. |
+| 70 ms apart, three leaders on 1 Mbit/s in turn: needless retries | 681 | 46, before a status's age was counted |
+
+**Cost.** On links that are all narrow there is one election a minute, and waiting records are sent again. `TestAHaltPassesABacklogOfRecords` allows no election on such links, and passes as it ends within the 10 s after a start. A burst between distant voters may also set one off. That was not measured.
 
 **Tests.** `internal/raftlog/protocol/resign_test.go`.
 
 ## What is left
 
-Between distant voters it takes 2 to 4 s to resign, so Isolation is still broken for a few seconds. A leader stays for a minute if its link narrows within 10 s of another's, and for up to 10 s after an outage.
+Between distant voters it takes about 2 s to resign, which can still break Isolation for a moment. A leader stays for a minute if its link narrows within 10 s of another's, and for up to 10 s after an outage.

@@ -19,6 +19,6 @@
 **A second cure.** Most of a block's entry is the 16 blocks that lead to it, which the next entry repeats. So a word that names several blocks is compressed, for an asker that says that it takes that. Earlier releases do not.
 The test is `TestAnAnswerIsCompressedOnlyForAnAskerThatTakesIt`. Its gain in that seed was not measured, as the seed no longer draws that run. A word still grows with the backlog, up to 256 blocks.
 
-SEEDS
+With the later work on overload, 130 seeds from 6000000 had no violation. At 62735a4c, one of 90 had: 6000078, in which a follower trailed a leader whose link stayed full. That was not traced, and draws another run now.
 
 A seed draws another run after any change. Look for it with `make simulate SEED=6000000 SEEDS=1000`. A trace says how full each link is.

@@ -78,9 +78,10 @@ func isMuchNearer(s *Status, thanMicros uint64) bool {
 }
 
 // handOverIfDistant holds the leader's best round trip against the others' worst, so that jitter moves no leader.
+// Behind streams that are backed up, no hand-over would end in time. That case is resign.go's.
 func (e *Engine) handOverIfDistant() {
 	own := e.quorumMicros(slices.Min[[]uint64])
-	if micros(own) <= minGain {
+	if micros(own) <= minGain || e.backlog().WaitMS > 0 {
 		return
 	}
 	quickDisk := writesWithin(e.cfg.Timeout / 4)

@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -56,5 +57,19 @@ func TestLeadersThatAllLookDistantHandOverEverLessOften(t *testing.T) {
 	}
 	if tries := w.counts["handing the leadership"]; tries < 3 || tries > 3*5 {
 		w.fail("the leadership was handed over %d times", tries)
+	}
+}
+
+func TestALeaderWhoseStreamsAreBackedUpTriesNoHandOver(t *testing.T) {
+	t.Parallel()
+	w, leader, _ := narrowed(t, 256<<10)
+	for n := range 20 {
+		leader.append(padded(fmt.Sprint(n), 64<<10))
+	}
+	for w.run(3 * timeout); leader.linkDelay < 80*ms; w.run(40 * ms) {
+		leader.linkDelay += 20 * ms
+	}
+	if w.run(3 * time.Second); w.counts["handing the leadership"] > 0 {
+		w.fail("it has tried")
 	}
 }
