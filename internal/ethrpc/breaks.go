@@ -98,8 +98,11 @@ func (h *headReplies) note(reply headReply) {
 	h.last = reply
 }
 
-// noteNoHead follows a reply that had no head.
-func (h *headReplies) noteNoHead() {
+// noteNoHead counts a break if a request for the head, in a form that the node offers, was answered with anything else.
+func (h *headReplies) noteNoHead(err error) {
+	if err == nil || !Answered(err) || errors.Is(err, ErrThrottled) {
+		return
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.breaks++

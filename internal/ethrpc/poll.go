@@ -32,8 +32,6 @@ func (n *Node) Poll(ctx context.Context, timeout time.Duration) (Header, error) 
 	reply, err := p.send()
 	if err == nil {
 		n.replies.note(reply)
-	} else if Answered(err) && !errors.Is(err, ErrThrottled) {
-		n.replies.noteNoHead()
 	}
 	return reply.Header, err
 }

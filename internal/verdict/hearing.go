@@ -101,19 +101,41 @@ func (h replySet) proves(c safety.Chain, f Finding, byNodes, byBatch bool) bool 
 
 // tiesWith reports whether a block cannot be judged before a consumer is, nor the consumer before it. Its batch then
 // counts, and the first judged falls.
-//
-// That is so if all its messages have matched, and it depends on the consumer. If it only waits to be compared, that is
-// so only if the consumer too is a posted block that its chain has left.
 func (h replySet) tiesWith(consumer *safety.Link, c safety.Chain, number uint64) bool {
-	if consumer == nil {
+	return consumer != nil && h.waitsFor(consumer, c, number) && h.otherwiseSound(consumer, c, number)
+}
+
+// otherwiseSound reports whether nothing else that such a block rests on may yet make it invalid. Its batch would then
+// never have counted, and the consumer may have drawn on the blocks that its chain built in its place.
+//
+// Example: B1 is posted, and rests on A1 and C1. C has dropped C1, so B leaves B1. A1 consumes from B1', and is sound.
+func (h replySet) otherwiseSound(consumer *safety.Link, c safety.Chain, number uint64) bool {
+	index, _ := h.state.IndexOf(c.ID())
+	own, height := int(consumer.Chain), consumer.Block.Number
+	if height <= h.state.Chain(own).Height(api.Finalized) {
 		return false
 	}
+	rest, shared := h.state.Support(index, number), h.state.Support(own, height)
+	for i := range rest {
+		if rest[i] <= shared[i] {
+			rest[i] = 0 // The consumer falls with those anyway.
+		} else if rest[i] > h.state.Chain(i).Matched() && h.state.Awaited(i, rest[i])[own] < height {
+			return false
+		}
+	}
+	return h.stands(rest)
+}
+
+// waitsFor reports whether all of a block's messages have matched, and it depends on a consumer. If it only waits to be
+// compared, the consumer too must be a posted block that its chain has left.
+func (h replySet) waitsFor(consumer *safety.Link, c safety.Chain, number uint64) bool {
 	own, nodes, b := h.state.Chain(int(consumer.Chain)), h.nodes(int(consumer.Chain)), consumer.Block
 	index, _ := h.state.IndexOf(c.ID())
 	if number <= c.Matched() && h.state.Support(index, number)[consumer.Chain] >= b.Number {
 		return true
 	}
-	left := nodes != nil && nodes.Concur(h.w, func(r *Reading) bool { return !r.Has(b) })
+	onRival := func(r *Reading) bool { return !r.Has(b) && r.rival(AgreedChain(own)) != noBlock } // Not merely behind.
+	left := nodes != nil && nodes.Concur(h.w, onRival)
 	if b.Number > own.Firm() || (!left && !own.HasStandIn(b.Number)) {
 		return false
 	}

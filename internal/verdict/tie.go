@@ -10,7 +10,8 @@ import (
 // A message that names an unbuilt block waits until its source has passed its timestamp. The source's agreed branch
 // never does if the source has left a posted block that rests on the consumer: it is sent back only to a sound one.
 // So it is enough then that the branch which the source went to has passed that timestamp. Whatever that branch has,
-// the batch displaces.
+// the batch displaces. But a posted block whose messages have not all matched may be forged, and displace nothing.
+// The other branch must then have passed the timestamp by the height that is named, so that it too lacks the log.
 //
 // Example: A1 is posted, and names B6 at its own timestamp. B1 is posted, and consumes from A1. B's nodes show B1',
 // and B2' with a later timestamp. A1 falls, and B1 with it.
@@ -33,11 +34,14 @@ func (t *Tie) Blocks() (left, passedBy api.Block) { return t.left.About, t.passe
 
 // Look reports whether the tie is proven. The evidence is that for a sending back: the source's nodes are off the
 // posted block and settlement's hold its batch, both late and moving. Nor may a further batch be unrecorded.
-func (t *Tie) Look(consumer safety.Link, timestamp uint64, c safety.Chain, nodes *Nodes, settlement Settlement, now time.Time) bool {
+// named is the height of the unbuilt block.
+func (t *Tie) Look(
+	consumer safety.Link, timestamp, named uint64, c safety.Chain, nodes *Nodes, settlement Settlement, now time.Time,
+) bool {
 	agreed, s := AgreedChain(c), &t.left
 	left, _ := nodes.leftAndPassed(agreed, timestamp, lastReplies)
 	undisputed := !c.Stale() && !c.Pending() && !c.Abandoned()
-	suspected := left != noBlock && undisputed && settlement.hearing(lastReplies, time.Time{}).tiesWith(&consumer, c, left.Number)
+	suspected := left != noBlock && undisputed && settlement.hearing(lastReplies, time.Time{}).waitsFor(&consumer, c, left.Number)
 	if !suspected || t.revision != settlement.Agreed.Revision {
 		*t = Tie{revision: settlement.Agreed.Revision}
 	}
@@ -49,7 +53,8 @@ func (t *Tie) Look(consumer safety.Link, timestamp uint64, c safety.Chain, nodes
 	left, t.passedBy = nodes.leftAndPassed(agreed, timestamp, nodes.moving(w, moved))
 	stillPosted := settlement.HeadStands(settlement.moving(w, moved)) && settlement.IsRecorded(w)
 	tied := left == s.About && s.hearing(settlement, now).tiesWith(&consumer, c, left.Number)
-	return tied && stillPosted && s.Proven(now, nodes, settlement.Nodes)
+	mayHaveLog := left.Number > c.Matched() && t.passedBy.Number > named
+	return tied && !mayHaveLog && stillPosted && s.Proven(now, nodes, settlement.Nodes)
 }
 
 // leftAndPassed returns the first posted block that the nodes have left, and the first block on top of its rival

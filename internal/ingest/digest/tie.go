@@ -22,7 +22,8 @@ func (m *matching) passedByOnRival(state *safety.State, source int, consumed eth
 	s.soughtTie = true
 	m.followNodes()
 	consumer := safety.Link{Chain: uint32(m.chain), Block: m.header.Block()}
-	proven := s.tie.Look(consumer, m.header.Time, c, chains[source].Watcher.Evidence(), m.Settlement.Settlement(state), time.Now())
+	nodes, settlement := chains[source].Watcher.Evidence(), m.Settlement.Settlement(state)
+	proven := s.tie.Look(consumer, m.header.Time, consumed.BlockNumber, c, nodes, settlement, time.Now())
 	if m.lacksProof = m.lacksProof || s.tie.Suspected(); !proven {
 		return nil
 	}

@@ -1,0 +1,115 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/test/known"
+)
+
+// In these stories B1 is posted and invalid, and B has done right to leave it. A1 consumes a real log of B's new branch,
+// at B1's timestamp. It is sound, though B1 waits for it.
+
+var rivalHeights = []string{"the log is at the posted block's height", "it is above that"}
+
+// soundConsumer returns such a block of A, and the one of B from which it consumes. Neither is published.
+func (n *network) soundConsumer(where string) (a1, rival *block) {
+	if rival = n.B.Head().Child(hello); where == rivalHeights[1] {
+		rival = rival.ChildAt(rival.Time, hello)
+	}
+	return n.A.Head().ChildAt(rival.Time, hello, consume(rival.Message(0))), rival
+}
+
+// B1 also rests on C1, which is in doubt for long before it proves invalid.
+func TestBatch_ATiedBlockRefutesNothingWhileItMayFallWithAnotherSource(t *testing.T) {
+	for _, why := range []string{"C drops its block", "C's block is forged"} {
+		t.Run(why, func(t *testing.T) {
+			eachCase(t, rivalHeights, func(t *testing.T, where string) {
+				n, v := alone(t)
+				a0, b0 := n.A.Add(hello), n.B.Head()
+				a1, rival := n.soundConsumer(where)
+				c1 := n.C.Head().ChildAt(a1.Time, hello)
+				if why == "C's block is forged" {
+					c1 = n.C.Move(c1.Parent.ChildAt(a1.Time, hello, consume(forged(a0.Message(0)))))
+				} else {
+					v.shows("cross-unsafe", n.C.Move(c1))
+				}
+				v.stop()
+				b1 := b0.ChildAt(a1.Time, consume(c1.Message(0)), consume(a1.Message(0)))
+				n.S.Add(post(b1))
+				if why == "C drops its block" {
+					n.C.Move(c1.Parent.ChildAt(a1.Time))
+				}
+				n.A.Move(a1)
+				n.ticks(n.B.Move(rival).Chain)
+				n.ticks(n.S)
+				v.startReading(readFirst[0])
+				time.Sleep(2 * cascadeTime)
+				n.ticks(n.A)
+				n.ticks(n.C)
+				v.shows("invalid", b1)
+				v.shows("cross-unsafe", a1, rival)
+			})
+		})
+	}
+}
+
+// besideALeftForgery posts A1, and a B1 that names an unbuilt block of A. The validator is stopped.
+func besideALeftForgery(t *testing.T, where string) (n *network, v *node, a1, b1 *block) {
+	n, v = alone(t)
+	v.stop()
+	b0 := n.B.Head()
+	a1, rival := n.soundConsumer(where)
+	b1 = b0.ChildAt(a1.Time, consume(laterThan(a1)))
+	n.S.Add(post(a1), post(b1))
+	n.ticks(n.B.Move(rival).Chain)
+	n.ticks(n.S)
+	return n, v, a1, b1
+}
+
+func TestBatch_ALeftForgeryRefutesNoBlockWhoseNodeIsOnlyBehind(t *testing.T) {
+	eachCase(t, rivalHeights, func(t *testing.T, where string) {
+		n, v, a1, b1 := besideALeftForgery(t, where)
+		v.startReading(readFirst[0])
+		time.Sleep(2 * cascadeTime)
+		n.ticks(n.A.Move(a1).Chain)
+		v.shows("invalid", b1)
+		v.shows("cross-unsafe", a1)
+	})
+}
+
+// A has left its sound block too, and pauses. Once it builds on, neither of its branches has the log that B1 names.
+func TestBatch_ALeftForgeryRefutesNoBlockThatItsChainHasLeftToo(t *testing.T) {
+	eachCase(t, rivalHeights, func(t *testing.T, where string) {
+		if where == rivalHeights[0] && known.Bug(t, "left-tie", `the sound A1 was undone`) {
+			return
+		}
+		n, v, a1, b1 := besideALeftForgery(t, where)
+		n.A.Move(a1.Parent.ChildAt(a1.Time))
+		v.startReading(readFirst[0])
+		time.Sleep(2 * cascadeTime)
+		if v.status().Notice > 0 {
+			t.Fatal("the sound A1 was undone")
+		}
+		n.ticks(n.A)
+		v.shows("invalid", b1)
+		v.shows("cross-unsafe", a1)
+	})
+}
+
+// Each names a block that the other's new branch has at that timestamp, and forges its log.
+func TestBatch_TwoLeftForgeriesOfBlocksOfTheNewBranchesFall(t *testing.T) {
+	if known.Bug(t, "left-tie", `after 10s, A1.* is "needs source B\d+"`) {
+		return
+	}
+	n, v := alone(t)
+	v.stop()
+	a0, b0 := n.A.Head(), n.B.Head()
+	at := b0.Child().Time
+	rivalA, rivalB := a0.ChildAt(at).ChildAt(at, hello), b0.ChildAt(at).ChildAt(at, hello)
+	a1, b1 := a0.ChildAt(at, consume(forged(rivalB.Message(0)))), b0.ChildAt(at, consume(forged(rivalA.Message(0))))
+	n.S.Add(post(a1), post(b1))
+	n.ticks(n.A.Move(rivalA).Chain)
+	n.ticks(n.B.Move(rivalB).Chain)
+	v.startReading(readFirst[0]).reachesIn(cascadeTime, "invalid", a1, b1)
+}
