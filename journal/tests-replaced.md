@@ -19,6 +19,7 @@ A right answer now outranks time and service, so tests that demanded what a cure
 | `TestWhatWasReadAheadServesOnlyAHeaderWithItsRoot`, `TestAgreesWithPackageMessage`, `TestDiagnosis_ARollbackThatWaitsForAStalledDiskDoesNotBlameSettlement` and `api/compact`'s round trips | The same names | *Tightened:* they also demand a draft's checksums, batches of up to 49 logs, an unready validator, and a buffer that is full of old bytes. |
 | 17 planted defects, and one line of `scripts/guards.sh` | They quote the new text of the same lines. | Four were run again, and were caught. |
 | The simulation's receipts had their own stand-in for a reply. | They use the product's transfers. In a world with no index files, a block always counts as saved. | Old seeds' faults and judges are unchanged, but each plays differently. |
+| The simulation's messages and requests took only a delay, and a request stalled after 5 s. | They cross connections on links. A message is dropped behind 256 unsent ones, and arriving bytes reset the 5 s. | *Checked later, by reading:* with no narrow link a connection delivers at once, so nothing queues, is dropped or resets the timer. Old seeds keep their faults, delays and judges, but one more case in a select changes their draws. **Seeds 6,000,000 to 6,899,999 now have narrow links.** There such a drop excuses the quorum for a moment, even on a link with no fault. The product's queue holds 64 MiB. |
 | The core's audit of invariants unpacked each block. | It reads packed blocks as they are. | It asks the same. |
 
 ### Logs that no disk takes, timestamps, and skips

@@ -1,7 +1,7 @@
 # The two histories behind each late notice
 
 A notice cannot be taken back. So a wait is needed only if two histories give Belay the same replies, and the notice is due in one and false in the other.
-This page has that pair for each late notice in [the known issues](../docs/guarantees/known-issues.md), or says that there is none. A model wrote it from the code. No second model has checked it yet.
+This page has that pair for each late notice in [the known issues](../docs/guarantees/known-issues.md), or says that there is none. A model wrote it from the code. A second model read each pair, and [some do not hold](#what-a-second-reading-found).
 
 A is the source, B its consumer and S settlement. A5' is a rival of A5. Nodes that *freeze* go on answering with their last head.
 The pairs hold until the reply that ends the wait. An announcement, or a lease that no sequencer may seal without, would part many of them. No such lease exists.
@@ -109,3 +109,19 @@ None of these has a pair, but for the bytes that are not yet read: the last mess
 
 A chain that uses the Go client can already end every wait of the first section, by `Announce` or `AnnounceLost`. An agent cannot: it sees the same forkchoices for a rewind as for a detour or a restart, and a deposed sequencer's agent sees them too.
 Nothing that either says today can end a wait for a sign of life, as "this is my newest block" needs the lease.
+
+## What a second reading found
+
+This is by reading. No cure below was built. Every row that is not named here held.
+
+| Row | Why the pair fails, in whole or in part | What would cure it |
+|---|---|---|
+| A head that nobody saw come, and a reboot of every machine | Where the head's timestamp is fresh, the second history needs clocks that are over 2 s slow beside frozen nodes. The premises rule that out. | Letting a fresh timestamp grant. The rule against that is a choice, which keeps `slow-clocks` narrow. |
+| `sole-voter` | Its second history is `slow-clocks`, which the premises also rule out. And over HTTP the replies differ: a frozen node's `Date` header runs on. | That header, as [low heads](../internal/ethrpc/breaks.go) already use it, or a reader's clock |
+| A reorganization | While the slots of both S10 and S10' last, S11 cannot exist. What is left is `same-slot-rival`, for which a plain rollback does not wait. | The same rule for both |
+| `C-slow-source` | The pair needs one reading of over 10 s. The known issue's nodes take 4 s a request, and it is late as its requests follow each other. | Beginning the second reading with the first, on a chain whose nodes are slow |
+| `C-idle-source` | The pair holds for a consumer that declares nothing. A declared link names A5 by its hash, so B cannot have drawn on A5'. | Keeping an announced block that was never agreed, for declarations that come later |
+| `lost-or-behind` | A node that says "not found" has answered, and a full link brings no such reply. The pair holds only for nodes that hang. | Telling those apart, which `AllDeny` now can |
+| `trailing-rollup-node`, `silent-rollup-nodes` | Belay does not ask for what parts them. A block of S with no transaction to the rollup's batch inbox has no batch. The pair holds for blocks that have one. | Reading those blocks' transactions |
+| `low-head-returns` | It holds as it is written. It does not where one validator got an error and the others did not. | Letting that one's word make it a doubt |
+| `left-tie`, which the tables lack | It has no pair while a node serves the new branches. | [Reading their receipts](bugs/a-tie-undid-a-sound-block.md#what-is-left) |

@@ -2,10 +2,12 @@ package ethrpc
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -52,5 +54,32 @@ func TestOnlyALostConnectionOrAGatewaysErrorIsASignOfARestart(t *testing.T) {
 		if got := isCut(fmt.Errorf("reading a head: %w", err)); got != want {
 			t.Errorf("%v gives %v", err, got)
 		}
+	}
+}
+
+// A proxy gives one error. The head is at once asked for in another form, so the poll itself has none.
+func TestAnErrorThatAnotherFormHidesIsStillABreak(t *testing.T) {
+	n := newNode(t, "websocket")
+	var restarting atomic.Bool
+	proxy, _ := n.intercept(t, "eth_getHeaderByNumber", func(w http.ResponseWriter, r *http.Request) {
+		if !restarting.Load() {
+			n.ServeHTTP(w, r)
+			return
+		}
+		var call struct{ ID uint64 }
+		_ = json.NewDecoder(r.Body).Decode(&call) // A wrong ID would be an error too.
+		fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%d,"error":{"code":-32603,"message":"upstream connect error"}}`, call.ID)
+	})
+	node := follow(t, "http", proxy).Nodes().Nodes[0]
+	n.add()
+	hasHead := func() bool {
+		_, err := node.Head(t.Context())
+		return err == nil
+	}
+	eventually(t, hasHead)
+	before := node.Breaks()
+	restarting.Store(true)
+	if eventually(t, hasHead); node.Breaks() == before {
+		t.Error("the error has left no trace")
 	}
 }

@@ -23,7 +23,7 @@
 
 **The cure, if it names another chain.** That was `left-tie`. To let the tie count at once is not sound: the named block may yet be built on the posted one, and the logs may then have an order.
 So the branch that the source went to must also have passed the timestamp. [`tie.go`](../../internal/verdict/tie.go) asks for the evidence of a sending back: the source's nodes are off the posted block, and settlement's hold its batch, both late and moving.
-That branch's receipts are not read. If it has the log, the batch has displaced it, "even if the posted blocks later prove invalid". The same rule ends the tie of two posted blocks that each name an unbuilt one of the other's chain.
+That branch's receipts are not read. If it has the log, the batch has displaced it, "even if the posted blocks later prove invalid". That [proved too bold](a-tie-undid-a-sound-block.md). The same rule ends the tie of two posted blocks that each name an unbuilt one of the other's chain.
 
 The first try left out a chain that had been told to go back, as it would make progress by obeying. The marked test was just such a chain, and did not obey. The proof is no weaker for it, so it now counts too.
 

@@ -20,6 +20,10 @@
 
 **The cure.** Any answer to a poll that is not a head is a break, on any connection, unless it says to slow down. `TestLowHead_ARestartBehindAProxyIsOnlyADoubt` fails without it.
 
+**It came back.** A second model gave each validator one error, on real processes, and the consumer fell. The validator took that error for an unknown method, and asked again in another form, so the poll as a whole had none.
+The break is now counted where the reply is read, if the node was known to offer that form. `TestAnErrorThatAnotherFormHidesIsStillABreak` fails without that.
+If only one validator of three gets the error, the others still give the rollback. That is `low-head-returns`. No veto by one validator was tried: its own faulty proxy could then withhold any such notice.
+
 **Cost.** A node that gives such an error in the middle of a real rewind gets no notice until its chain builds. That is `C-cut-socket`.
 
 ## A node that answers all along (open)

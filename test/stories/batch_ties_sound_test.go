@@ -37,13 +37,14 @@ func TestBatch_ATiedBlockRefutesNothingWhileItMayFallWithAnotherSource(t *testin
 				v.stop()
 				b1 := b0.ChildAt(a1.Time, consume(c1.Message(0)), consume(a1.Message(0)))
 				n.S.Add(post(b1))
-				if why == "C drops its block" {
-					n.C.Move(c1.Parent.ChildAt(a1.Time))
-				}
 				n.A.Move(a1)
 				n.ticks(n.B.Move(rival).Chain)
 				n.ticks(n.S)
 				v.startReading(readFirst[0])
+				time.Sleep(time.Second)
+				if why == "C drops its block" {
+					n.C.Move(c1.Parent.ChildAt(a1.Time))
+				}
 				time.Sleep(2 * cascadeTime)
 				n.ticks(n.A)
 				n.ticks(n.C)

@@ -1,7 +1,6 @@
 package stories
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,30 +73,6 @@ func TestLowHead_ARestartBehindAProxyIsOnlyADoubt(t *testing.T) {
 		time.Sleep(lookPace)
 	}
 	node.Heal()
-	v.outlasts(30*time.Second, b1)
-	v.withholds(a1.Message(0), b1.Message(0))
-	node.Lag(nil)
-	n.A.Add()
-	v.shows("cross-unsafe", b1)
-	v.told()
-}
-
-// The same, but the proxy gives one error. The validator at once asks for the head in another form, and gets the low one.
-func TestLowHead_ARestartThatCostsOnlyOneRequestIsOnlyADoubt(t *testing.T) {
-	n, v := alone(t)
-	a1, b1 := n.pair()
-	v.shows("cross-unsafe", b1)
-
-	node := v.endpoints[n.A]
-	var restarted atomic.Bool
-	node.Tamper(chaintest.Heads, func(reply string) string {
-		if restarted.Swap(true) {
-			return reply
-		}
-		node.Lag(a1.Parent)
-		return `{"jsonrpc":"2.0","id":null,"error":{"code":-32603,"message":"upstream connect error"}}`
-	})
-	waitFor(t, "the restart", restarted.Load)
 	v.outlasts(30*time.Second, b1)
 	v.withholds(a1.Message(0), b1.Message(0))
 	node.Lag(nil)
