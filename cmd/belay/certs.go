@@ -25,7 +25,8 @@ func renewCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "renew DIR [CONFIG...]",
 		Short: "Give members certificates for two more years",
-		Long: `Give members certificates for two more years. DIR is the folder that "belay init" made.
+		Long: `Give members certificates for two more years. DIR is the folder that "belay init" made,
+or the last "belay certs reissue".
 A running validator renews its own, if a voter has ca-key.pem. This is for any other.
 
 It renews each member that was set up in DIR, even if its folder has been moved, or else those whose configuration files you name.
@@ -66,7 +67,8 @@ func reissueCommand() *cobra.Command {
 
 Use it if a voter's ca-key.pem may have been stolen, after removing that voter. Stop every validator,
 copy each one's files over its own, and start them. Give each agent the new ca.pem.
-Leave out any member that you do not know, and keep DIR's ca.pem and ca-key.pem in place of the old ones.`,
+Leave out any member that you do not know, and keep DIR for "belay certs renew".
+Also put its ca.pem and ca-key.pem in the folder that "belay init" made, for "belay init member".`,
 		Example: "  belay certs reissue new-certs --config belay.yaml",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, c *client.Client, r *remote, args []string) error {

@@ -46,7 +46,7 @@ var countedTroubles = [...]counted{
 	{
 		[]string{"belay_index_unwritten_total", "belay_index_damaged_total"}, 10 * time.Minute, api.TroubleIndexFailing,
 		"This validator has lately failed to write its log index, or to read it back.",
-		"Free some space, or replace the disk. Mend one validator's disk at a time.",
+		"Free some space, or replace the disk, one validator's at a time. With no archive it may have the last copy of a log, so keep it until the new one has filled its history.",
 	},
 	{
 		[]string{"belay_index_over_budget_bytes"}, 0, api.TroubleIndexOverBudget,

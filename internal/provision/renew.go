@@ -6,7 +6,9 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -26,6 +28,9 @@ type Renewal struct {
 // renews all that dir knows. Their keys stay, so nothing secret needs to be copied.
 // If the authority would expire before a new certificate, its own is renewed too, likewise.
 func Renew(dir string, members []*config.Config) (renewals []Renewal, err error) {
+	if len(members) == 0 {
+		members = reissuedMembers(dir)
+	}
 	if len(members) == 0 {
 		if members, err = loadMembers(dir); err != nil {
 			return nil, err
@@ -48,6 +53,21 @@ func Renew(dir string, members []*config.Config) (renewals []Renewal, err error)
 	return renewals, nil
 }
 
+// reissuedMembers returns those of a folder that [Reissue] has made, and none for any other. It has no configurations.
+func reissuedMembers(dir string) (members []*config.Config) {
+	certificates, _ := filepath.Glob(filepath.Join(dir, "*", certFile)) // Whoever finds none goes on to say so.
+	for _, path := range certificates {
+		folder := filepath.Dir(path)
+		if _, err := os.Stat(filepath.Join(folder, configFile)); !errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		members = append(members, &config.Config{
+			Name: filepath.Base(folder), TLS: &config.TLS{CertFile: path, CAFile: filepath.Join(folder, caFile)},
+		})
+	}
+	return members
+}
+
 // unknownVoter returns a voter that the newest configuration lists, and that is not among the members, if there is one.
 func unknownVoter(members []*config.Config) string {
 	for _, voter := range members[len(members)-1].Voters {
@@ -68,7 +88,7 @@ func renewMember(member *config.Config, authority *Authority) (r Renewal, err er
 	}
 	// Whoever holds a member's folder must not be able to have another's name signed.
 	if !authority.issued(old) || old.Subject.CommonName != member.Name {
-		return r, fmt.Errorf("%s is not a certificate that this authority gave it", member.TLS.CertFile)
+		return r, fmt.Errorf("%s is not a certificate that this authority gave it. After `belay certs reissue`, give the folder that it made", member.TLS.CertFile)
 	}
 	renewed, err := authority.Renew(old)
 	if err != nil {

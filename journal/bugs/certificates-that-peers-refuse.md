@@ -13,6 +13,9 @@ A running validator keeps its old certificate while that is good and the new one
 
 **A start still takes a bad certificate,** and says so. A lone validator needs none, and one that refused to start could not even show its last known state.
 
+**A renewal after a reissue failed too.** A model that followed the manual at 62735a4c found that. The folder of `init` still had the old authority's certificates, which are rightly not renewed.
+`belay certs renew` now takes the folder that the reissue made, and its refusal says so. `TestTheFolderOfAReissueIsRenewed` shows it.
+
 **Cost.** Two verifications at each change of the files, and each second while they are faulty.
 
 **Tests.** `internal/peer/certificate_test.go`, and `TestAPublicCertificateIsATroubleInTheLastSixthOfItsLife`.
