@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	// SharePath gives a voter's worst [fill.Share]. Its query has the address of the voter that is to leave, and says if that runs.
+	// SharePath gives a voter's worst [fill.Share]. Its query has the address of the voter that is to leave,
+	// and "read" from a release that knows [fill.ShareUnread].
 	SharePath = "/history/share"
 	// HoldingsPath gives a validator's [fill.Holdings].
 	HoldingsPath     = "/history/holdings"
@@ -37,11 +38,11 @@ func (k *Keeper) ServeShare(w http.ResponseWriter, r *http.Request) {
 	}
 	if f := k.Sources(); f != nil {
 		share = fill.ShareHeld
-		leaving, runs := r.URL.Query().Get("leaving"), r.URL.Query().Get("runs") == "true"
+		leaving := r.URL.Query().Get("leaving")
 		for _, spec := range k.Replica.Load().Network().Chains {
 			share = max(share, f.Logs.Filler.ShareOf(spec.ID, leaving))
-			if runs && !f.Logs.Filler.HasReadThrough(spec.ID, leaving) {
-				share = fill.ShareUnasked
+			if r.URL.Query().Has("read") && !f.Logs.Filler.HasReadThrough(spec.ID, leaving) {
+				share = fill.ShareUnread
 			}
 		}
 	}
@@ -69,8 +70,7 @@ func (k *Keeper) CheckLeaving(ctx context.Context, leaving api.Member, staying [
 	for _, m := range staying {
 		share := fill.ShareHeld
 		if m.Voter && m.Alive {
-			path := fmt.Sprint(SharePath, "?leaving=", url.QueryEscape(leaving.Peer), "&runs=", leaving.Alive)
-			if err := k.ask(ctx, m, path, &share); err != nil {
+			if err := k.ask(ctx, m, SharePath+"?read&leaving="+url.QueryEscape(leaving.Peer), &share); err != nil {
 				return err
 			}
 		}
@@ -79,14 +79,17 @@ func (k *Keeper) CheckLeaving(ctx context.Context, leaving api.Member, staying [
 			cause = m.Name + " is not running"
 		case share == fill.ShareRefused:
 			cause = fmt.Sprintf("the disk of %s is low or failing, or has left some of its share to the archive", m.Name)
-		case share == fill.ShareUnasked && leaving.Alive:
+		case share == fill.ShareUnread, share == fill.ShareUnasked && leaving.Alive:
 			unasked = m.Name // The others are asked all the same, so that they begin to read their disks.
 		case share != fill.ShareHeld:
 			copying = m.Name
 		}
 	}
-	if unasked != "" {
+	if unasked != "" && leaving.Alive {
 		return stillCopying(unasked)
+	} else if unasked != "" {
+		return caller.Refused("%s is still reading its logs through, or has found damage of which %s may have the last sound copy; "+
+			"try again soon, or start %[2]s. If its disk is gone for good, give --disk-lost", unasked, leaving.Name)
 	}
 	if cause == "" && copying == "" {
 		return nil

@@ -40,6 +40,24 @@ func TestAVoterThatIsDownDoesNotCountAsHoldingItsShare(t *testing.T) {
 	}
 }
 
+func TestAStoppedVoterDoesNotLeaveBeforeTheOthersHaveReadTheirDisksThrough(t *testing.T) {
+	transport, err := peer.New("test", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc(SharePath, func(w http.ResponseWriter, r *http.Request) {
+		_, _ = fmt.Fprint(w, map[bool]fill.Share{true: fill.ShareUnread}[r.URL.Query().Has("read")])
+	})
+	listener := httptest.NewUnstartedServer(nil).Listener
+	go func() { _ = transport.Serve(t.Context(), listener, mux) }()
+	staying := api.Member{Name: "damaged", Peer: listener.Addr().String(), Voter: true, Alive: true}
+	err = (&Keeper{Transport: transport}).CheckLeaving(t.Context(), api.Member{Name: "stopped", Voter: true}, []api.Member{staying})
+	if err == nil || !strings.Contains(err.Error(), "start stopped. If its disk is gone for good, give --disk-lost") {
+		t.Errorf("got %v", err)
+	}
+}
+
 // Each time that one is asked, both have filled ten more blocks. The one that leaves stays 25 ahead.
 func TestARunningVoterMayLeaveWhileTheHistoryIsBeingFilled(t *testing.T) {
 	transport, err := peer.New("test", nil)

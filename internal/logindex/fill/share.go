@@ -23,8 +23,9 @@ const (
 	// ShareRefused means that it is short of room, or that its writes fail.
 	ShareRefused
 	// ShareUnasked means that it has yet to ask the voter that is to leave for a dead chain's blocks. Not all of those are final.
-	// It also stands for a disk that has yet to be read through.
 	ShareUnasked
+	// ShareUnread means that it has yet to be read through, or has damage that only the voter which is to leave might mend.
+	ShareUnread
 )
 
 // ShareOf says whether this disk has taken its share of a chain from the live peers, and from one that is to leave,
