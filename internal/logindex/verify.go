@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync/atomic"
 )
 
 // Verified returns the record of a block that is whole on the disk, or nil. It reads the pages the first time,
@@ -52,12 +53,14 @@ func (x *Index) Scrub(ctx context.Context, id SegmentID, pay func(readBytes int6
 			x.Verified(r.ID(), pay)
 		}
 	}
-	x.rewriteRecords(ctx, id)
+	_, _ = x.RewriteRecords(ctx, id) // What fails is tried again by the next scrub.
 }
 
-// rewriteRecords appends the records that an open segment has in memory, and that its file has lost.
-func (x *Index) rewriteRecords(ctx context.Context, id SegmentID) {
-	_ = x.InWriter(ctx, func() error { // What fails is tried again by the next scrub.
+// RewriteRecords appends the records that an open segment has in memory, and that its file has lost.
+// It reports whether there were any.
+func (x *Index) RewriteRecords(ctx context.Context, id SegmentID) (bool, error) {
+	var anyLost atomic.Bool // The writer may go on after ctx has ended.
+	err := x.InWriter(ctx, func() error {
 		s := x.Disk.existing(id)
 		if s == nil {
 			return nil
@@ -70,6 +73,7 @@ func (x *Index) rewriteRecords(ctx context.Context, id SegmentID) {
 					continue
 				}
 				damagedTotal.Inc()
+				anyLost.Store(true)
 				if _, err := s.appendRecord(*r); err != nil {
 					return err
 				}
@@ -78,6 +82,7 @@ func (x *Index) rewriteRecords(ctx context.Context, id SegmentID) {
 		}
 		return nil
 	})
+	return anyLost.Load(), err
 }
 
 // storedRecords returns the set of encoded records that the disk gives.

@@ -141,3 +141,56 @@ func TestADiskIsMendedFromAVoterBeforeThatLeaves(t *testing.T) {
 		t.Error("a damaged block passes, though the voter that is to leave was not asked for it")
 	}
 }
+
+func TestWhatAReadingHasMendedOutlastsALossOfPower(t *testing.T) {
+	t.Parallel()
+	block := newSample(chainA, 0, 0, 3*logindex.PageEntries)
+	for name, damage := range map[string]func(*testing.T, *logindex.Index){
+		"a page": func(t *testing.T, x *logindex.Index) { damagePages(t, x, block, 1) },
+		"the record of an open segment": func(t *testing.T, x *logindex.Index) {
+			flipBitOf(t, x.Disk.Path(block.ID().Segment())+logindex.RecordsSuffix, 20)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			leaving, disk := startNode(t, damagedDisk(t, block), logindex.Options{}, new(fakeChain)), newPlatter(t)
+			store(t, manual(t, disk.Index(), logindex.Options{}), block)
+			staying := startNode(t, disk.Index(), logindex.Options{SyncPath: disk.Sync}, new(fakeChain), leaving.addr)
+			leaving.setFinal(block)
+			staying.setFinalWithNoBackfill(block)
+			eventually.Holds(t, "the block is marked", func() bool {
+				staying.index.Link(block.ID())
+				_, marked := staying.index.Disk.Final(block.ID().Height)
+				return marked && staying.index.Disk.Catalog.IsComplete()
+			})
+			damage(t, staying.index)
+			if err := staying.readChainThrough(chainA, leaving.addr); err != nil {
+				t.Fatal(err)
+			}
+			if !block.WholeIn(disk.AfterPowerLoss(t)) {
+				t.Error("the block is not whole")
+			}
+		})
+	}
+}
+
+// Another chain's reading, or another voter's, may take far longer.
+func TestAReadingCountsForAsLongAsItIsAskedFor(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, t.TempDir(), logindex.Options{}, new(fakeChain))
+	eventually.Holds(t, "the reading ends", func() bool { return n.HasReadThrough(chainA, "leaving") })
+	countsAfter := func(pause time.Duration) bool {
+		r := &n.chain(chainA).readThrough
+		r.mu.Lock()
+		r.usedAt = r.usedAt.Add(-pause)
+		r.mu.Unlock()
+		return n.HasReadThrough(chainA, "leaving")
+	}
+	for k := range 12 {
+		if !countsAfter(readThroughLasts / 3) {
+			t.Fatalf("it has expired at try %d", k)
+		}
+	}
+	if countsAfter(readThroughLasts) {
+		t.Error("it counts though nobody has asked for it")
+	}
+}

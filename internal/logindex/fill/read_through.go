@@ -12,7 +12,8 @@ import (
 // Any copy may have been damaged since it was last read, and a voter that leaves may have the other one. So each voter that
 // stays first reads through all that the archive lacks, and takes from its peers what proves damaged.
 
-// readThroughLasts is how long a reading counts. It outlasts the pause between an invitation's tries.
+// readThroughLasts is how long a reading counts once nobody asks for it. It outlasts the pause between an invitation's tries.
+// Those of other chains and voters may end hours later, and all must count at once.
 const readThroughLasts = 15 * time.Minute
 
 var errUnasked = errors.New("the voter that is to leave was not heard")
@@ -21,9 +22,9 @@ var errUnasked = errors.New("the voter that is to leave was not heard")
 type readThrough struct {
 	mu       sync.Mutex
 	underWay bool
-	// endedAt is when the last one succeeded, and beside is the voter that was then to leave.
-	endedAt time.Time
-	beside  string
+	// usedAt is when the last one succeeded, or has since been asked for. beside is the voter that was then to leave.
+	usedAt time.Time
+	beside string
 }
 
 // HasReadThrough reports whether this disk has lately been found to lack nothing that it seems to have of a chain, and
@@ -36,7 +37,8 @@ func (f *Filler) HasReadThrough(chain message.ChainID, leaving string) bool {
 	r := &c.readThrough
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.beside == leaving && time.Since(r.endedAt) < readThroughLasts {
+	if r.beside == leaving && time.Since(r.usedAt) < readThroughLasts {
+		r.usedAt = time.Now()
 		return true
 	}
 	if !r.underWay {
@@ -49,7 +51,7 @@ func (f *Filler) HasReadThrough(chain message.ChainID, leaving string) bool {
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			if r.underWay = false; err == nil {
-				r.endedAt, r.beside = time.Now(), leaving
+				r.usedAt, r.beside = time.Now(), leaving
 			}
 		})
 	}
@@ -71,15 +73,17 @@ func (f *Filler) readChainThrough(chain message.ChainID, leaving string) error {
 	return nil
 }
 
-// readSegmentThrough takes the blocks that [Filler.Holdings] would count as held.
+// readSegmentThrough takes the blocks that [Filler.Holdings] would count as held. What it mends, it syncs.
 func (f *Filler) readSegmentThrough(in logindex.SegmentID, leaving string) error {
 	x := f.index
 	x.Disk.Distrust(in)
+	mended := false
 	for number := in.First; number <= in.Top(); number++ {
 		id := x.Resolve(logindex.FinalAt(in.Chain, number))
 		if !x.Disk.Catalog.MayBeSealed(in) && (id.WantsFinal() || !x.Disk.HasAny(id)) {
 			continue
 		}
+		mended = x.Verified(id, f.payer(f.copyPace)) == nil || mended
 		var asked denials
 		switch b, err := f.copyOne(&asked, id); {
 		case err != nil && !errors.Is(err, logindex.ErrNotHeld):
@@ -90,5 +94,9 @@ func (f *Filler) readSegmentThrough(in logindex.SegmentID, leaving string) error
 			x.Link(b.ID())
 		}
 	}
-	return nil
+	// An open segment's records come from memory, and so were not read above.
+	if rewritten, err := x.RewriteRecords(f.ctx, in); err != nil || (!mended && !rewritten) {
+		return err
+	}
+	return x.Disk.SyncSegment(in)
 }
