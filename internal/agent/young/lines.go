@@ -1,9 +1,11 @@
 package young
 
 import (
-	"cmp"
 	"slices"
+	"sort"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 )
@@ -12,75 +14,97 @@ import (
 // takes one that comes before its turn, but then silently drops all but a few dozen of those.
 type lines struct {
 	mu       sync.Mutex
-	bySender map[common.Address][]place
+	bySender map[common.Address]*line
 }
 
-// turn says whose a transaction is, and which of theirs.
-type turn struct {
+// line is one sender's. One goroutine serves it, from its first transaction until it is empty.
+type line struct {
 	sender common.Address
-	nonce  uint64
+	// changed wakes that goroutine.
+	changed chan struct{}
+	// These two are guarded by the mutex of [lines]. lacks is the lowest nonce for which the node has no transaction,
+	// as far as is known.
+	kept  []*kept
+	lacks uint64
+	// slots is the sum of its transactions'.
+	slots int64
 }
 
-// place is shared by the kept transactions of one nonce.
-type place struct {
-	nonce uint64
-	// left is closed when the place is given up.
-	left chan struct{}
-	// holders counts the transactions.
-	holders int
+// kept is a transaction in a line. Only that line's goroutine changes it, but for isHeld.
+type kept struct {
+	sent
+	since time.Time
+	// givenAt is when the node last took it, or zero. slots is what it has of the queue's window.
+	givenAt time.Time
+	slots   int64
+	// refusals counts those since then.
+	refusals int
+	// isHeld is set while Belay holds a check of its messages.
+	isHeld atomic.Bool
+	isGone bool
 }
 
-func (l *lines) find(t turn) (k int, found bool) {
-	return slices.BinarySearchFunc(l.bySender[t.sender], t.nonce, func(p place, nonce uint64) int { return cmp.Compare(p.nonce, nonce) })
-}
+func (k *kept) wasGiven() bool { return !k.givenAt.IsZero() }
 
-// join takes a place, until leave is called.
-func (l *lines) join(t turn) (leave func()) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.bySender == nil {
-		l.bySender = map[common.Address][]place{}
-	}
-	k, found := l.find(t)
-	if !found {
-		l.bySender[t.sender] = slices.Insert(l.bySender[t.sender], k, place{nonce: t.nonce, left: make(chan struct{})})
-	}
-	own := &l.bySender[t.sender][k]
-	own.holders++
-	left := own.left
-	return func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if k, found := l.find(t); found && l.bySender[t.sender][k].left == left {
-			if l.bySender[t.sender][k].holders--; l.bySender[t.sender][k].holders == 0 {
-				l.remove(t.sender, k)
-			}
-		}
+func (l *line) wake() {
+	select {
+	case l.changed <- struct{}{}:
+	default:
 	}
 }
 
-// filled says that the node has a transaction with that nonce. No later one need wait for another with the same.
-func (l *lines) filled(t turn) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if k, found := l.find(t); found {
-		l.remove(t.sender, k)
-	}
+// from returns the index of the first transaction that has at least a nonce.
+func (l *line) from(nonce uint64) int {
+	return sort.Search(len(l.kept), func(k int) bool { return l.kept[k].nonce >= nonce })
 }
 
-func (l *lines) remove(sender common.Address, k int) {
-	close(l.bySender[sender][k].left)
-	if l.bySender[sender] = slices.Delete(l.bySender[sender], k, k+1); len(l.bySender[sender]) == 0 {
-		delete(l.bySender, sender)
+func (l *line) holdsUp(nonce uint64) bool { return l.from(l.lacks) < l.from(nonce) }
+
+// join puts a transaction in its sender's line. If that line is new, it is returned, and the caller must serve it.
+func (all *lines) join(one *kept) (begun *line) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	l := all.bySender[one.sender]
+	if l == nil {
+		l = &line{sender: one.sender, changed: make(chan struct{}, 1)}
+		all.bySender[one.sender], begun = l, l
+	} else if !l.holdsUp(one.nonce) {
+		l.wake()
 	}
+	at := sort.Search(len(l.kept), func(k int) bool { return l.kept[k].nonce > one.nonce })
+	l.kept = slices.Insert(l.kept, at, one)
+	return begun
 }
 
-// ahead returns nil if no lower nonce is kept. Otherwise the channel is closed when the nearest one has left.
-func (l *lines) ahead(t turn) <-chan struct{} {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if k, _ := l.find(t); k > 0 {
-		return l.bySender[t.sender][k-1].left
+// left returns what a line still keeps. If that is nothing, the line has ended.
+func (all *lines) left(l *line) []*kept {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if l.kept = slices.DeleteFunc(l.kept, func(k *kept) bool { return k.isGone }); len(l.kept) == 0 {
+		delete(all.bySender, l.sender)
 	}
-	return nil
+	return slices.Clone(l.kept)
+}
+
+// isBehind reports whether a lower nonce is kept, which the node lacks.
+func (all *lines) isBehind(t turn) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	l := all.bySender[t.sender]
+	return l != nil && l.holdsUp(t.nonce)
+}
+
+func (all *lines) setLacks(l *line, nonce uint64) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	l.lacks = nonce
+}
+
+// passed says that the node has taken a transaction that was not kept. Later ones may have waited for its nonce.
+func (all *lines) passed(t turn) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if l := all.bySender[t.sender]; l != nil && l.from(t.nonce) < len(l.kept) {
+		l.wake()
+	}
 }

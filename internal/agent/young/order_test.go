@@ -38,9 +38,11 @@ func TestTheNodeGetsASendersTransactionsInTheOrderOfTheirNonces(t *testing.T) {
 	r.young()
 	r.letsGoOfAll()
 	r.wantPool(append([]*types.Transaction{stranger}, inOrder...)...)
-	if len(r.queue.lines.bySender) > 0 {
-		t.Errorf("these are left in line: %v", r.queue.lines.bySender)
-	}
+	eventually.Holds(t, "no line is left", func() bool {
+		r.queue.lines.mu.Lock()
+		defer r.queue.lines.mu.Unlock()
+		return len(r.queue.lines.bySender) == 0
+	})
 }
 
 func TestAKeptTransactionThatIsReplacedHoldsUpNoLaterOne(t *testing.T) {

@@ -8,10 +8,10 @@ package young
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/big"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,23 +27,15 @@ import (
 	"github.com/meridian-network/belay/internal/agent/engine"
 	"github.com/meridian-network/belay/internal/agent/upstream"
 	"github.com/meridian-network/belay/internal/agentlink"
-	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/message"
 )
 
 const (
-	// maxBytes bounds what is kept. Each transaction costs its own size twice, and overheadBytes for its goroutine.
+	// maxBytes bounds what is kept. Each transaction costs its own size twice, and overheadBytes for its line.
 	maxBytes, overheadBytes = 512 << 20, 8 << 10
-	// maxKeep is far above the time in which a block is posted, and is then old enough for any age.
-	maxKeep = time.Hour
 	// askWithin bounds how long a new transaction waits for Belay, before it is given to the node after all.
-	askWithin = 2 * time.Second
-	// heldFor is the wait of each check of a transaction that is kept, and pause comes before the next.
-	heldFor, pause = 30 * time.Second, time.Second
-	// A node may refuse a transaction for a while, as when its failsafe is on or it restarts. So one that is old enough
-	// is offered to it up to maxOffers times.
-	maxOffers     = 60
+	askWithin     = 2 * time.Second
 	maxBatchCalls = 1000
 	// troubleLasts is how long the status tells of a transaction that could not be kept.
 	troubleLasts = time.Minute
@@ -58,13 +50,13 @@ type Queue struct {
 	logger *slog.Logger
 	// life ends the wait of every transaction.
 	life context.Context
-	// These two are those constants, except in tests.
-	askWithin, pause time.Duration
+	// These are those constants, except in tests.
+	askWithin, pause, maxLease time.Duration
 
-	room *semaphore.Weighted
-	// kept has the hash of each transaction that waits.
-	kept  sync.Map
-	lines lines
+	room, window, calls *semaphore.Weighted
+	// hashes has that of each transaction that is kept.
+	hashes sync.Map
+	lines  lines
 	// fullAt is when one last found no room.
 	fullAt atomic.Pointer[time.Time]
 }
@@ -73,7 +65,9 @@ type Queue struct {
 func New(ctx context.Context, cfg *config.Agent, belay *client.Client, logger *slog.Logger) (*Queue, error) {
 	q := &Queue{
 		chain: cfg.Chain, belay: belay, node: upstream.New(cfg.Node), server: rpc.NewServer(), logger: logger,
-		life: ctx, askWithin: askWithin, pause: pause, room: semaphore.NewWeighted(maxBytes),
+		life: ctx, askWithin: askWithin, pause: pause, maxLease: maxLease, room: semaphore.NewWeighted(maxBytes),
+		window: semaphore.NewWeighted(windowSlots), calls: semaphore.NewWeighted(maxCalls),
+		lines: lines{bySender: map[common.Address]*line{}},
 	}
 	q.server.SetBatchLimits(maxBatchCalls, 0)
 	return q, q.server.RegisterName("eth", ethMethods{q})
@@ -101,67 +95,94 @@ type ethMethods struct{ queue *Queue }
 // SendRawTransaction gives the node's own reply for a transaction that is not kept.
 func (m ethMethods) SendRawTransaction(ctx context.Context, encoded hexutil.Bytes) (common.Hash, error) {
 	q := m.queue
-	s := q.read(encoded)
-	if kept, err := q.keepIfEarly(ctx, s); kept || err != nil {
-		return s.transaction.Hash(), err
+	s, price := q.read(encoded)
+	if isKept, err := q.keepIfEarly(ctx, s, price); isKept || err != nil {
+		return s.hash, err
 	}
-	hash, refusal := q.offer(ctx, s)
+	var hash common.Hash
+	refusal := q.node.Call(ctx, &hash, "eth_sendRawTransaction", encoded)
 	if refusal == nil {
+		q.lines.passed(s.turn)
 		return hash, nil
 	}
 	// Belay may have read the message's block only while the pool's filter held the check.
-	if kept, _ := q.keepIfEarly(ctx, s); kept {
-		return s.transaction.Hash(), nil
+	if isKept, _ := q.keepIfEarly(ctx, s, price); isKept {
+		return s.hash, nil
 	}
 	return hash, refusal
 }
 
-// sent is a transaction as its sender gave it. The other fields are zero if it cannot be read.
+// sent is a transaction as its sender gave it.
 type sent struct {
-	encoded     hexutil.Bytes
-	transaction *types.Transaction
-	claims      []message.Claim
+	encoded hexutil.Bytes
+	hash    common.Hash
+	claims  []message.Claim
 	turn
 }
 
-func (q *Queue) read(encoded hexutil.Bytes) sent {
+// turn says whose a transaction is, and which of theirs.
+type turn struct {
+	sender common.Address
+	nonce  uint64
+}
+
+// cost is the room that it takes to keep.
+func (s sent) cost() int64 { return int64(2*len(s.encoded) + overheadBytes) }
+
+// read also returns the most that a transaction can cost its sender, or nil if it cannot be read.
+func (q *Queue) read(encoded hexutil.Bytes) (_ sent, price *big.Int) {
 	claims, err := engine.ClaimsOf([]hexutil.Bytes{encoded})
 	transaction := new(types.Transaction)
 	if err != nil || transaction.UnmarshalBinary(encoded) != nil {
-		return sent{encoded: encoded}
+		return sent{}, nil
 	}
 	sender, err := types.Sender(types.LatestSignerForChainID(new(big.Int).SetBytes(q.chain[:])), transaction)
 	if err != nil {
-		return sent{encoded: encoded}
+		return sent{}, nil
 	}
-	return sent{encoded, transaction, claims, turn{sender, transaction.Nonce()}}
+	return sent{encoded, transaction.Hash(), claims, turn{sender, transaction.Nonce()}}, transaction.Cost()
 }
 
-func (q *Queue) offer(ctx context.Context, s sent) (hash common.Hash, err error) {
-	if err = q.node.Call(ctx, &hash, "eth_sendRawTransaction", s.encoded); err == nil {
-		q.lines.filled(s.turn)
-	}
-	return hash, err
-}
-
-// check asks at the lowest level, so that only the route's demands hold it.
-func (q *Queue) check(ctx context.Context, claims []message.Claim, wait time.Duration) api.Answer {
-	if len(claims) == 0 {
-		return api.Answer{Verdict: api.Valid}
-	}
+// checkOf asks at the lowest level, so that only the route's demands hold it.
+func (q *Queue) checkOf(claims []message.Claim, wait time.Duration) api.Check {
 	var latest uint64
 	for _, claim := range claims {
 		latest = max(latest, claim.Timestamp)
 	}
 	executing := api.Executing{ChainID: q.chain, Timestamp: hexutil.Uint64(max(latest, uint64(time.Now().Unix())))}
-	answer, err := q.belay.Check(ctx, api.Check{
+	return api.Check{
 		AccessList: message.AccessList(claims...), MinLevel: api.LocalUnsafe, Executing: executing,
 		WaitMS: hexutil.Uint64(wait.Milliseconds()),
-	})
-	if err != nil {
-		return api.Answer{Verdict: api.Retry}
 	}
+}
+
+// check returns the answer for a new transaction's messages. It is retry if Belay cannot be asked in time.
+func (q *Queue) check(ctx context.Context, claims []message.Claim) api.Answer {
+	if len(claims) == 0 {
+		return api.Answer{Verdict: api.Valid}
+	}
+	ctx, cancel := context.WithTimeout(ctx, q.askWithin)
+	defer cancel()
+	answer, _ := q.belay.Check(ctx, q.checkOf(claims, 0))
 	return answer
+}
+
+// checkAll returns an answer for each kept transaction. It is retry where Belay gives none.
+func (q *Queue) checkAll(some []*kept) []api.Answer {
+	var checks []api.Check
+	for _, one := range some {
+		if len(one.claims) > 0 {
+			checks = append(checks, q.checkOf(one.claims, 0))
+		}
+	}
+	given, _ := q.belay.CheckAll(q.life, checks)
+	answers := slices.Repeat([]api.Answer{{Verdict: api.Valid}}, len(some))
+	for k, one := range some {
+		if len(one.claims) > 0 {
+			answers[k], given = given[0], given[1:]
+		}
+	}
+	return answers
 }
 
 var errCannotWait = errors.New("an earlier transaction of this sender's is waiting for its message's age, " +
@@ -169,93 +190,44 @@ var errCannotWait = errors.New("an earlier transaction of this sender's is waiti
 
 // keepIfEarly keeps a transaction whose message is too young, or that comes after one of its sender's that is kept.
 // It fails if it cannot keep the second kind, which the node would acknowledge, and might then drop.
-func (q *Queue) keepIfEarly(ctx context.Context, s sent) (kept bool, _ error) {
-	if s.transaction == nil {
+func (q *Queue) keepIfEarly(ctx context.Context, s sent, price *big.Int) (isKept bool, _ error) {
+	if price == nil {
 		return false, nil
 	}
-	asking, cancel := context.WithTimeout(ctx, q.askWithin)
-	defer cancel()
-	answer := q.check(asking, s.claims, 0)
-	isBehind := answer.Verdict != api.Invalid && q.lines.ahead(s.turn) != nil
+	answer := q.check(ctx, s.claims)
+	isBehind := answer.Verdict != api.Invalid && q.lines.isBehind(s.turn)
 	if answer.Reason != api.ReasonTooYoung && !isBehind {
 		return false, nil
 	}
-	paid, err := q.isPaidFor(ctx, s)
+	paid, err := q.canPay(ctx, s.sender, price)
 	if err == nil && !paid {
 		return false, nil
 	}
-	if kept = paid && q.keep(s); !kept && isBehind {
+	if isKept = paid && q.keep(s); !isKept && isBehind {
 		return false, errCannotWait
 	}
-	return kept, nil
+	return isKept, nil
 }
 
-// isPaidFor keeps those who have no funds from using up the room. The node judges all else when it gets the transaction.
-func (q *Queue) isPaidFor(ctx context.Context, s sent) (bool, error) {
+// canPay keeps those who have no funds from using up the room. The node judges all else when it gets the transaction.
+func (q *Queue) canPay(ctx context.Context, sender common.Address, price *big.Int) (bool, error) {
 	var balance hexutil.Big
-	if err := q.node.Call(ctx, &balance, "eth_getBalance", s.sender, "latest"); err != nil {
+	if err := q.node.Call(ctx, &balance, "eth_getBalance", sender, "latest"); err != nil {
 		return false, err
 	}
-	return balance.ToInt().Sign() > 0 && balance.ToInt().Cmp(s.transaction.Cost()) >= 0, nil
+	return balance.ToInt().Sign() > 0 && balance.ToInt().Cmp(price) >= 0, nil
 }
 
 // keep reports whether there is room.
 func (q *Queue) keep(s sent) bool {
-	hash, cost := s.transaction.Hash(), int64(2*len(s.encoded)+overheadBytes)
-	if !q.room.TryAcquire(cost) {
+	if !q.room.TryAcquire(s.cost()) {
 		q.fullAt.Store(new(time.Now()))
 		return false
 	}
-	if _, again := q.kept.LoadOrStore(hash, nil); again {
-		q.room.Release(cost)
-		return true
+	if _, again := q.hashes.LoadOrStore(s.hash, nil); again {
+		q.room.Release(s.cost())
+	} else if begun := q.lines.join(&kept{sent: s, since: time.Now()}); begun != nil {
+		go q.serve(begun)
 	}
-	s.transaction = nil // It is a third copy.
-	leave := q.lines.join(s.turn)
-	go func() {
-		defer q.room.Release(cost)
-		defer q.kept.Delete(hash)
-		defer leave()
-		if err := q.deliver(s); err != nil && q.life.Err() == nil {
-			q.logger.Warn("a transaction that was kept for its message's age is dropped", "hash", hash, "reason", err)
-		}
-	}()
 	return true
-}
-
-var errWaitedTooLong = errors.New("it has waited too long")
-
-// deliver offers a transaction to the node whenever it is its turn and its messages are valid, until the node has it.
-func (q *Queue) deliver(s sent) error {
-	ctx, cancel := context.WithTimeout(q.life, maxKeep)
-	defer cancel()
-	for offers := 0; ; {
-		if ahead := q.lines.ahead(s.turn); ahead != nil {
-			select {
-			case <-ahead:
-				continue
-			case <-ctx.Done():
-				return errWaitedTooLong
-			}
-		}
-		switch answer := q.check(ctx, s.claims, heldFor); answer.Verdict {
-		case api.Invalid:
-			return fmt.Errorf("a message is invalid: %s", answer.Reason)
-		case api.Valid:
-			if q.lines.ahead(s.turn) != nil { // It came while the check was held.
-				continue
-			}
-			_, err := q.offer(ctx, s)
-			if err == nil || upstream.Says(err, "already known") {
-				return nil
-			}
-			if offers++; offers == maxOffers || upstream.Says(err, "nonce too low") {
-				return err
-			}
-		case api.Retry:
-		}
-		if !sleep.For(ctx, q.pause) {
-			return errWaitedTooLong
-		}
-	}
 }

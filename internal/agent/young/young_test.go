@@ -30,6 +30,7 @@ const chainID = 901
 type script = agenttest.Script
 
 // rig has a queue before a node whose pool takes whatever it is offered, unless it has a refusal.
+// Unless its chain is stalled, whatever the pool can execute is in a block at once.
 type rig struct {
 	t     *testing.T
 	belay *agenttest.Belay
@@ -42,17 +43,22 @@ type rig struct {
 	// onOffer, unless nil, is called at each. offers counts them.
 	onOffer func()
 	offers  int
-	pool    []common.Hash
+	// pool lists all that was ever taken. has is what the node still has of that, in its pool or its blocks.
+	pool      []common.Hash
+	has       map[turn]bool
+	isStalled bool
+	// looks counts the readings of a pending nonce.
+	looks int
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{t: t, belay: agenttest.NewBelay(t), balance: 1 << 40}
+	r := &rig{t: t, belay: agenttest.NewBelay(t), balance: 1 << 40, has: map[turn]bool{}}
 	cfg := &config.Agent{Chain: message.ChainIDFromUint64(chainID), Node: optest.Serve(t, r.node).URL}
 	var err error
 	if r.queue, err = New(t.Context(), cfg, r.belay.Client, slog.New(slog.DiscardHandler)); err != nil {
 		t.Fatal(err)
 	}
-	r.queue.pause, r.queue.askWithin = time.Millisecond, time.Minute
+	r.queue.pause, r.queue.askWithin, r.queue.maxLease = time.Millisecond, time.Minute, time.Hour
 	server := httptest.NewServer(r.queue)
 	t.Cleanup(func() { server.Close(); r.queue.Wait() })
 	r.user = optest.Dial(t, server.URL)
@@ -65,15 +71,25 @@ func (r *rig) node(c optest.Call) (any, error) {
 	if c.Method == "eth_getBalance" {
 		return (*hexutil.Big)(big.NewInt(r.balance)), nil
 	}
+	if c.Method == "eth_getTransactionCount" {
+		next, isPending := turn{sender: optest.Param[common.Address](c, 0)}, optest.Param[string](c, 1) == "pending"
+		for r.has[next] && (isPending || !r.isStalled) {
+			next.nonce++
+		}
+		if isPending {
+			r.looks++
+		}
+		return hexutil.Uint64(next.nonce), nil
+	}
 	if r.offers++; r.onOffer != nil {
 		r.onOffer()
 	}
 	if r.refusal != "" {
 		return nil, &api.Error{Code: -32000, Message: r.refusal}
 	}
-	hash := crypto.Keccak256Hash(optest.Param[hexutil.Bytes](c, 0))
-	r.pool = append(r.pool, hash)
-	return hash, nil
+	s, _ := r.queue.read(optest.Param[hexutil.Bytes](c, 0))
+	r.pool, r.has[s.turn] = append(r.pool, s.hash), true
+	return s.hash, nil
 }
 
 func (r *rig) with(do func()) {
@@ -84,10 +100,10 @@ func (r *rig) with(do func()) {
 
 func (r *rig) young(blocks ...uint64) { r.belay.With(func(s *script) { s.Young = blocks }) }
 
-// consuming returns a transaction that names a message of a source's block.
+// consuming returns a transaction that names a message of a source's block. Each block has a sender of its own.
 func consuming(block uint64) *types.Transaction {
 	m := message.Message{Identifier: message.Identifier{Position: message.Position{ChainID: message.ChainIDFromUint64(902), BlockNumber: block}}}
-	key, _ := crypto.ToECDSA(common.Hash{1}.Bytes())
+	key, _ := crypto.ToECDSA(common.Hash{1, byte(block)}.Bytes())
 	return types.MustSignNewTx(key, types.LatestSignerForChainID(big.NewInt(chainID)), &types.DynamicFeeTx{
 		ChainID: big.NewInt(chainID), Gas: 100, GasFeeCap: big.NewInt(1),
 		AccessList: types.AccessList{{Address: message.Inbox, StorageKeys: message.AccessList(m.Claim())}},
