@@ -49,11 +49,11 @@ type Recipe struct {
 
 // Payload is a block that a node has built, and has not yet imported.
 type Payload struct {
-	Block, Parent api.Block
-	Timestamp     uint64
-	GasLimit      uint64
-	BaseFee       *big.Int
-	Transactions  []hexutil.Bytes
+	Block, Parent     api.Block
+	Timestamp         uint64
+	GasLimit, GasUsed uint64
+	BaseFee           *big.Int
+	Transactions      []hexutil.Bytes
 	// Envelope is the whole result of engine_getPayload.
 	Envelope json.RawMessage
 
@@ -70,10 +70,10 @@ func ParsePayload(envelope json.RawMessage) (*Payload, error) {
 		ExecutionRequests []hexutil.Bytes
 	}
 	var inner struct {
-		BlockNumber, Timestamp, GasLimit hexutil.Uint64
-		BaseFeePerGas                    *hexutil.Big
-		BlockHash, ParentHash            common.Hash
-		Transactions                     []hexutil.Bytes
+		BlockNumber, Timestamp, GasLimit, GasUsed hexutil.Uint64
+		BaseFeePerGas                             *hexutil.Big
+		BlockHash, ParentHash                     common.Hash
+		Transactions                              []hexutil.Bytes
 	}
 	err := jsonv1.Unmarshal(envelope, &outer)
 	if err == nil {
@@ -85,7 +85,7 @@ func ParsePayload(envelope json.RawMessage) (*Payload, error) {
 	return &Payload{
 		Block: api.Block{Number: uint64(inner.BlockNumber), Hash: inner.BlockHash}, Timestamp: uint64(inner.Timestamp),
 		Parent:   api.Block{Number: uint64(inner.BlockNumber) - 1, Hash: inner.ParentHash},
-		GasLimit: uint64(inner.GasLimit), BaseFee: inner.BaseFeePerGas.ToInt(),
+		GasLimit: uint64(inner.GasLimit), GasUsed: uint64(inner.GasUsed), BaseFee: inner.BaseFeePerGas.ToInt(),
 		Transactions: inner.Transactions, Envelope: envelope, execution: outer.ExecutionPayload,
 		requests: append([]hexutil.Bytes{}, outer.ExecutionRequests...), // The node refuses null.
 	}, nil

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -32,6 +33,10 @@ type Node struct {
 	secret   [32]byte
 	clock    nodeClock
 	moving   *semaphore.Weighted
+
+	// reading is the reading of the pool that is under way, and lastRead the last that succeeded. Either may be nil.
+	poolMu            sync.Mutex
+	reading, lastRead *poolReading
 }
 
 // Open returns the node of an agent whose configuration has an engine.

@@ -108,26 +108,16 @@ func (g *Guard) judgeFetched(ctx context.Context, c call, envelope json.RawMessa
 		g.logger.Warn("a block was not passed on", "reason", orphaned)
 		return refusal(orphaned.Error()), true
 	}
-	var payload *engine.Payload
-	for range 2 { // The gate is asked, and so warns, only once no message is too young.
-		if why, is := errors.AsType[putOff](err); is {
-			payload, err = g.buildWithoutPutOff(ctx, c, envelope, why)
-		}
-		if payload != nil {
-			envelope = payload.Envelope
-		}
+	if err == nil {
+		g.maySeal(nil)
+		return reply{}, false
 	}
-	more := g.refillOf(ctx, envelope)
-	if sound := g.buildWithSound(ctx, c, envelope, more, err); sound != nil {
-		payload, err = sound, nil
-	}
+	r := g.refillOf(ctx, c, envelope)
+	payload, err := g.buildWithoutStuck(ctx, r, err)
 	if !g.maySeal(err) {
-		if payload, err = g.buildAgain(ctx, c, envelope, more); err != nil {
+		if payload, err = g.buildWithoutMessages(ctx, r); err != nil {
 			return refusal("the block's messages may not be sealed, and " + err.Error()), true
 		}
-	}
-	if payload == nil {
-		return reply{}, false
 	}
 	g.parents.Add(payload.Block.Hash, payload.Parent)
 	return reply{Version: "2.0", ID: c.ID, Result: payload.Envelope}, true
@@ -155,21 +145,4 @@ func (g *Guard) buildWith(ctx context.Context, c call, pooled []hexutil.Bytes) (
 		recipe.Attributes = recipe.Attributes.Forcing(append(recipe.Attributes.Forced(), pooled...))
 	}
 	return g.node.Build(ctx, onParent, recipe)
-}
-
-// buildAgain builds a fetched block without its messages.
-func (g *Guard) buildAgain(ctx context.Context, c call, envelope json.RawMessage, more *refill) (*engine.Payload, error) {
-	recipe, _ := g.recipeOf(c)
-	left := plainTransactions(envelope, len(recipe.Attributes.Forced()))
-	for _, plain := range more.lists(left, func(k int) bool { return !isPlain(more.pool()[k].Encoded) }) {
-		if len(plain) == 0 {
-			break
-		}
-		payload, err := g.buildWith(ctx, c, plain)
-		if err == nil {
-			return payload, nil
-		}
-		g.logger.Warn("the block cannot be built with its other transactions, so it gets fewer", "error", err)
-	}
-	return g.buildWith(ctx, c, nil)
 }

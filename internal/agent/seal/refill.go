@@ -3,48 +3,140 @@ package seal
 import (
 	"context"
 	"encoding/json"
+	"regexp"
+	"slices"
 	"sync"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/meridian-network/belay/internal/agent/engine"
+	"github.com/meridian-network/belay/internal/agent/upstream"
 )
 
-// go-ethereum fills each block with the same transactions that the guard has just left out. If those are a block's
-// worth, nothing else is ever offered. So the guard also fills the block from the whole pool, and takes the fuller one.
+// The node fills each block with the same transactions that the guard has just left out. If those are a block's worth,
+// nothing else is ever offered. So the guard keeps what remains of the node's choice, and fills the rest from the pool.
+
+const (
+	// maxChosenBytes keeps a block well below the 8 MiB that Osaka allows.
+	maxChosenBytes = 4 << 20
+	// maxBuilds bounds the tries to build one list. The first few that fail cost only one sender's transactions each.
+	maxBuilds, narrowBuilds = 6, 2
+)
 
 // refill is what it takes to fill one fetched block afresh.
 type refill struct {
-	gasLimit uint64
-	// pool reads the node's pool, once. It is empty if that fails, or the node is not plain go-ethereum.
-	pool func() engine.Pool
+	call    call
+	fetched *engine.Payload
+	// forced counts the transactions with which the block begins, and own has the rest: the node's choice.
+	forced int
+	own    []hexutil.Bytes
+	// pool reads the node's pool once, and returns what the node did not choose. It is empty if that fails.
+	pool func() []engine.Pooled
 }
 
-func (g *Guard) refillOf(ctx context.Context, envelope json.RawMessage) *refill {
-	r := new(refill)
-	r.pool = sync.OnceValue(func() engine.Pool {
-		fetched, err := engine.ParsePayload(envelope)
+func (g *Guard) refillOf(ctx context.Context, c call, envelope json.RawMessage) *refill {
+	fetched, err := engine.ParsePayload(envelope)
+	if err != nil {
+		return &refill{call: c, fetched: new(engine.Payload), pool: func() []engine.Pooled { return nil }}
+	}
+	recipe, _ := g.recipeOf(c)
+	forced := min(len(recipe.Attributes.Forced()), len(fetched.Transactions))
+	r := &refill{call: c, fetched: fetched, forced: forced, own: fetched.Transactions[forced:]}
+	r.pool = sync.OnceValue(func() []engine.Pooled {
+		pool, err := g.node.Pool(ctx, fetched, g.blockTime)
 		if err != nil {
+			g.logger.Warn("the node's pool has not been read, so the block is not filled up", "error", err)
+		}
+		if len(pool) == 0 {
 			return nil
 		}
-		ctx, cancel := context.WithTimeout(ctx, g.blockTime/4)
-		defer cancel()
-		r.gasLimit = fetched.GasLimit
-		pool, err := g.node.Pool(ctx, fetched.BaseFee)
-		if err != nil {
-			g.logger.Warn("the node's pool cannot be read, so the block is not filled up", "error", err)
+		chosen := map[common.Hash]bool{}
+		for _, encoded := range fetched.Transactions {
+			chosen[crypto.Keccak256Hash(encoded)] = true
 		}
-		return pool
+		return slices.DeleteFunc(pool, func(one engine.Pooled) bool { return chosen[one.Hash] })
 	})
 	return r
 }
 
-// lists returns the transactions to build a block with, and those to try if that fails. left is what remains of the
-// node's own choice, and isBarred speaks of the pool.
-func (r *refill) lists(left []hexutil.Bytes, isBarred func(k int) bool) [][]hexutil.Bytes {
-	pool := r.pool()
-	if chosen := pool.Choose(r.gasLimit, isBarred); len(chosen) > len(left) {
-		return [][]hexutil.Bytes{chosen, left}
+// candidates lists the node's choice, and then the rest of its pool.
+func (r *refill) candidates() []hexutil.Bytes {
+	all := slices.Clone(r.own)
+	for _, one := range r.pool() {
+		all = append(all, one.Encoded)
 	}
-	return [][]hexutil.Bytes{left}
+	return all
+}
+
+// choose fills the block. It passes over the candidates that go or do not fit, and their senders' later ones.
+func (r *refill) choose(goes func(candidate int) bool) []hexutil.Bytes {
+	chosen, passedOver := without(r.own, goes)
+	if len(r.pool()) == 0 {
+		return chosen
+	}
+	gas, roomBytes := r.roomAfter(chosen)
+	for k, one := range r.pool() {
+		if passedOver[one.Sender] || one.Gas > gas || len(one.Encoded) > roomBytes || goes(len(r.own)+k) {
+			passedOver[one.Sender] = true
+			continue
+		}
+		chosen, gas, roomBytes = append(chosen, one.Encoded), gas-one.Gas, roomBytes-len(one.Encoded)
+	}
+	return chosen
+}
+
+// roomAfter says what some of the node's choice leave of the block. They use no more gas than their limits, and
+// should use no more than the whole choice did.
+func (r *refill) roomAfter(some []hexutil.Bytes) (gas uint64, bytes int) {
+	var limits uint64
+	for _, encoded := range slices.Concat(r.fetched.Transactions[:r.forced], some) {
+		limits, bytes = limits+gasOf(encoded), bytes+len(encoded)
+	}
+	return r.fetched.GasLimit - min(limits, r.fetched.GasUsed, r.fetched.GasLimit), maxChosenBytes - bytes
+}
+
+// buildWithMost builds a fetched block again, with as much of a list as the node will execute. A node's own builder
+// passes over a transaction that fails, as when an earlier one has spent its nonce or its funds. Given a list, it
+// refuses the whole.
+func (g *Guard) buildWithMost(ctx context.Context, c call, list []hexutil.Bytes) (*engine.Payload, error) {
+	for try := 0; try < maxBuilds && len(list) > 0; try++ {
+		payload, err := g.buildWith(ctx, c, list)
+		if err == nil {
+			return payload, nil
+		}
+		g.logger.Warn("the block cannot be built with all its other transactions, so it gets fewer", "error", err)
+		if !upstream.Refused(err) {
+			break
+		}
+		list = fewer(list, err, try < narrowBuilds)
+	}
+	return g.buildWith(ctx, c, nil)
+}
+
+var namesSender = regexp.MustCompile(`address (0x[0-9a-fA-F]{40})`)
+
+// fewer shortens a list that the node has refused. Unless it is to be narrow, it keeps only what comes before the
+// fault. That has been executed, so the chain gains some however many faults there are.
+func fewer(list []hexutil.Bytes, refusal error, narrow bool) []hexutil.Bytes {
+	named := namesSender.FindStringSubmatch(refusal.Error())
+	if named == nil {
+		return list[:len(list)/2]
+	}
+	culprit, at := common.HexToAddress(named[1]), []int(nil)
+	for k := 0; k < len(list) && len(at) < 2; k++ {
+		if senderOf(list[k]) == culprit {
+			at = append(at, k)
+		}
+	}
+	if len(at) == 0 {
+		return list[:len(list)/2]
+	}
+	fault := at[len(at)-1] // A sender's first may be sound, so that goes only once it is the last.
+	if !narrow {
+		return list[:fault]
+	}
+	staying, _ := without(list[fault:], func(k int) bool { return k == 0 })
+	return slices.Concat(list[:fault], staying)
 }

@@ -100,6 +100,9 @@ func (r *refusal) Error() string  { return r.text }
 func (r *refusal) ErrorCode() int { return r.code }
 func (r *refusal) ErrorData() any { return r.data }
 
+// Refused reports whether an error is the program's own.
+func Refused(err error) bool { return Says(err, "") }
+
 // Says reports whether a program refused a call with some words, in lower case. Some give no code that would tell.
 func Says(err error, words string) bool {
 	refusal, refused := errors.AsType[rpc.Error](err)

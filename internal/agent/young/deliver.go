@@ -147,7 +147,7 @@ func (q *Queue) act(l *line, one *kept, answer api.Answer) (isInNode bool) {
 // isAboutTheTransaction is false if the node gave no reply, or its pool is only full.
 func isAboutTheTransaction(refusal error) bool {
 	isOutbid := upstream.Says(refusal, "underpriced") && !upstream.Says(refusal, "replacement")
-	return upstream.Says(refusal, "") && !isOutbid && !upstream.Says(refusal, "txpool is full")
+	return upstream.Refused(refusal) && !isOutbid && !upstream.Says(refusal, "txpool is full")
 }
 
 // wakeWhenRipe has Belay hold a check of a transaction's messages, unless it holds one already.

@@ -1,8 +1,6 @@
 package seal
 
 import (
-	"encoding/json"
-
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -14,16 +12,6 @@ import (
 // their indexes, which change when any of them goes.
 const refundsType = 0x7d
 
-// plainTransactions returns those of a block's transactions, after the forced ones, that can stay when its messages go.
-func plainTransactions(envelope json.RawMessage, forced int) (plain []hexutil.Bytes) {
-	payload, err := engine.ParsePayload(envelope)
-	if err != nil {
-		return nil
-	}
-	pooled := payload.Transactions[min(forced, len(payload.Transactions)):]
-	return without(pooled, func(k int) bool { return !isPlain(pooled[k]) })
-}
-
 // isPlain reports whether a transaction surely consumes no message.
 func isPlain(transaction hexutil.Bytes) bool {
 	claims, err := engine.ClaimsOf([]hexutil.Bytes{transaction})
@@ -31,9 +19,11 @@ func isPlain(transaction hexutil.Bytes) bool {
 }
 
 // without returns the transactions that can stay when some go. Once one goes, so do its sender's later ones, whose
-// nonces would be too high.
-func without(transactions []hexutil.Bytes, goes func(k int) bool) (staying []hexutil.Bytes) {
-	leftOut := map[common.Address]bool{}
+// nonces would be too high. It also returns those senders.
+func without(
+	transactions []hexutil.Bytes, goes func(k int) bool,
+) (staying []hexutil.Bytes, leftOut map[common.Address]bool) {
+	leftOut = map[common.Address]bool{}
 	for k, encoded := range transactions {
 		if len(encoded) > 0 && encoded[0] == refundsType {
 			continue
@@ -45,7 +35,7 @@ func without(transactions []hexutil.Bytes, goes func(k int) bool) (staying []hex
 			staying = append(staying, encoded)
 		}
 	}
-	return staying
+	return staying, leftOut
 }
 
 // senderOf returns the zero address for a transaction that cannot be read.
@@ -60,4 +50,13 @@ func senderOf(encoded hexutil.Bytes) (sender common.Address) {
 	}
 	sender, _ = types.Sender(signer, &transaction)
 	return sender
+}
+
+// gasOf returns a transaction's limit, or zero if it cannot be read.
+func gasOf(encoded hexutil.Bytes) uint64 {
+	var transaction types.Transaction
+	if transaction.UnmarshalBinary(encoded) != nil {
+		return 0
+	}
+	return transaction.Gas()
 }
