@@ -20,6 +20,7 @@
 //	data/index/hashed-once       the same again
 //	data/index/drilled           there if a drill has used the index
 //	data/last-known              the last state that a quorum confirmed, for people to see while there is none
+//	data/troubles                the pace of batches and of finality, and the messages consumed against halts
 //	data/log.counts              release de916af3's second copy of the counts, which is only read
 //	belay.yaml.memory.admins     release 12f1ce31's list of each voter's credentials, which is only read
 //
@@ -28,10 +29,13 @@ package notes
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"syscall"
 
+	"github.com/meridian-network/belay/internal/base/absent"
 	"github.com/meridian-network/belay/internal/config"
 )
 
@@ -93,6 +97,9 @@ func (p Place) Drilled() File { return p.data().File("index/drilled") }
 // LastKnown has the last state that a quorum confirmed.
 func (p Place) LastKnown() File { return p.data().File("last-known") }
 
+// Troubles has what the diagnosis has learned over time.
+func (p Place) Troubles() File { return p.data().File("troubles") }
+
 // Digests returns the folders that each get every note of the archive's digests.
 // The data folder may be lost, and the configuration's may be read-only.
 func (p Place) Digests() []Folder {
@@ -114,6 +121,17 @@ func (p Place) CheckFormat() error {
 	for _, file := range files {
 		if err := file.checkFormat(); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// CheckReadable fails if the system will not read a note that shows a disk to be old, or a credential to be revoked.
+// That note would pass for none, and be replaced. One that is missing or damaged is lost, and stops nothing.
+func (p Place) CheckReadable() error {
+	for _, file := range append(p.Settings(), p.Memory(), p.Voters(), p.Counts(), p.Mark(), p.memoryOrigin()) {
+		if _, err := file.Bytes(); err != nil && !absent.Is(err) && !errors.Is(err, syscall.EISDIR) {
+			return fmt.Errorf("%w. It may show that the data folder has gone back in time: mend it or, if it is lost, delete it", err)
 		}
 	}
 	return nil

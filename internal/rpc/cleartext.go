@@ -18,12 +18,12 @@ var errTokenInTheClear = errors.New(
 var errKeyInTheClear = &api.Error{
 	Code: api.CodeUnauthorized,
 	Message: "a key from another machine needs HTTPS: call the validator's listen.agents, which is port 9653 by default, " +
-		"or have it set listen.tls, or name your TLS proxy in listen.proxies",
+		"or have it set listen.tls, or name your TLS proxy in listen.proxies. With the PROXY protocol, its header must say that it ended TLS",
 }
 
-// isExposed reports whether what a connection carries may have been overheard. A named proxy is taken to have ended TLS.
+// isExposed reports whether what a connection carries may have been overheard.
 func (s *Server) isExposed(conn *admit.Conn, secured bool) bool {
-	return !secured && !s.trustsNetwork && !conn.IsLocal() && !s.proxies.Made(conn)
+	return !secured && !s.trustsNetwork && !s.proxies.Shelter(conn)
 }
 
 // dropExposedKey takes from a sender of the public listener a key that it has sent in the clear.
