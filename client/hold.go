@@ -150,9 +150,14 @@ func (c *Client) keepHolding(v *validator) {
 }
 
 // speak sends the checks as they arrive. It gathers them for a moment, as none is about to be answered.
+// If a proxy has dropped the subprotocol, a batch is answered only as a whole, so each check goes alone.
 func (h *holder) speak(ctx context.Context, conn *websocket.Conn) error {
+	most := maxBatchChecks
+	if conn.Subprotocol() != api.StreamProtocol {
+		most = 1
+	}
 	for {
-		if body := h.nextBatch(); body != nil {
+		if body := h.nextBatch(most); body != nil {
 			err := conn.Write(ctx, websocket.MessageText, *body)
 			if bodies.Put(body); err != nil {
 				return err
@@ -168,13 +173,13 @@ func (h *holder) speak(ctx context.Context, conn *websocket.Conn) error {
 	}
 }
 
-func (h *holder) nextBatch() *[]byte {
+func (h *holder) nextBatch(most int) *[]byte {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if len(h.unsent) == 0 {
 		return nil
 	}
-	batch, firstID, now := h.unsent[:batchLength(h.unsent)], h.nextID, time.Now()
+	batch, firstID, now := h.unsent[:batchLength(h.unsent[:min(most, len(h.unsent))])], h.nextID, time.Now()
 	h.unsent = h.unsent[len(batch):]
 	for _, held := range batch {
 		held.heldAt, h.sent[h.nextID] = now, held

@@ -38,6 +38,24 @@ func TestAFollowerWithNoWebSocketGetsItsNoticesAndHeads(t *testing.T) {
 	eventually.Holds(t, "the second comes, once and with no other chain", func() bool { return notices.Load() == 12 && heads.Load() == 2 })
 }
 
+func TestAHeldCheckWaitsForNoOtherThoughAProxyDropsTheSubprotocol(t *testing.T) {
+	cluster := startCluster(t, 1)
+	belay := cluster.through(t, func(r *http.Request) int { r.Header.Del("Sec-WebSocket-Protocol"); return 0 })
+	var answered atomic.Bool
+	belay.SubmitAll([]client.Submission{
+		{Check: waitingFor(102), Done: func(api.Answer, error) {}},
+		{Check: waitingFor(101), Done: func(answer api.Answer, _ error) { answered.Store(answer == valid) }},
+	})
+	cluster.holder(t)
+	cluster.Arrive(101)
+	// A validator ends each hold after 30 s, and with it the batch.
+	for began := time.Now(); !answered.Load(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > 25*time.Second {
+			t.Fatal("the answer waits for that of another check")
+		}
+	}
+}
+
 func TestAClientWithOneURLLeavesAValidatorWithNoQuorum(t *testing.T) {
 	cluster := startCluster(t, 2)
 	cluster.validators[0].cutOff.Store(true)

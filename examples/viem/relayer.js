@@ -70,13 +70,13 @@ async function deliverAll() {
 }
 
 async function deliver(entry, nonce) {
-  const last = attempts.get(nonce)
-  const inPool = last && (await destination.request({ method: 'eth_getTransactionByHash', params: [last.hash] }))
-  if (inPool && last.id === idOf(entry.message)) return
-  // A stream knows nothing of halts and routes.
+  // A stream knows nothing of halts and routes. And a message may expire while its delivery waits in the pool.
   const executing = { chainID: to, timestamp: BigInt(Math.max(Math.floor(Date.now() / 1000), Number(entry.message.identifier.timestamp))) }
   const answer = await belay.check({ messages: [entry.message], minLevel: 'cross-unsafe', executing })
   if (answer.reason === 'expired') return giveUp(entry)
+  const last = attempts.get(nonce)
+  const inPool = last && (await destination.request({ method: 'eth_getTransactionByHash', params: [last.hash] }))
+  if (inPool && last.id === idOf(entry.message)) return
   if (answer.verdict !== 'valid') throw new Error(`${nameOf(entry)} is ${answer.verdict}: ${answer.reason ?? answer.error.message}`)
   const fees = await destination.estimateFeesPerGas()
   // The pool may hold the delivery of a message that has fallen, and gives up its nonce only for a higher fee.

@@ -23,13 +23,17 @@ import (
 
 // example starts a program of examples/viem.
 func (n *network) example(name string, args ...any) daemon {
+	return start(n.t, n.exampleCommand(name, args...))
+}
+
+func (n *network) exampleCommand(name string, args ...any) *exec.Cmd {
 	cmd := exec.Command("node", moduleRoot+"/examples/viem/"+name)
 	for _, arg := range args {
 		cmd.Args = append(cmd.Args, fmt.Sprint(arg))
 	}
 	validators := fmt.Sprintf("BELAY=http://%s,http://%s,http://%s", n.validator(0), n.validator(1), n.validator(2))
 	cmd.Env = append(os.Environ(), validators, "PRIVATE_KEY="+hexutil.Encode(crypto.FromECDSA(userKey)))
-	return start(n.t, cmd)
+	return cmd
 }
 
 func (d daemon) crash() {

@@ -2,14 +2,10 @@ package e2e
 
 import (
 	"fmt"
-	"log/slog"
-	"sync"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/ethclient"
 
-	"github.com/meridian-network/belay/internal/agent"
-	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/agenttest"
 	"github.com/meridian-network/belay/test/eventually"
@@ -19,15 +15,7 @@ import (
 
 func TestAnAgentGivesGethATransactionOnceItsMessageIsOldEnough(t *testing.T) {
 	g, belay := startGeth(t, 901, loopback.Host(t), "eth"), agenttest.NewBelay(t)
-	cfg := sure(config.ParseAgent(fmt.Appendf(nil, `
-chain: 901
-node: %s
-belay: {urls: [%q]}
-transactions: {listen: "%s:9654"}
-`, g.httpURL(), belay.URL, g.host), t.TempDir()))
-	var running sync.WaitGroup
-	running.Go(func() { sure(0, agent.Run(t.Context(), cfg, slog.New(slog.DiscardHandler))) })
-	t.Cleanup(running.Wait)
+	cfg := runAgent(t, g, belay, fmt.Sprintf(`transactions: {listen: "%s:9654"}`, g.host))
 	belay.With(func(s *agenttest.Script) { s.Young = []uint64{7} })
 	source := message.Position{ChainID: message.ChainIDFromUint64(902), BlockNumber: 7}
 	m := message.Message{Identifier: message.Identifier{Position: source}}

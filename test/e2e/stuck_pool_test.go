@@ -2,129 +2,124 @@ package e2e
 
 import (
 	"crypto/ecdsa"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/big"
 	"slices"
-	"sync"
 	"testing"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/client"
-	"github.com/meridian-network/belay/internal/agent"
 	"github.com/meridian-network/belay/internal/agent/engine"
-	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/agenttest"
 	"github.com/meridian-network/belay/test/eventually"
-	"github.com/meridian-network/belay/test/loopback"
 	"github.com/meridian-network/belay/test/optest"
 )
+
+func addressOf(key *ecdsa.PrivateKey) *common.Address {
+	return new(crypto.PubkeyToAddress(key.PublicKey))
+}
+
+func signedFor901(key *ecdsa.PrivateKey, tx *types.DynamicFeeTx) *types.Transaction {
+	tx.ChainID, tx.GasFeeCap = big.NewInt(901), big.NewInt(100e9)
+	return types.MustSignNewTx(key, types.LatestSignerForChainID(tx.ChainID), tx)
+}
+
+// namingBlock returns a message of a source's block, and the entry of an access list that names it.
+func namingBlock(number uint64) (message.Claim, types.AccessTuple) {
+	at := message.Position{ChainID: message.ChainIDFromUint64(902), BlockNumber: number}
+	claim := message.Message{Identifier: message.Identifier{Position: at}}.Claim()
+	return claim, types.AccessTuple{Address: message.Inbox, StorageKeys: message.AccessList(claim)}
+}
+
+// sponsoring returns a transaction that spends another account's first nonce, by EIP-7702.
+func sponsoring(sponsor, sponsored *ecdsa.PrivateKey, tip uint64) *types.Transaction {
+	id := uint256.NewInt(901)
+	authorization := sure(types.SignSetCode(sponsored, types.SetCodeAuthorization{ChainID: *id, Address: user}))
+	return types.MustSignNewTx(sponsor, types.LatestSignerForChainID(id.ToBig()), &types.SetCodeTx{
+		ChainID: id, GasTipCap: uint256.NewInt(tip), GasFeeCap: uint256.NewInt(100e9), Gas: 4e6, To: user,
+		AuthList: []types.SetCodeAuthorization{authorization},
+	})
+}
 
 // go-ethereum builds from its own pool, where stuck messages with higher tips take all of a block's gas.
 func TestABlocksWorthOfStuckMessagesKeepsNoOtherTransactionOut(t *testing.T) {
 	t.Parallel()
-	g, belay := startGeth(t, 901, loopback.Host(t), "eth"), agenttest.NewBelay(t)
-	sign := func(key *ecdsa.PrivateKey, tx *types.DynamicFeeTx) *types.Transaction {
-		tx.ChainID, tx.GasFeeCap = big.NewInt(901), big.NewInt(100e9)
-		return types.MustSignNewTx(key, types.LatestSignerForChainID(tx.ChainID), tx)
+	g := startGuardedGeth(t)
+	other, sponsor, sponsored := sure(crypto.GenerateKey()), sure(crypto.GenerateKey()), sure(crypto.GenerateKey())
+	var gifts []hexutil.Bytes
+	for nonce, key := range []*ecdsa.PrivateKey{other, sponsor, sponsored} {
+		gift := &types.DynamicFeeTx{Nonce: uint64(nonce), To: addressOf(key), Value: big.NewInt(1e18), Gas: 1e6}
+		gifts = append(gifts, sure(signedFor901(userKey, gift).MarshalBinary()))
 	}
-	otherKey := sure(crypto.GenerateKey())
-	other := crypto.PubkeyToAddress(otherKey.PublicKey)
-	gift := sign(userKey, &types.DynamicFeeTx{To: &other, Value: big.NewInt(1e18), Gas: 1e6})
-	parent := g.sealSigned(1, []hexutil.Bytes{sure(gift.MarshalBinary())})
+	parent := g.sealSigned(1, gifts)
 
-	naming := func(block uint64) (message.Claim, types.AccessTuple) {
-		at := message.Position{ChainID: message.ChainIDFromUint64(902), BlockNumber: block}
-		claim := message.Message{Identifier: message.Identifier{Position: at}}.Claim()
-		return claim, types.AccessTuple{Address: message.Inbox, StorageKeys: message.AccessList(claim)}
+	pending := 0
+	pool := func(tx *types.Transaction) hexutil.Bytes {
+		eventually.Succeeds(t, func() error { return g.SendTransaction(t.Context(), tx) }) // It must have seen the gifts.
+		pending++
+		return sure(tx.MarshalBinary())
 	}
-	stuckClaim, namesStuck := naming(1)
-	_, namesSound := naming(2)
+	awaitPending := func() {
+		eventually.Succeeds(t, func() error {
+			var status struct{ Pending hexutil.Uint }
+			if err := g.Client.Client().Call(&status, "txpool_status"); err != nil || int(status.Pending) != pending {
+				return errors.Join(fmt.Errorf("%d transactions are pending", status.Pending), err)
+			}
+			return nil
+		})
+	}
+	stuckClaim, namesStuck := namingBlock(2)
+	_, namesSound := namingBlock(1)
 	const stuckCount, stuckGas = 12, 6e6
 	padding := types.AccessTuple{StorageKeys: make([]common.Hash, 3000)}
 	for nonce := range uint64(stuckCount) {
-		must(t, g.SendTransaction(t.Context(), sign(userKey, &types.DynamicFeeTx{
-			Nonce: 1 + nonce, To: &other, Gas: stuckGas, GasTipCap: big.NewInt(2e9), AccessList: types.AccessList{namesStuck, padding},
-		})))
+		pool(signedFor901(userKey, &types.DynamicFeeTx{
+			Nonce: uint64(len(gifts)) + nonce, To: addressOf(other), Gas: stuckGas, GasTipCap: big.NewInt(5e9),
+			AccessList: types.AccessList{namesStuck, padding},
+		}))
 	}
-	var others []hexutil.Bytes
-	for nonce, list := range []types.AccessList{nil, {namesSound}} {
-		tx := sign(otherKey, &types.DynamicFeeTx{Nonce: uint64(nonce), To: &user, Gas: 4e6, GasTipCap: big.NewInt(1e9), AccessList: list})
-		eventually.Succeeds(t, func() error { return g.SendTransaction(t.Context(), tx) }) // The pool must have seen the gift.
-		others = append(others, sure(tx.MarshalBinary()))
+	paying := func(key *ecdsa.PrivateKey, nonce uint64, tip int64, list ...types.AccessTuple) *types.Transaction {
+		return signedFor901(key, &types.DynamicFeeTx{
+			Nonce: nonce, To: &user, Gas: 4e6, GasTipCap: big.NewInt(tip), AccessList: list,
+		})
 	}
-	eventually.Succeeds(t, func() error {
-		var status struct{ Pending hexutil.Uint }
-		if err := g.Client.Client().Call(&status, "txpool_status"); err != nil || status.Pending != stuckCount+2 {
-			return errors.Join(fmt.Errorf("%d transactions are pending", status.Pending), err)
-		}
-		return nil
-	})
+	others := []hexutil.Bytes{pool(paying(other, 0, 1e9)), pool(paying(other, 1, 1e9, namesSound))}
+	awaitPending()
+	g.begin(parent.Block, 2, 60e6/stuckGas)
 
-	cfg := sure(config.ParseAgent(fmt.Appendf(nil, `
-chain: 901
-node: %s
-block_time: 1h
-belay: {urls: [%q]}
-engine: {url: %q, jwt_secret_file: %q, plain_geth: true, listen: "%s:9659"}
-`, g.httpURL(), belay.URL, g.engineURL(), g.secretFile, g.host), t.TempDir()))
-	var running sync.WaitGroup
-	running.Go(func() { sure(0, agent.Run(t.Context(), cfg, slog.New(slog.DiscardHandler))) })
-	t.Cleanup(running.Wait)
-	sequencer := optest.Dial(t, "http://"+cfg.Engine.Listen, engine.Authenticate(sure(client.ReadSecret(g.secretFile))))
-	eventually.Succeeds(t, func() error { return sequencer.Call(nil, "eth_chainId") })
-
-	// go-ethereum fills a payload in the background. So each try fetches the one that the last try began.
-	var begun struct{ PayloadID string }
-	fetch := func() ([]hexutil.Bytes, error) {
-		var envelope json.RawMessage
-		if err := sequencer.Call(&envelope, "engine_getPayloadV5", begun.PayloadID); err != nil {
-			return nil, err
-		}
-		return sure(engine.ParsePayload(envelope)).Transactions, nil
-	}
-	pause := 10 * time.Millisecond
-	eventually.Succeeds(t, func() error {
-		pause = min(2*pause, 5*time.Second) // A fetch ends the filling, which may take long on a busy machine.
-		time.Sleep(pause)
-		transactions, err := fetch()
-		if len(transactions) == 60e6/stuckGas {
-			return nil
-		}
-		attributes := optest.Attributes{Timestamp: 2, PrevRandao: randomHash(), Withdrawals: []any{}}
-		unbegun := sequencer.Call(&begun, "engine_forkchoiceUpdatedV3", engine.Forkchoice{Head: parent.Hash}, attributes)
-		return errors.Join(fmt.Errorf("the payload has %d transactions", len(transactions)), err, unbegun)
-	})
-
-	for name, c := range map[string]struct {
-		answer api.Answer
-		halts  []api.Halt
-		want   []hexutil.Bytes
-	}{
-		"they are undone":       {api.Answer{Verdict: api.Invalid, Reason: api.ReasonRolledBack}, nil, others},
-		"their route is halted": {api.Answer{Verdict: api.Retry, Reason: api.ReasonHalted}, nil, others},
-		"all is halted":         {api.Answer{Verdict: api.Retry, Reason: api.ReasonHalted}, []api.Halt{{}}, others[:1]},
-	} {
-		belay.With(func(s *agenttest.Script) { s.Gate.Halts = c.halts })
-		belay.Intercept(func(call optest.Call, next optest.Handler) (any, error) {
+	retry := func(reason api.Reason) api.Answer { return api.Answer{Verdict: api.Retry, Reason: reason} }
+	undone, valid := api.Answer{Verdict: api.Invalid, Reason: api.ReasonRolledBack}, api.Answer{Verdict: api.Valid}
+	doubt := []api.ChainBlock{{ChainID: stuckClaim.ChainID, Block: api.Block{Number: stuckClaim.BlockNumber}}}
+	wantIf := func(what string, answer api.Answer, gate api.Gate, want ...hexutil.Bytes) {
+		g.belay.With(func(s *agenttest.Script) { s.Gate = gate })
+		g.belay.Intercept(func(call optest.Call, next optest.Handler) (any, error) {
 			if call.Method == "belay_check" {
-				if claims, _ := message.ParseAccessList(optest.Param[api.Check](call, 0).AccessList); slices.Contains(claims, stuckClaim) {
-					return c.answer, nil
+				claims, _ := message.ParseAccessList(optest.Param[api.Check](call, 0).AccessList)
+				if slices.Contains(claims, stuckClaim) {
+					return answer, nil
 				}
 			}
 			return next(call)
 		})
-		if got := sure(fetch()); !slices.EqualFunc(got, c.want, slices.Equal) {
-			t.Errorf("if %s, the block has %d transactions, and not the other sender's %d", name, len(got), len(c.want))
+		if got := sure(engine.ParsePayload(sure(g.fetch()))).Transactions; !slices.EqualFunc(got, want, slices.Equal) {
+			t.Errorf("if %s, the block has %d transactions, and not the other senders' %d", what, len(got), len(want))
 		}
 	}
+	wantIf("they are undone", undone, api.Gate{}, others...)
+	wantIf("their route is halted", retry(api.ReasonHalted), api.Gate{}, others...)
+	wantIf("all is halted", retry(api.ReasonHalted), api.Gate{Halts: []api.Halt{{}}}, others[0])
+	wantIf("they are too young", retry(api.ReasonTooYoung), api.Gate{}, others...)
+	wantIf("their block is in doubt", valid, api.Gate{Doubt: doubt}, others...)
+
+	pool(paying(sponsored, 0, 2e9))
+	sponsors := pool(sponsoring(sponsor, sponsored, 3e9))
+	awaitPending()
+	wantIf("one in the pool spends another's nonce", undone, api.Gate{}, sponsors, others[0], others[1])
 }

@@ -1,10 +1,9 @@
 import { setTimeout as sleep } from 'node:timers/promises'
 import { type Cluster, type Reply, unsure } from './cluster.js'
-import { type Answer, type Check, decode, definite, encodeRequest } from './wire.js'
+import { hold } from './hold.js'
+import { type Answer, type Check, decode, definite } from './wire.js'
 
-// A validator holds a check only this long at a time, and is given as long again to reply. So one that stops costs a second.
-const holdMs = 500
-/** One that is unsure holds it more briefly, since another may soon be sure. */
+/** A validator that is unsure holds a check only briefly, since another may soon be sure. */
 const unsureHoldMs = 100
 /** Two passes of one check are this far apart, even if nobody will hold it. */
 const passIntervalMs = 100
@@ -27,9 +26,8 @@ export async function check(cluster: Cluster, { waitMs = 0, ...question }: Check
     if (answer.verdict !== 'retry' || leftMs() <= 0) return answer
     const mayBeHeld = answer.reason && answer.reason !== 'overloaded'
     if (mayBeHeld && (!unsure(passed) || cluster.retries.payForLater())) {
-      const wait = Math.min(Math.max(leftMs(), 1), unsure(passed) ? unsureHoldMs : holdMs)
-      const held = await cluster.ask(passed.from, encodeRequest('belay_check', [{ ...question, wait }]), wait + holdMs)
-      if (!held.error) answer = answerOf(held)
+      const held = await hold(cluster, passed.from, question, Math.min(Math.max(leftMs(), 1), unsure(passed) ? unsureHoldMs : Infinity))
+      if (held) answer = answerOf(held)
       if (answer.verdict !== 'retry') return answer
     }
     await sleep(Math.max(0, Math.min(nextPass - performance.now(), leftMs())))

@@ -19,7 +19,7 @@ export type Options = {
   timeoutMs?: number
 }
 
-type Validator = { url: string; distrustedUntilMs: number; lastTookMs: number; slowest?: { tookMs: number; atMs: number }; heardAtMs?: number; soundedAtMs?: number }
+export type Validator = { url: string; distrustedUntilMs: number; lastTookMs: number; slowest?: { tookMs: number; atMs: number }; heardAtMs?: number; soundedAtMs?: number }
 
 /** What one validator made of a request: a result or an error. */
 export type Reply = { from: Validator; result?: any; error?: Error }

@@ -93,8 +93,8 @@ export function toMessage(
   }
 }
 
-export function encodeRequest(method: string, params: unknown): string {
-  return JSON.stringify({ jsonrpc: '2.0', id: 0, method, params }, (_, value) => (typeof value === 'bigint' ? toHex(value) : value))
+export function encodeRequest(method: string, params: unknown, id = 0): string {
+  return JSON.stringify({ jsonrpc: '2.0', id, method, params }, (_, value) => (typeof value === 'bigint' ? toHex(value) : value))
 }
 
 const quantities = new Set([

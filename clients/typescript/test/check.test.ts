@@ -1,6 +1,7 @@
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
 import { createPublicClient, custom } from 'viem'
+import type { WebSocket } from 'ws'
 import { check } from '../src/check.js'
 import { Cluster } from '../src/cluster.js'
 import { belayActions, type Check, createBelayClient } from '../src/index.js'
@@ -45,12 +46,40 @@ test('with no answer, or no verdict in it, a check is retry', async (t) => {
 
 test('a check that waits is held by a validator, and by another if that one stops', bounded, async (t) => {
   let stopped = false
-  const stops: Script = ({ params }) => ((stopped ||= 'wait' in params[0]) ? undefined : { result: retry('not-seen') })
-  const holds: Script = ({ params }) => (stopped ? { result: params[0].wait > 0 ? valid : retry('not-seen') } : undefined)
+  const stops: Script = ({ params }) => ((stopped ||= params[0]?.wait > 0) ? undefined : { result: retry('not-seen') })
+  const holds: Script = ({ params }) => (stopped ? { result: params[0]?.wait > 0 ? valid : retry('not-seen') } : undefined)
   const { urls, validators } = await cluster(t, stops, holds)
+  const began = performance.now()
   const answer = await createBelayClient(urls, { timeoutMs: forever }).check({ ...question, waitMs: forever })
   assert.equal(answer.verdict, 'valid')
-  assert.deepEqual(validators[0].asked.slice(0, 2).map(({ params }) => params[0].wait), [undefined, 500])
+  const [passed, held] = validators[0].asked.map(({ params }) => params[0].wait)
+  assert.ok(passed === undefined && performance.now() - began < held)
+})
+
+test('checks that wait share one WebSocket, and are not polled', bounded, async (t) => {
+  const checks = 20
+  const sockets = new Set<WebSocket>()
+  const held: unknown[] = []
+  let beats = 0
+  const { urls, validators } = await cluster(t, ({ id, method, params }, socket) => {
+    if (method === 'belay_check' && !params[0].wait) return { result: retry('not-seen') }
+    if (!socket) return method === 'belay_check' ? { result: retry('not-seen'), afterMs: params[0].wait } : undefined
+    sockets.add(socket)
+    if (method === 'belay_check') return void held.push(id)
+    if (held.length === checks && ++beats === 12) for (const id of held) socket.send(JSON.stringify([{ id, result: valid }]))
+    return { result: { ready: true } }
+  })
+  const belay = createBelayClient(urls, { key: 'k', timeoutMs: forever })
+  const answers = await Promise.all(Array.from({ length: checks }, () => belay.check({ ...question, waitMs: forever })))
+  assert.ok(answers.every(({ verdict }) => verdict === 'valid'))
+  assert.deepEqual([sockets.size, validators[0].asked.length], [1, 2 * checks])
+  assert.ok(validators[0].asked.every(({ authorization }) => authorization === 'Bearer k'))
+})
+
+test('with no WebSocket, a check is held over HTTP', bounded, async (t) => {
+  const { urls, validators } = await cluster(t, ({ params }, socket) => (socket ? void socket.terminate() : { result: params[0]?.wait ? valid : retry('not-seen') }))
+  assert.equal((await createBelayClient(urls, { timeoutMs: forever }).check({ ...question, waitMs: forever })).verdict, 'valid')
+  assert.equal(validators[0].asked.at(-1)!.params[0].wait, 500)
 })
 
 test('a check that nobody will hold still waits, and does not spin', async (t) => {

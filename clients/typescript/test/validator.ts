@@ -8,7 +8,7 @@ import { type WebSocket, WebSocketServer } from 'ws'
 
 export type Request = { method: string; params: any[]; authorization?: string; port?: number }
 /** A reply's body, with its HTTP status if that is not 200, and any delay over HTTP. Undefined is silence. */
-export type Script = (request: Request, socket?: WebSocket) => { result?: unknown; error?: unknown; status?: number; afterMs?: number } | undefined
+export type Script = (request: Request & { id?: number }, socket?: WebSocket) => { result?: unknown; error?: unknown; status?: number; afterMs?: number } | undefined
 
 export const silent: Script = () => undefined
 export const says = (result: unknown): Script => () => ({ result })
@@ -20,7 +20,7 @@ export async function validator(t: TestContext, script: Script) {
   function answer(text: string, authorization?: string, socket?: WebSocket, port?: number) {
     const { id, method, params } = JSON.parse(text)
     if (method !== 'belay_node') asked.push({ method, params, authorization })
-    const reply = script({ method, params, authorization, port }, socket)
+    const reply = script({ id, method, params, authorization, port }, socket)
     return reply && { status: reply.status ?? 200, afterMs: reply.afterMs, body: JSON.stringify({ jsonrpc: '2.0', id, result: reply.result, error: reply.error }) }
   }
   const server = createServer(async (request, response) => {

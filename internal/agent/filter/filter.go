@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -73,9 +72,6 @@ func (f *Filter) Run(ctx context.Context) {
 	}
 	f.failsafe.run(ctx)
 }
-
-// ServeHTTP serves JSON-RPC.
-func (f *Filter) ServeHTTP(w http.ResponseWriter, r *http.Request) { f.server.ServeHTTP(w, r) }
 
 // Evict makes the pool drop its cross-chain transactions.
 func (f *Filter) Evict(why string) { f.failsafe.raise(why) }

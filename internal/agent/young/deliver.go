@@ -109,7 +109,7 @@ func (q *Queue) give(l *line, due []*kept, lacks uint64) (anyRipe bool) {
 				break
 			}
 			if waited {
-				answer, answers = q.checkAll(due[k:k+1])[0], nil
+				answer, answers = q.checkAll(due[k : k+1])[0], nil
 			}
 		}
 		if q.act(l, one, answer) {

@@ -1,0 +1,51 @@
+package seal
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/optest"
+)
+
+// cannotExecute makes the node refuse any list that has one of some transactions, as go-ethereum words it.
+func (r *rig) cannotExecute(failing ...hexutil.Bytes) {
+	r.execution.Intercept(func(c optest.Call, next optest.Handler) (any, error) {
+		if attributes := optest.Param[*optest.Attributes](c, 1); attributes != nil {
+			for _, one := range attributes.Transactions {
+				if slices.ContainsFunc(failing, func(f hexutil.Bytes) bool { return slices.Equal(f, one) }) {
+					return nil, &api.Error{Code: -32000, Message: fmt.Sprintf("nonce too low: address %v, tx: 0", senderOf(one))}
+				}
+			}
+		}
+		return next(c)
+	})
+}
+
+func TestATransactionThatFailsKeepsNoEarlierOneOut(t *testing.T) {
+	names := types.AccessTuple{Address: message.Inbox, StorageKeys: message.AccessList(messageOf(10).Claim())}
+	pooled := []hexutil.Bytes{signedBy(100, 0, names)}
+	for sender := range byte(20) {
+		pooled = append(pooled, signedBy(1+sender, 0))
+	}
+	pooled = append(pooled, signedBy(1, 1), signedBy(21, 0))
+	r := newRig(t, time.Hour, pooled...)
+	r.belay.With(func(s *script) { s.Answer = invalid })
+
+	r.cannotExecute(pooled[2])
+	r.wantSealed(slices.Concat(pooled[1:2], pooled[3:])...)
+
+	t.Log("its sender's earlier one stays")
+	r.cannotExecute(pooled[21])
+	r.wantSealed(slices.Concat(pooled[1:21], pooled[22:])...)
+
+	t.Log("with many, the block has what comes before them")
+	r.cannotExecute(pooled[5:]...)
+	r.wantSealed(pooled[1:5]...)
+}
