@@ -28,4 +28,32 @@ Only the node knows what gas a transaction uses, so each counts with its limit. 
 **Cost.** The node must serve `txpool`, which `belay doctor agent` demands. While any message is stuck, each block reads the whole pool and checks its messages, with a quarter of a block time for each. That was not timed with a full pool.
 A block that is filled so has no blobs, and ignores the node's least tip.
 
-**Left.** A block's worth of messages that are only too young, or in doubt, still empties blocks until that ends. So does a pool that is full of stuck messages, for whoever tips less.
+## Three more ways, and one rule
+
+A model that was testing the clients, at 62735a4c, again left 400 deliveries in geth's pool. In three cases every block was then empty for the 40 s watched.
+
+| Case | Cause | Cure | The payment was then in after |
+|---|---|---|---|
+| Users also sent 3,000 transactions of 4 KB. | The whole pool had to be read in a quarter of a block time, and a late reading was thrown away. Empty blocks never shrank the pool. | The reading goes on in the background, and serves later blocks, less what blocks have taken since. | 19 s, as with no deliveries: it is behind nine full blocks |
+| A sponsor's EIP-7702 authorization spent the nonce of a pending payment. | geth's builder passes over a transaction that fails, but refuses a whole list that has one. | The sender that the error names is left out. After two tries the list is cut before the fault. | 2 s |
+| The deliveries were only too young. | That path only subtracted, and so did the one for messages in doubt. | One path for all. | 2 s |
+
+Each was run once. By reading, there was a fourth: of the two lists the longer was built, and if that had no message, the valid ones in the shorter were dropped.
+
+**The rule.** Keep what remains of the node's choice, and fill the rest from the pool. Why a transaction is left out changes only the test that it is put to. That replaced three ways to build a block again, and the choice between two lists.
+
+**Options that lost,** none of them built:
+
+- Only dropping the named sender. A hundred such pairs would take a hundred builds, and none would be cleared. What comes before a fault has been executed, so the cut always gains some.
+- Asking each sender's nonce, to bring an old reading up to date. That is thousands of calls for a block, where the blocks' lists of hashes take one each.
+- Following the pool by a subscription. It needs a WebSocket, and tells of no removal.
+
+**Tests.** `TestABlocksWorthOfStuckMessagesKeepsNoOtherTransactionOut` now has the young, the doubted and the sponsored case. Also `TestAReadingOfThePoolThatOutlastsABlockServesLaterOnes` and `TestATransactionThatFailsKeepsNoEarlierOneOut`.
+
+**Cost.** A young or doubted message now also makes each block read the pool. If that is slow, the first block or two are still empty, and a block may take a transaction that its sender replaced a few seconds earlier. A list that fails costs up to six more builds.
+
+**Left.**
+
+- Only plain go-ethereum's pool is read. An OP Stack block has further limits, and no such node was at hand to try. That is the known issue `stuck-in-an-op-pool`.
+- A pool that is full of stuck messages refuses whoever tips less. That is the node's own rule, and its sender is told.
+- Transactions from the pool count with their gas limits, so a few with vast limits and the best tips leave a refilled block mostly unused.

@@ -12,4 +12,12 @@
 
 **Cost.** If a delivery expires in the pool, the later ones move down by a nonce, and the last may be delivered twice. The example already demands a contract that refuses that.
 
-**Still open.** A model that tried to break the cure let a delivery expire in geth's pool, with a window of 20 s. None of 21 messages was then delivered: `deliver` returns before its check while its last delivery is in the pool. No cure was tried, and it has no marked test.
+## One that expires in the pool
+
+A model that tried to break the cure let a delivery expire in geth's pool, with a window of 20 s. None of 21 messages was then delivered.
+
+**Cause.** `deliver` returned before its check while its last delivery was in the pool, and geth keeps that for ever.
+
+**Cure.** It checks first. The next message then takes the nonce, at a higher fee. That costs a check for each delivery in the pool, five times a second.
+
+**Test.** `TestTheRelayerPassesOverAMessageThatExpiresInThePool`, on go-ethereum. It moves the relayer's clock, so that no step races the window.

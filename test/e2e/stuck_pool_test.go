@@ -95,7 +95,8 @@ func TestABlocksWorthOfStuckMessagesKeepsNoOtherTransactionOut(t *testing.T) {
 	g.begin(parent.Block, 2, 60e6/stuckGas)
 
 	retry := func(reason api.Reason) api.Answer { return api.Answer{Verdict: api.Retry, Reason: reason} }
-	undone, valid := api.Answer{Verdict: api.Invalid, Reason: api.ReasonRolledBack}, api.Answer{Verdict: api.Valid}
+	undone := api.Answer{Verdict: api.Invalid, Reason: api.ReasonRolledBack}
+	valid := api.Answer{Verdict: api.Valid, Level: api.CrossUnsafe}
 	doubt := []api.ChainBlock{{ChainID: stuckClaim.ChainID, Block: api.Block{Number: stuckClaim.BlockNumber}}}
 	wantIf := func(what string, answer api.Answer, gate api.Gate, want ...hexutil.Bytes) {
 		g.belay.With(func(s *agenttest.Script) { s.Gate = gate })

@@ -94,10 +94,12 @@ func (h *Header) Block() api.Block { return api.Block{Number: uint64(h.Number), 
 func (n *Node) Head(ctx context.Context) (head api.Block, err error) {
 	err = n.Ask(ctx, &head, "eth_getBlockByNumber", "latest", false)
 	if err == nil && head == (api.Block{}) {
-		err = fmt.Errorf("%s has no head just now", n.Name())
+		err = n.errNoHead()
 	}
 	return head, err
 }
+
+func (n *Node) errNoHead() error { return fmt.Errorf("%s has no head just now", n.Name()) }
 
 // ByHash returns nil if the node lacks the block.
 func (n *Node) ByHash(ctx context.Context, hash common.Hash) (header *Header, err error) {
@@ -106,9 +108,22 @@ func (n *Node) ByHash(ctx context.Context, hash common.Hash) (header *Header, er
 }
 
 // At returns the block of the node's branch at a height, or the zero block if the node is below that.
-func (n *Node) At(ctx context.Context, number uint64) (found api.Block, err error) {
-	err = n.Ask(ctx, &found, "eth_getBlockByNumber", hexutil.Uint64(number), false)
-	return found, err
+// After a crash go-ethereum goes back to an earlier head, and still serves by number the blocks that it had above that.
+func (n *Node) At(ctx context.Context, number uint64) (api.Block, error) {
+	const method = "eth_getBlockByNumber"
+	var head, found api.Block
+	err := n.CallAll(ctx,
+		rpc.BatchElem{Method: method, Args: []any{"latest", false}, Result: &head},
+		rpc.BatchElem{Method: method, Args: []any{hexutil.Uint64(number), false}, Result: &found})
+	switch {
+	case err != nil:
+		return api.Block{}, fmt.Errorf("%s: %w", method, err)
+	case head == (api.Block{}):
+		return api.Block{}, n.errNoHead()
+	case head.Number < number:
+		return api.Block{}, nil
+	}
+	return found, nil
 }
 
 // Tagged returns the node's safe or finalized block, or the zero block if it has none.

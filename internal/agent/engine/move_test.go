@@ -3,7 +3,9 @@ package engine
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -36,13 +38,19 @@ func TestASteadilySlowNodeIsNotTakenForAPause(t *testing.T) {
 func TestAForkchoiceLapsesAtANodeThatKnowsNoExpiry(t *testing.T) {
 	nodesTime, lapses := time.Now().Add(20*time.Second).Truncate(time.Second), make(chan time.Time, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if body, _ := io.ReadAll(r.Body); bytes.Contains(body, []byte("engine_forkchoice")) {
+		body, _ := io.ReadAll(r.Body)
+		if bytes.Contains(body, []byte("engine_forkchoice")) {
 			var claims jwt.RegisteredClaims
 			_, _, _ = jwt.NewParser().ParseUnverified(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "), &claims)
 			lapses <- claims.IssuedAt.Add(time.Minute)
 		}
 		w.Header().Set("Date", nodesTime.UTC().Format(http.TimeFormat))
-		_, _ = io.WriteString(w, `{"id": 1, "result": {"number": "0x1", "payloadStatus": {"status": "VALID"}}}`)
+		const result = `"result": {"number": "0x1", "payloadStatus": {"status": "VALID"}}`
+		if batch := []struct{ ID int }{}; json.Unmarshal(body, &batch) == nil {
+			_, _ = fmt.Fprintf(w, `[{"id": %d, %s}, {"id": %d, %[2]s}]`, batch[0].ID, result, batch[1].ID)
+		} else {
+			_, _ = fmt.Fprintf(w, `{"id": 1, %s}`, result)
+		}
 	}))
 	defer server.Close()
 	secret := filepath.Join(t.TempDir(), "secret")

@@ -11,6 +11,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/message"
+	"github.com/meridian-network/belay/test/known"
 	"github.com/meridian-network/belay/test/optest"
 )
 
@@ -48,4 +49,21 @@ func TestATransactionThatFailsKeepsNoEarlierOneOut(t *testing.T) {
 	t.Log("with many, the block has what comes before them")
 	r.cannotExecute(pooled[5:]...)
 	r.wantSealed(pooled[1:5]...)
+}
+
+// The node's block has room for only the young message. Its pool also has a payment.
+func TestABlocksWorthOfYoungMessagesKeepsNoTransactionOutOfAnOPStackBlock(t *testing.T) {
+	if known.Bug(t, "stuck-in-an-op-pool", "the block has") {
+		return
+	}
+	r, encoded, payment := newRig(t, time.Hour, consumer), signedBy(1, 0), new(types.Transaction)
+	must(t, payment.UnmarshalBinary(encoded))
+	r.execution.Intercept(func(c optest.Call, next optest.Handler) (any, error) {
+		if c.Method == "txpool_content" {
+			return map[string]any{"pending": map[string]any{senderOf(encoded).Hex(): map[int]any{0: payment}}}, nil
+		}
+		return next(c)
+	})
+	r.belay.With(func(s *script) { s.Young = []uint64{11} })
+	r.wantSealed(encoded)
 }

@@ -2,6 +2,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -52,11 +53,28 @@ func (u *Client) Name() string { return config.NodeName(u.url) }
 
 // Call returns the program's own error, as an [rpc.Error], or else one that says why it gave no reply.
 func (u *Client) Call(ctx context.Context, result any, method string, params ...any) error {
+	return u.use(ctx, func(ctx context.Context, client *rpc.Client) error {
+		return client.CallContext(ctx, result, method, params...)
+	})
+}
+
+// CallAll makes several calls in one request. It returns the first error, as [Client.Call] would.
+func (u *Client) CallAll(ctx context.Context, calls ...rpc.BatchElem) error {
+	return u.use(ctx, func(ctx context.Context, client *rpc.Client) error {
+		err := client.BatchCallContext(ctx, calls)
+		for _, call := range calls {
+			err = cmp.Or(err, call.Error)
+		}
+		return err
+	})
+}
+
+func (u *Client) use(ctx context.Context, ask func(context.Context, *rpc.Client) error) error {
 	ctx, cancel := context.WithTimeout(ctx, u.timeout)
 	defer cancel()
 	client, err := u.connect(ctx)
 	if err == nil {
-		err = client.CallContext(ctx, result, method, params...)
+		err = ask(ctx, client)
 	}
 	if err == nil {
 		return nil

@@ -1,0 +1,26 @@
+# Kept transactions were lost when they ripened together
+
+**Who found it.** A model that was testing the clients, at 62735a4c.
+
+**How it showed.** 100 relayers sent 10,000 deliveries through the agent, on a route with a least age. Each got its hash. The source's next batch made them all old enough, and about 4,700 never got into a block, in 4 runs of 4. Nothing was logged.
+geth ran with `--txpool.nolocals`. Without that, its own tracker sent them again.
+
+**The cause.** The agent offered each transaction the moment that it was valid, and forgot it once the node had replied with its hash. So a steady stream became one burst. geth took all, and then trimmed its pending list to 5,120 with no error.
+
+**The cure.** The node's reply proves nothing, so a transaction is kept until a block has spent its nonce. One goroutine serves each sender. It reads the sender's latest and pending nonces, and offers whatever the node lacks, up to the first gap, each after a fresh check.
+Only 2,048 are in the pool at a time, so that the burst pushes out no other user's. A full pool no longer counts as a refusal.
+In one run of the first case, all 10,000 were in six blocks in a row, four of them full.
+
+A sender's transactions are now checked together. Each used to wait for the one before it, and for a check of its own, which gave 25 to 30 a second. One sender's new rate was not timed.
+
+**Options that lost,** none of them built:
+
+- Pacing alone. No pace is safe beside other users' traffic, a stalled chain, a failsafe or a restart of the node.
+- Offering again with no window. Nothing kept would be lost, but the burst would evict transactions that went straight to the node.
+- A window that only a block frees. Transactions that pay too little would close it for an hour. So a place lapses after 30 s, and one sender gets half the window at most.
+- Asking for each transaction by its hash. That is a call for each, and cannot tell a replacement from a loss.
+
+**Cost.** Two calls of the node each second for a sender with transactions in the pool, 16 at a time in all. A transaction takes the agent's room until it is in a block. A chain that can take over 2,048 in a block gets the kept ones more slowly than it could.
+If the chain stalls, the pool still gains a window every 30 s. The agent's own are then offered again, but others' may be pushed out.
+
+**Tests.** `TestWhatThePoolSilentlyDropsIsOfferedAgain`, `TestOnlyAWindowOfWhatRipensTogetherIsInThePoolAtOnce`, and the others in `internal/agent/young/deliver_test.go`.
