@@ -26,6 +26,9 @@ func (g *Guard) refuseIfOrphaned(ctx context.Context, hash common.Hash) error {
 	if !unpublished {
 		return nil
 	}
+	if head, err := g.node.Head(ctx); head == parent || err != nil { // That reads one block, and OnBranch two.
+		return err
+	}
 	if stays, err := g.node.OnBranch(ctx, parent); stays || err != nil {
 		return err
 	}
