@@ -47,7 +47,7 @@ func (n *Node) Pool(ctx context.Context, block *Payload, blockTime time.Duration
 	}
 	n.poolMu.Lock()
 	defer n.poolMu.Unlock()
-	n.collectReading()
+	_ = n.collectReading() // If that failed, the next one begins now.
 	if n.reading == nil {
 		n.reading = &poolReading{done: make(chan struct{}), began: time.Now(), head: block.Parent.Number}
 		go n.readPool(context.WithoutCancel(ctx), n.reading)
