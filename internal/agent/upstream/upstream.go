@@ -142,22 +142,26 @@ func (u *Client) Pass(ctx context.Context, method string, params ...any) (result
 	return result, err
 }
 
+// connect loads the client only once for each use, since a call that runs out of time takes it away.
 func (u *Client) connect(ctx context.Context) (*rpc.Client, error) {
-	if u.client.Load() == nil {
+	for {
+		if client := u.client.Load(); client != nil {
+			return client, nil
+		}
 		client, err := rpcdial.Dial(ctx, u.url, u.options...)
-		if err != nil {
-			return nil, err
+		if err != nil || u.client.CompareAndSwap(nil, client) {
+			return client, err
 		}
-		if !u.client.CompareAndSwap(nil, client) {
-			client.Close()
-		}
+		client.Close()
 	}
-	return u.client.Load(), nil
 }
 
 // Close ends the connection. A nil client has none.
 func (u *Client) Close() {
-	if u != nil && u.client.Load() != nil {
-		u.client.Load().Close()
+	if u == nil {
+		return
+	}
+	if client := u.client.Load(); client != nil {
+		client.Close()
 	}
 }
