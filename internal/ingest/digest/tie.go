@@ -13,16 +13,16 @@ import (
 // passedByOnRival returns a refutation of a message that names an unbuilt block, if its source has left a posted block
 // that waits for this one, and has passed this one's timestamp on the other branch. See [verdict.Tie].
 func (m *matching) passedByOnRival(state *safety.State, source int, consumed ethrpc.Consumed) *safety.Refutation {
-	s, c, chains := m.sources[source], state.Chain(source), m.Chains()
+	s, c := m.sources[source], state.Chain(source)
 	// A block that rests on this one is no older, and a branch with a later timestamp refutes the message by itself.
 	mayTie := c.Firm() > c.Height(api.CrossUnsafe) && c.At(c.Top()).Time == consumed.Timestamp
-	if s.soughtTie || !mayTie || source == m.chain || source >= len(chains) {
+	if s.soughtTie || !mayTie || source == m.chain || source >= len(m.Chains()) {
 		return nil
 	}
 	s.soughtTie = true
 	m.followNodes()
 	consumer := safety.Link{Chain: uint32(m.chain), Block: m.header.Block()}
-	nodes, settlement := chains[source].Watcher.Evidence(), m.Settlement.Settlement(state)
+	nodes, settlement := m.Chains()[source].Watcher.Evidence(), m.Settlement.Settlement(state)
 	proven := s.tie.Look(consumer, m.header.Time, consumed.BlockNumber, c, nodes, settlement, time.Now())
 	if m.lacksProof = m.lacksProof || s.tie.Suspected(); !proven {
 		return nil
