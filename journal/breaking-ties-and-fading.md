@@ -14,7 +14,7 @@ A model that wrote none of them read the cures of `left-tie`, `early-freeze` and
 | What | How much |
 |---|---|
 | A halt or an announcement while checks wait for fading nodes, with a spare node of the chain or of settlement hung in two rounds of three | 12 rounds and 9,700 checks. Of those, 2,600 were held across the act, and none of them was valid. Nor was any of the 2,700 that were sent after it. It held again beside a voter of 12f1ce31. |
-| Load with kills, pauses, cuts, and old and empty disks, beside a voter of 12f1ce31, after the cures | One run: 68,000 checks and 20 notices |
+| Load with kills, pauses, cuts, and old and empty disks, after the cures | Two runs, one beside a voter of 12f1ce31: 139,000 checks and 45 notices |
 | Simulated tangles, after the cures | 100 seeds with only those faults, and 60 with all faults. All were clean. |
 
 ## Only read
