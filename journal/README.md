@@ -41,6 +41,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [The cascade's path](cascade-path.md): each step from a rewind to the last chain, beside its floor.
 - [What no system can do](what-no-system-can-do.md): the limits of the promises, each with its proof.
 - [The late notices that were looked at again](late-notices-left.md): one more cure, and why the others stay.
+- [Two histories](two-histories.md): why each late notice must wait, and those that are only uncured.
 - [Clocks that are 2 s slow, and scenes that failed by chance](slow-clocks.md).
 - [A forgery's cascade, and a stock chain's second notice](reading-ahead.md)
 
@@ -64,6 +65,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Anchors and restores](anchors-and-restores.md): beginning in the middle of a history, with no guess.
 - [Chains that a restore has lost](lost-chains.md): why no anchor is guessed.
 - [The takeover on settlement](takeover.md).
+- [Should every skip need a takeover?](skips-and-takeovers.md): tried, and not kept. A skip needs an archive instead.
 - [The agreed log in the object store](log-copy.md): tails against whole backups, and drills that share the bucket.
 - [A backup's notices after a restore](notices-after-a-restore.md).
 - [Old voters and full disks](old-voters-and-full-disks.md): seven cases, and what retry or refusal cures in each.
@@ -117,6 +119,8 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [One agreed record for each rebuild](rebuild-record.md).
 - [One order of work](one-order-of-work.md), [the cost of a log](cost-of-a-log.md), and [what 120 idle chains cost](idle-work.md).
 - [Lateness is not loss](lateness-is-not-loss.md): how a validator tells its own full link from a slow sender, and each rule's gain.
+- [A link that queues for seconds](a-long-queue.md): telling its delay by the polls, ending races, and the order of blocks on a narrow link.
+- [Slow checks](slow-checks.md): what the slowest wait for, and why that is not won back.
 - [Hashing near its kernel](hashing-near-the-kernel.md), and [the work for each chain](work-for-each-chain.md).
 
 ## Keeping history
@@ -127,6 +131,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [A dead chain's only copies](only-copies.md): receipts, scrubbing, and marks of finality.
 - [No last copy is deleted for room](no-last-copy.md): why a node is no copy, and what it costs to read another before each deletion.
 - [Who may delete](who-may-delete.md): each path that deletes or overwrites, its proof, and a model of faults.
+- [A search for three mistakes](what-passed-for-well.md): errors taken for "none", settings that only files have, and health that hides a stopped log.
 - [Archive what no disk has](archive-what-no-disk-has.md): single blocks, a given-up copy's digests, and blocks' transactions.
 - [The record of transfers](transfers.md): deliveries by block, hashes kept once until they fall, and a fixed share.
 - [Following a transaction](transactions.md): finding one that was undone, with no index.
@@ -197,6 +202,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Trying to break the cures for unsaved logs, overheard keys and stuck pools](breaking-saved-logs-and-keys.md): one piece of wrong advice, and what held.
 - [Trying to break the quicker log and core](breaking-the-quicker-log.md): upgrades under faults, and states compared between releases.
 - [Testing 62735a4c](testing-62735a4c.md): eleven bugs, what held, and the leads.
+- [Trying to break ties, fading and late nodes](breaking-ties-and-fading.md): three ways to undo a sound block.
 
 ## Runs and bugs
 
@@ -211,6 +217,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Leads that were traced, or did not repeat](traced-leads.md).
 - [Mutants and judges after the cures](mutants-after-the-cures.md).
 - [The last promise runs](last-promise-runs.md), and [the other last checks](last-checks.md).
+- [The promise runs that failed, played again](promise-runs-named.md), and [the chaos seeds that once failed](regressions.md).
 - [Every change, by release](changes-in-full.md), with what each fix cost.
 - [bugs/](bugs) has a file for each bug: how it showed, its cause, its cure, its test, and what the cure cost.
 - [The failures at baa0000](failures-at-baa0000.md), where many of those began, and [the bugs that were found before that](bugs-found.md).
