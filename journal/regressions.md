@@ -21,7 +21,7 @@ The rate of `early-freeze` was lower than [at the last count](last-checks.md), 1
 
 ## Simulated seeds beside them
 
-About 1,450 new seeds ran, across the gate's changes of that time. None gave a wrong answer. One was late with no listed cause, which showed [a refutation that waited twice](bugs/refutation-waited-twice.md).
+About 1,500 new seeds ran, across the gate's changes of that time. None gave a wrong answer. One was late with no listed cause, which showed [a refutation that waited twice](bugs/refutation-waited-twice.md).
 The last 660 ran with that cured, and with the first repair of the rule for ties: 240 with words, 190 with derived chains, and 230 with tangles. None failed, and ten met listed issues.
 
 The simulation did not find the two wrong answers of the first rule for ties. Its tangles give the posted block no other reason to be invalid, and name no real log of the other branch.
