@@ -66,7 +66,7 @@ func TestDisk_AVoterThatCaughtUpFromAnOldDiskRecoversItsNotices(t *testing.T) {
 		t.Fatalf("%v: %s", err, said)
 	}
 	v.start()
-	must(t, v.admin.ConfirmChains(t.Context(), votersStopped))
+	must(t, v.vouch(votersStopped))
 	waitFor(t, "B1 to be judged", func() bool { return v.standing(b1) == "invalid" || v.standing(b1) == "cross-unsafe" })
 	if got := v.standing(b1); got != "invalid" {
 		t.Errorf("%v is %s", b1, got)
