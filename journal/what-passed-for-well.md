@@ -38,9 +38,9 @@ Each key of the configuration was looked at.
 
 | Looked at | Found |
 |---|---|
-| `/readyz`, `belay_ready`, `belay_node` | Voters with no leader were ready. [Cured](bugs/alerts-and-a-cut-off-voter.md). A full or frozen disk, a stuck replica and a stalled log were known. |
+| `/readyz`, `belay_ready`, `belay_node` | A full or frozen disk, a stuck replica and a stalled log each end readiness. **A wrong guess:** that voters with no leader stay ready, as they propose nothing after 2 s. A rule for that was written, and taken out: its story passed without it, since a lost leader is replaced before those 2 s begin. Elections that fail for long, beside a barrier that works, were not staged. |
 | A restored cluster that awaits its takeover | It is ready, and acknowledges no halt. **Left:** its halts are in force, and it pages. |
-| Each rule of `deploy/alerts.yaml` | Six went by validators that were cut off. Cured there too. |
+| Each rule of `deploy/alerts.yaml` | Six went by validators that were cut off. [Cured](bugs/alerts-and-a-cut-off-voter.md). |
 | "All is well" | It needs an empty diagnosis, and the last resort lists any head that is withheld. A restart emptied two troubles. Cured there too. |
 | Each mention of a void or an abandon in `diagnosis` | None is named while settlement is unread, or the validators are short. One was [withheld wrongly](bugs/void-advised-when-short.md). |
 | A chain that is late in posting, and a doubt of over 10 s | These still name a forced abandon as the last resort, though waiting may help. **Left.** The command lists what it would undo, and asks. |

@@ -1,13 +1,12 @@
 # One cut-off voter silenced the alerts, and a restart ended them
 
-**Who found it.** A model that played an operator on call, at 12f1ce31. The last row was found by reading, in [a search for the same mistake](../what-passed-for-well.md).
+**Who found it.** A model that played an operator on call, at 12f1ce31.
 
 | How it showed | Cause | Cure | Test |
 |---|---|---|---|
 | A voter was cut off beside settlement's nodes. Every check got retry for 100 s, and no page fired. Nor did one for a chain that ignored a notice. | Those rules asked that every validator agree, and counted the one with the old view. That view could also raise a false page. | A validator that is not ready neither raises a chain's alert nor silences one. If none is ready, `BelayUnavailable` pages. | The last case of `deploy/testdata/alerts_test.yaml` |
 | After a rolling restart all was well, though a chain had stopped posting. | The pace of its batches was only in memory, and a chain with no known pace gets 30 minutes. | It is saved every 10 s, in `data/troubles`. | `TestARestartHidesNoLateBatchAndItsOutageMakesNone`, `TestDiagnosis_ARestartDoesNotHideAChainThatHasStoppedPosting` |
 | The count of messages consumed in a halt fell, and its page ended with the halt still in force. | It counted only blocks that were not final. | Final blocks are added up as the core forgets them, and the sum is saved in the same file. | `TestDiagnosis_MessagesConsumedAgainstAHaltStillCountOnceFinalAndAfterARestart` |
-| Voters with no leader were ready, though they could make no halt. | Checks need no leader. A stalled log counted only while a record was being proposed, and none is begun after 2 s without a leader. So it took a lull in the blocks. | A validator is not ready once it has had no leader, and has applied nothing, for 5 s. | `TestDiagnosis_VotersWithNoLeaderAreNotReady` |
 
 The pages for a full disk and for refused work now name the voter and the class of client.
 

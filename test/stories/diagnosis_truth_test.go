@@ -26,33 +26,6 @@ func (v *node) tellsOf(kind api.TroubleKind, words string) {
 	waitFor(v.t, fmt.Sprintf("%s to say %q", kind, words), func() bool { return strings.Contains(v.troubleOf(kind), words) })
 }
 
-// The two that are left confirm checks, and are slow to elect a leader.
-func TestDiagnosis_VotersWithNoLeaderAreNotReady(t *testing.T) {
-	n := newNetwork(t)
-	voters, between := n.foundLinked(3, 0)
-	for _, v := range voters {
-		v.config.Tuning.ElectionTimeout = 10 * time.Second
-	}
-	a1, _ := voters[0].startWithPair(voters...)
-	voters = leaderFirst(voters)
-	chains := []*chain{n.S, n.A, n.B, n.C}
-	for _, c := range chains {
-		c.Pause()
-	}
-	time.Sleep(5 * time.Second) // No record is then under way, which would show that the log has stalled.
-	between.sever(voters[0], voters[1])
-	between.sever(voters[0], voters[2])
-	waitFor(t, "a voter to say that it is not ready", func() bool {
-		about, err := voters[1].client.Node(t.Context())
-		return err == nil && !about.Ready
-	})
-	for _, c := range chains {
-		c.Resume()
-	}
-	voters[1].ready()
-	voters[1].says(a1.Message(0), "valid cross-unsafe")
-}
-
 func TestDiagnosis_MessagesConsumedAgainstAHaltStillCountOnceFinalAndAfterARestart(t *testing.T) {
 	n, v := alone(t)
 	a1 := n.finalize(1, hello)[0]
