@@ -11,6 +11,9 @@ Only a block whose batch is known not to be final needs no question.
 
 **Cost.** More voids after a restore get retry while a voter is down, those of derived chains among them. A finalized block whose sources nobody has waits, and no void ends that wait.
 
+**That cure asked only the indexes.** A second model emptied every data folder, and the void was accepted again before the confirmation, 2 times in 2. So until then it is also refused if the chain's nodes show the block as finalized.
+A node may have no such tag, so their silence refuses nothing, and costs such a void up to 2 s. The test is `TestRestore_NoBlockThatItsNodesShowAsFinalizedIsVoidedBeforeTheConfirmation`.
+
 **What is left.** An index that is lost, or is a drill's, shows nothing. Nor is one asked about a block that neither the saved log nor any node has.
 
 **Test.** `TestRestore_AConsumerThatAnIndexShowsAsFinalizedIsNeverVoided`.

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -109,6 +110,37 @@ func TestRestore_NoFinalizedBlockIsVoidedWhileItsNodesCannotShowIt(t *testing.T)
 		wantCode(t, void(final[0]), api.CodeRetry)
 		must(t, void(open))
 	})
+}
+
+// Every index is lost too, so only the chain's node knows of the finality.
+func TestRestore_NoBlockThatItsNodesShowAsFinalizedIsVoidedBeforeTheConfirmation(t *testing.T) {
+	n, v := alone(t)
+	saved := n.A.Add(hello)
+	v.shows("cross-unsafe", saved)
+	restore := v.backUp()
+	later := n.A.Add(hello)
+	n.S.Finalize(n.S.Add(post(saved, later)))
+	v.shows("finalized", saved, later)
+	n.A.Finalize(later)
+	open := n.A.Add(hello)
+	v.stop()
+	must(t, os.RemoveAll(v.config.IndexDir()))
+	restore()
+	v.status()
+	void := func(b *block) error {
+		_, err := v.admin.VoidBlock(t.Context(), api.VoidRequest{ChainID: n.A.ID, Hash: b.Hash, Reason: "a story"})
+		return err
+	}
+	for _, b := range []*block{saved, later} {
+		waitFor(t, "the void to be refused", func() bool {
+			err := void(b)
+			if err == nil {
+				t.Fatalf("%v was finalized, and is voided", b)
+			}
+			return strings.Contains(err.Error(), "as finalized, as the lost log may have")
+		})
+	}
+	waitFor(t, "the void of a block above those", func() bool { return void(open) == nil })
 }
 
 // Derived A waits for finality. B has caught up, and consumes nothing. A cross-safe block of A is then voided.
