@@ -2,6 +2,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -52,11 +53,28 @@ func (u *Client) Name() string { return config.NodeName(u.url) }
 
 // Call returns the program's own error, as an [rpc.Error], or else one that says why it gave no reply.
 func (u *Client) Call(ctx context.Context, result any, method string, params ...any) error {
+	return u.use(ctx, func(ctx context.Context, client *rpc.Client) error {
+		return client.CallContext(ctx, result, method, params...)
+	})
+}
+
+// CallAll makes several calls in one request. It returns the first error, as [Client.Call] would.
+func (u *Client) CallAll(ctx context.Context, calls ...rpc.BatchElem) error {
+	return u.use(ctx, func(ctx context.Context, client *rpc.Client) error {
+		err := client.BatchCallContext(ctx, calls)
+		for _, call := range calls {
+			err = cmp.Or(err, call.Error)
+		}
+		return err
+	})
+}
+
+func (u *Client) use(ctx context.Context, ask func(context.Context, *rpc.Client) error) error {
 	ctx, cancel := context.WithTimeout(ctx, u.timeout)
 	defer cancel()
 	client, err := u.connect(ctx)
 	if err == nil {
-		err = client.CallContext(ctx, result, method, params...)
+		err = ask(ctx, client)
 	}
 	if err == nil {
 		return nil
@@ -100,6 +118,9 @@ func (r *refusal) Error() string  { return r.text }
 func (r *refusal) ErrorCode() int { return r.code }
 func (r *refusal) ErrorData() any { return r.data }
 
+// Refused reports whether an error is the program's own.
+func Refused(err error) bool { return Says(err, "") }
+
 // Says reports whether a program refused a call with some words, in lower case. Some give no code that would tell.
 func Says(err error, words string) bool {
 	refusal, refused := errors.AsType[rpc.Error](err)
@@ -121,22 +142,26 @@ func (u *Client) Pass(ctx context.Context, method string, params ...any) (result
 	return result, err
 }
 
+// connect loads the client only once for each use, since a call that runs out of time takes it away.
 func (u *Client) connect(ctx context.Context) (*rpc.Client, error) {
-	if u.client.Load() == nil {
+	for {
+		if client := u.client.Load(); client != nil {
+			return client, nil
+		}
 		client, err := rpcdial.Dial(ctx, u.url, u.options...)
-		if err != nil {
-			return nil, err
+		if err != nil || u.client.CompareAndSwap(nil, client) {
+			return client, err
 		}
-		if !u.client.CompareAndSwap(nil, client) {
-			client.Close()
-		}
+		client.Close()
 	}
-	return u.client.Load(), nil
 }
 
 // Close ends the connection. A nil client has none.
 func (u *Client) Close() {
-	if u != nil && u.client.Load() != nil {
-		u.client.Load().Close()
+	if u == nil {
+		return
+	}
+	if client := u.client.Load(); client != nil {
+		client.Close()
 	}
 }
