@@ -7,6 +7,47 @@ A separate model's review compared each with its replacement and with the promis
 
 A right answer now outranks time and service, so tests that demanded what a cure gives up were replaced. Changes that allow more are in bold.
 
+### Freezes, ties and late nodes
+
+[A second model](breaking-ties-and-fading.md#the-tests-that-were-changed) checked this table.
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestNode_AForgeryIsInvalidUntilItsNodeHasFrozen` (marked) demanded invalid 0.2 s before the freeze | `TestNode_NoCheckGetsRetryUntilItsNodeHasFrozen` | The same held poll, and an older timestamp. It asks of a forged, a real and a dependent log. **With no further block it demands retry no sooner than the freeze, and not invalid,** which [no system could give](bugs/early-freeze.md). With one, it demands the answers. |
+| `TestAForgeryGetsNoRetryUntilItsNodeHasFrozen` (marked) | The same name | The same polls. **It demands a wait where it demanded invalid,** and retry exactly at the freeze. |
+| `TestBatch_ALeftBlockThatNamesALaterOneOfItsLeftConsumerFalls` (marked) | The same name, unmarked | The same blocks and demand, once with the batches read first and once with the rivals. Its 10 s begin when both can be read. |
+| `TestCheckOfAForgeryIsQuickJustAfterASpareNodeDies` (marked): 500 ms, on real processes | The same name, unmarked: 100 ms, on the fake clock | The same fault, also for settlement's node, either replica and a key's checks. **It no longer counts the time that work takes.** It failed at 1.0002 s without the cure. |
+| `TestBatchesWithOneSlowCheckEachKeepNoOtherFromLeaving` | `TestBatchesWithSlowChecksKeepNoOtherFromLeaving` | Its case is the first of three. |
+| The strict rule "P8 a chain is told to rebuild in the right place" | **Widened** by `provedInvalidLater` | A conflict's notice may name an invalid block of a batch, if no earlier notice names it and a later one does within 10 s. The promises say so ("even if the posted blocks later prove invalid"). `TestAChainMayBeSentToAnInvalidBlockOfABatchOnlyUntilThatIsFound` has four cases that still break it. |
+| `TestAtPeakASlowLinkCausesNoRetryAfterARollback` (marked) | The same, unmarked | Nothing else changed. |
+
+### Skips, takeovers and certificates
+
+[A second model](breaking-operations-and-floods.md) checked this table, and the floods' tests below. It found one more loss of strictness: nothing now tests a bound on a new connection's kernel buffers.
+
+| Old | New | Why it is as strict, or where it is not |
+|---|---|---|
+| `TestMember_WithNoArchiveASnapshotIsNotRevivedBesideAVoterThatAFirewallShowsAsDead` (marked) | The same, unmarked | The same faults. It demands the refusal of the skip, no halt meanwhile, and a halt at all three afterwards. |
+| `TestMember_WithNoArchiveAVoterThatWentOnFromASnapshotIsNotRevivedOnItsFirstMachine` | The same | Only the refusal's words differ. |
+| Stories that skipped with no archive: those of `disk_displaced_test.go`, `disk_unagreed_tail_test.go` and `withTheLastCopyStopped`, `TestDisk_AReturningVoterLogsEveryLostActAndRevokesItsKeysAgain`, `TestAccess_ACredentialThatWasRevokedSkipsNoVoter`, `TestMember_AVoterThatWentOnInAnotherFolderIsNotRevivedOnItsFirst`; `TestAfterACrashBesideADeadVoterStatusNamesTheWayOut`; the strict scene `restarts` | The same, with an archive | The faults and demands are the same. Where a halt must be lost, the store takes no more of the log. The command's test no longer tries a skip with no archive. |
+| The two stories of `skipSettlementAfterATakeover`, `TestDisk_AVoterThatCaughtUpFromAnOldDiskRecoversItsNotices` and `TestRestore_AConfirmationListsWhatAFormerVoterHolds` | The same, and they post the takeover that is now asked for | The demands are the same. **The first two no longer have an heir that posts none of its own.** |
+| `TestAVoidIsAdvisedThoughMostChainsEachHaveALostBlock` (marked) | The same, unmarked, with `Denied` in place of the words "block not found"; and a story with real refusals | The demand is the same. |
+| `TestARefusalOfACertificateIsNotTakenForSilence`, "theirs have expired" | The same | A validator now keeps its good certificate, so the test first makes that one unfit. |
+| `TestSettingsAreGotEditedAndAppliedAtAnyVoter` demanded that a reader's `doctor` leave an agreed chain out | The same | It demands that the agreed node is tested, with no secret shown. |
+| `withNoRoomAnywhere` looked for "some validator's disk" | "some voter's disk" | Only the words. |
+
+### Floods, long queues and the agent's pool
+
+- `TestTheKernelHoldsNoMoreForAConnectionThanIsCounted`, marked D12-bodies, demanded buffers of 64 kB, which make large requests a thousand times slower. `TestTheKernelHoldsNoMoreForAClientThanIsCounted` demands that what the kernel holds is counted, and that a client is reset down to its share while others are not. It allows a burst until the next count.
+- `TestIsolationOfNodesFromChecksWhoeverAsks` measured the backfill's unevenness (-54 to 45 requests, against a limit of 40). Its blocks have now really expired, it waits for the history, and it also demands some reads. Its limits are unchanged.
+- `TestBatchesThatStayBehindAreRefusedUnlessTheyAreASequencers` has about twice the connections, so that its queue has no break for the second that a refusal now takes. Its assertions are unchanged.
+- `TestOnlyLateBlocksOfSeveralChainsTakeAllOfATightLink` calls `lateFetches.takeAllOf`, which took the place of `isStrained`. Its demands are the same.
+- Unchanged, but to be read: `TestAHaltPassesABacklogOfRecords` allows no election on links that are all narrow. A leader now resigns there once a minute, though not within 10 s of a start, and the test ends within those. With 8 s it failed.
+- `internal/agent/young`: the rig's node now answers `eth_getTransactionCount`, and `consuming` gives each source block its own sender. Two transactions of one test had shared a nonce by accident. The order test waits for the lines to be empty, as they now end just after the room is freed. No demand was dropped.
+- `TestABlocksWorthOfStuckMessagesKeepsNoOtherTransactionOut` keeps its three cases and gains three. It, `TestAnAgentOnTheEngineAPIOfPlainGeth` and `TestAnAgentGivesGethATransactionOnceItsMessageIsOldEnough` now share their set-up.
+- `TestAForkchoiceLapsesAtANodeThatKnowsNoExpiry`: its node also answers a batch.
+- TypeScript, "a check that waits is held by a validator, and by another if that one stops": it demanded a hold of 500 ms. It now demands that the check moves before its long hold has ended. The 500 ms are demanded by "with no WebSocket, a check is held over HTTP".
+
 ### Overload and speed
 
 [A second model](breaking-saved-logs-and-keys.md) checked this table and the next. Two tests give up what their cures give up: finality with no disk, and a held check's wake on a timer.
