@@ -87,7 +87,9 @@ func (h replySet) stands(cut safety.Cut) bool {
 // block proved invalid: in a later batch that has its sibling, or in the blocks that the chain was told to leave for it.
 func (h replySet) proves(c safety.Chain, f Finding, byNodes, byBatch bool) bool {
 	height := max(f.Block.Number, f.Unbuilt)
-	counts := func(number uint64) bool { return h.sound(c, number) || h.tiesWith(f.Consumer, c, number) }
+	counts := func(number uint64) bool {
+		return h.sound(c, number) || h.tiesWith(f.Consumer, c, number, f.RivalLacksLog)
+	}
 	switch {
 	case !byNodes:
 		return f.Unbuilt == 0 && height <= c.Firm() && byBatch && counts(height)
@@ -100,16 +102,20 @@ func (h replySet) proves(c safety.Chain, f Finding, byNodes, byBatch bool) bool 
 }
 
 // tiesWith reports whether a block cannot be judged before a consumer is, nor the consumer before it. Its batch then
-// counts, and the first judged falls.
-func (h replySet) tiesWith(consumer *safety.Link, c safety.Chain, number uint64) bool {
-	return consumer != nil && h.waitsFor(consumer, c, number) && h.otherwiseSound(consumer, c, number)
+// counts, and the first judged falls. But one that rests on an unmatched message may be forged, and the consumer be
+// sound on its rival. So that counts only if the rival lacks the log too.
+func (h replySet) tiesWith(consumer *safety.Link, c safety.Chain, number uint64, rivalLacksLog bool) bool {
+	waits := consumer != nil && (h.dependsOn(consumer, c, number) || rivalLacksLog && h.waitsFor(consumer, c, number))
+	return waits && h.otherwiseSound(consumer, c, number, rivalLacksLog)
 }
 
 // otherwiseSound reports whether nothing else that such a block rests on may yet make it invalid. Its batch would then
 // never have counted, and the consumer may have drawn on the blocks that its chain built in its place.
 //
 // Example: B1 is posted, and rests on A1 and C1. C has dropped C1, so B leaves B1. A1 consumes from B1', and is sound.
-func (h replySet) otherwiseSound(consumer *safety.Link, c safety.Chain, number uint64) bool {
+//
+// Only if the rival too lacks the log may an unmatched block pass, and then only one that waits for the consumer.
+func (h replySet) otherwiseSound(consumer *safety.Link, c safety.Chain, number uint64, rivalLacksLog bool) bool {
 	index, _ := h.state.IndexOf(c.ID())
 	own, height := int(consumer.Chain), consumer.Block.Number
 	if height <= h.state.Chain(own).Height(api.Finalized) {
@@ -119,19 +125,25 @@ func (h replySet) otherwiseSound(consumer *safety.Link, c safety.Chain, number u
 	for i := range rest {
 		if rest[i] <= shared[i] {
 			rest[i] = 0 // The consumer falls with those anyway.
-		} else if rest[i] > h.state.Chain(i).Matched() && h.state.Awaited(i, rest[i])[own] < height {
+		} else if rest[i] > h.state.Chain(i).Matched() && (!rivalLacksLog || h.state.Awaited(i, rest[i])[own] < height) {
 			return false
 		}
 	}
 	return h.stands(rest)
 }
 
-// waitsFor reports whether all of a block's messages have matched, and it depends on a consumer. If it only waits to be
-// compared, the consumer too must be a posted block that its chain has left.
+// dependsOn reports whether all of a block's messages have matched, and it rests on a consumer.
+func (h replySet) dependsOn(consumer *safety.Link, c safety.Chain, number uint64) bool {
+	index, _ := h.state.IndexOf(c.ID())
+	return number <= c.Matched() && h.state.Support(index, number)[consumer.Chain] >= consumer.Block.Number
+}
+
+// waitsFor reports whether a block cannot be judged before a consumer is. If it only waits to be compared, the consumer
+// too must be a posted block that its chain has left.
 func (h replySet) waitsFor(consumer *safety.Link, c safety.Chain, number uint64) bool {
 	own, nodes, b := h.state.Chain(int(consumer.Chain)), h.nodes(int(consumer.Chain)), consumer.Block
 	index, _ := h.state.IndexOf(c.ID())
-	if number <= c.Matched() && h.state.Support(index, number)[consumer.Chain] >= b.Number {
+	if h.dependsOn(consumer, c, number) {
 		return true
 	}
 	onRival := func(r *Reading) bool { return !r.Has(b) && r.rival(AgreedChain(own)) != noBlock } // Not merely behind.

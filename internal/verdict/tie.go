@@ -11,7 +11,7 @@ import (
 // never does if the source has left a posted block that rests on the consumer: it is sent back only to a sound one.
 // So it is enough then that the branch which the source went to has passed that timestamp. Whatever that branch has,
 // the batch displaces. But a posted block whose messages have not all matched may be forged, and displace nothing.
-// The other branch must then have passed the timestamp by the height that is named, so that it too lacks the log.
+// The other branch must then lack the log too: see [Rival].
 //
 // Example: A1 is posted, and names B6 at its own timestamp. B1 is posted, and consumes from A1. B's nodes show B1',
 // and B2' with a later timestamp. A1 falls, and B1 with it.
@@ -19,9 +19,8 @@ import (
 // Tie is the suspicion that one consumer and one source wait for each other so. The zero Tie is ready for use.
 type Tie struct {
 	// left is about the first posted block that the source has left.
-	left Suspicion
-	// passedBy is a block of the other branch that is later than the consumer.
-	passedBy api.Block
+	left  Suspicion
+	rival Rival
 	// revision is settlement's when the suspicion arose.
 	revision uint64
 }
@@ -29,8 +28,8 @@ type Tie struct {
 // Suspected reports whether the last look found such a tie, proven or not.
 func (t *Tie) Suspected() bool { return t.left.raised() }
 
-// Blocks returns the posted block that the source has left, and the one by which it has passed the consumer.
-func (t *Tie) Blocks() (left, passedBy api.Block) { return t.left.About, t.passedBy }
+// Blocks returns the posted block that the source has left, and what must be read of the other branch.
+func (t *Tie) Blocks() (left api.Block, _ Rival) { return t.left.About, t.rival }
 
 // Look reports whether the tie is proven. The evidence is that for a sending back: the source's nodes are off the
 // posted block and settlement's hold its batch, both late and moving. Nor may a further batch be unrecorded.
@@ -50,11 +49,19 @@ func (t *Tie) Look(
 	}
 	s.note(left, now)
 	w, moved := s.evidence(MaxLag, now), s.Since.Add(MaxLag)
-	left, t.passedBy = nodes.leftAndPassed(agreed, timestamp, nodes.moving(w, moved))
+	left, passedBy := nodes.leftAndPassed(agreed, timestamp, nodes.moving(w, moved))
+	t.rival = Rival{PassedBy: passedBy}
 	stillPosted := settlement.HeadStands(settlement.moving(w, moved)) && settlement.IsRecorded(w)
-	tied := left == s.About && s.hearing(settlement, now).tiesWith(&consumer, c, left.Number)
-	mayHaveLog := left.Number > c.Matched() && t.passedBy.Number > named
-	return tied && !mayHaveLog && stillPosted && s.Proven(now, nodes, settlement.Nodes)
+	if left != s.About {
+		return false
+	}
+	h := s.hearing(settlement, now)
+	tied := h.tiesWith(&consumer, c, left.Number, false)
+	if !tied {
+		t.rival = nodes.rivalFor(agreed, timestamp, named, nodes.moving(w, moved))
+		tied = t.rival != Rival{} && h.tiesWith(&consumer, c, left.Number, true)
+	}
+	return tied && stillPosted && s.Proven(now, nodes, settlement.Nodes)
 }
 
 // leftAndPassed returns the first posted block that the nodes have left, and the first block on top of its rival
@@ -72,4 +79,41 @@ func (n *Nodes) leftAndPassed(agreed Agreed, timestamp uint64, w Window) (left, 
 		}
 	}
 	return noBlock, noBlock
+}
+
+// Rival is the block that can show a log to be absent from the branch for which its chain has left a posted one. At most
+// one field is set. It is proof only once it has been read.
+type Rival struct {
+	// Named is at the height that the message names, and must lack the log.
+	Named api.Block
+	// PassedBy is no higher, and must be later than the consumer.
+	PassedBy api.Block
+}
+
+// RivalFor returns the [Rival] that the refutation of an absence needs, if it can rest only on a tie with a block that
+// may be forged. It is zero if none is needed, or none is shown. timestamp is the consumer's, and named the message's height.
+func (s *Suspicion) RivalFor(
+	f Finding, timestamp, named uint64, c safety.Chain, nodes *Nodes, settlement Settlement, now time.Time,
+) Rival {
+	h, number := s.hearing(settlement, now), min(max(f.Block.Number, f.Unbuilt), c.Firm())
+	if number <= c.Height(api.CrossUnsafe) || !h.waitsFor(f.Consumer, c, number) || h.tiesWith(f.Consumer, c, number, false) {
+		return Rival{}
+	}
+	return nodes.rivalFor(AgreedChain(c), timestamp, named, nodes.moving(s.evidence(MaxLag, now), s.Since.Add(MaxLag)))
+}
+
+func (n *Nodes) rivalFor(agreed Agreed, timestamp, named uint64, w Window) Rival {
+	shown, _ := n.Concurred(agreed, w)
+	first := shown.rival(agreed)
+	if first == noBlock || first.Number > named {
+		return Rival{}
+	}
+	for number := first.Number; number <= named && shown.spans(number); number++ {
+		if shown.headers[number-shown.first].Time > timestamp {
+			return Rival{PassedBy: shown.At(number)}
+		} else if number == named {
+			return Rival{Named: shown.At(number)}
+		}
+	}
+	return Rival{}
 }

@@ -82,9 +82,6 @@ func TestBatch_ALeftForgeryRefutesNoBlockWhoseNodeIsOnlyBehind(t *testing.T) {
 // A has left its sound block too, and pauses. Once it builds on, neither of its branches has the log that B1 names.
 func TestBatch_ALeftForgeryRefutesNoBlockThatItsChainHasLeftToo(t *testing.T) {
 	eachCase(t, rivalHeights, func(t *testing.T, where string) {
-		if where == rivalHeights[0] && known.Bug(t, "left-tie", `the sound A1 was undone`) {
-			return
-		}
 		n, v, a1, b1 := besideALeftForgery(t, where)
 		n.A.Move(a1.Parent.ChildAt(a1.Time))
 		v.startReading(readFirst[0])
@@ -100,9 +97,6 @@ func TestBatch_ALeftForgeryRefutesNoBlockThatItsChainHasLeftToo(t *testing.T) {
 
 // Each names a block that the other's new branch has at that timestamp, and forges its log.
 func TestBatch_TwoLeftForgeriesOfBlocksOfTheNewBranchesFall(t *testing.T) {
-	if known.Bug(t, "left-tie", `after 10s, A1.* is "needs source B\d+"`) {
-		return
-	}
 	n, v := alone(t)
 	v.stop()
 	a0, b0 := n.A.Head(), n.B.Head()
@@ -113,4 +107,25 @@ func TestBatch_TwoLeftForgeriesOfBlocksOfTheNewBranchesFall(t *testing.T) {
 	n.ticks(n.A.Move(rivalA).Chain)
 	n.ticks(n.B.Move(rivalB).Chain)
 	v.startReading(readFirst[0]).reachesIn(cascadeTime, "invalid", a1, b1)
+}
+
+// Nobody forges. Each consumes a real log of the other's new branch, so whichever stands makes the other invalid.
+func TestBatch_OneOfTwoLeftBlocksThatConsumeFromTheNewBranchesFalls(t *testing.T) {
+	if known.Bug(t, "left-tie", `neither block has fallen`) {
+		return
+	}
+	n, v := alone(t)
+	v.stop()
+	a0, b0 := n.A.Head(), n.B.Head()
+	at := b0.Child().Time
+	rivalA, rivalB := a0.ChildAt(at, hello), b0.ChildAt(at, hello)
+	n.S.Add(post(a0.ChildAt(at, consume(rivalB.Message(0)))), post(b0.ChildAt(at, consume(rivalA.Message(0)))))
+	n.ticks(n.A.Move(rivalA).Chain)
+	n.ticks(n.B.Move(rivalB).Chain)
+	n.ticks(n.S)
+	v.startReading(readFirst[0])
+	time.Sleep(cascadeTime)
+	if v.status().Notice == 0 {
+		t.Fatal("neither block has fallen")
+	}
 }

@@ -2,13 +2,24 @@ package digest
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/internal/verdict"
 )
+
+var errOnRival = errors.New("its source has left a posted block that waits for it, and has the log on its new branch")
+
+// rivalLog says that a block which is not agreed has the log of the consumer's message with an index.
+type rivalLog struct {
+	rival   api.Block
+	message uint32
+}
 
 // passedByOnRival returns a refutation of a message that names an unbuilt block, if its source has left a posted block
 // that waits for this one, and has passed this one's timestamp on the other branch. See [verdict.Tie].
@@ -27,28 +38,71 @@ func (m *matching) passedByOnRival(state *safety.State, source int, consumed eth
 	if m.lacksProof = m.lacksProof || s.tie.Suspected(); !proven {
 		return nil
 	}
+	left, rival := s.tie.Blocks()
+	if m.isOnRival(rival, consumed) {
+		s.soughtTie = false // Another message may be forged.
+		return nil
+	}
 	refutation := m.refutation(consumed, api.ReasonNoSuchLog)
-	m.grounds = grounds{consumed: consumed, rereadConsumer: true, source: source}
-	refutation.Against, m.grounds.passedBy = s.tie.Blocks()
+	refutation.Against, m.grounds = left, grounds{consumed: consumed, rereadConsumer: true, source: source, rival: rival}
 	m.restOn(refutation, new(state.Basis(source)))
 	return refutation
 }
 
-// confirmPassed checks that timestamp against its block's hash.
+// confirmPassed checks a rival's timestamp against its block's hash.
 func (m *matching) confirmPassed(ctx context.Context, g grounds) error {
-	if g.passedBy == (api.Block{}) {
+	if g.rival.PassedBy == (api.Block{}) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	q := blockQuestion(g.source, g.passedBy)
-	timestamp, err := m.provenTime(ctx, g.source, g.passedBy)
+	q := blockQuestion(g.source, g.rival.PassedBy)
+	timestamp, err := m.provenTime(ctx, g.source, g.rival.PassedBy)
 	if err != nil {
 		return fmt.Errorf("%w of the header of %s: %w", errNoSecondReading, m.nameOf(q), err)
 	}
 	if timestamp <= m.header.Time {
 		m.alarm(q, "its timestamp was misread")
 		return errMisread
+	}
+	return nil
+}
+
+// rivalFor is [verdict.Suspicion.RivalFor], but for a rival that is known to have the log.
+func (m *matching) rivalFor(state *safety.State, source int, consumed ethrpc.Consumed, absent verdict.Finding) verdict.Rival {
+	c := state.Chain(source)
+	if c.Firm() <= c.Height(api.CrossUnsafe) || source == m.chain || source >= len(m.Chains()) {
+		return verdict.Rival{}
+	}
+	m.followNodes()
+	absent.Consumer = &safety.Link{Chain: uint32(m.chain), Block: m.header.Block()}
+	nodes, settlement := m.Chains()[source].Watcher.Evidence(), m.Settlement.Settlement(state)
+	rival := m.suspicion.RivalFor(absent, m.header.Time, consumed.BlockNumber, c, nodes, settlement, time.Now())
+	if m.isOnRival(rival, consumed) {
+		return verdict.Rival{}
+	}
+	return rival
+}
+
+func (m *matching) isOnRival(rival verdict.Rival, consumed ethrpc.Consumed) bool {
+	_, found := m.onRival.Load(rivalLog{rival.Named, consumed.LogIndex})
+	return found
+}
+
+// confirmRival checks that a rival at the height that is named lacks the log. No index has it, so it is read twice.
+func (m *matching) confirmRival(ctx context.Context, g grounds) error {
+	if g.rival.Named == (api.Block{}) {
+		return nil
+	}
+	q := question{Chain: uint32(g.source), Block: g.rival.Named, Log: g.consumed.Claim.LogIndex}
+	for range 2 {
+		readings, err := m.rereadPatiently(ctx, q)
+		if slices.ContainsFunc(readings, func(r reading) bool { return r.has(g.consumed.Claim) }) {
+			m.onRival.Store(rivalLog{q.Block, g.consumed.LogIndex}, true)
+			return errOnRival
+		} else if err != nil {
+			return err
+		}
 	}
 	return nil
 }
