@@ -124,4 +124,4 @@ This is by reading. No cure below was built. Every row that is not named here he
 | `lost-or-behind` | A node that says "not found" has answered, and a full link brings no such reply. The pair holds only for nodes that hang. | Telling those apart, which `AllDeny` now can |
 | `trailing-rollup-node`, `silent-rollup-nodes` | Belay does not ask for what parts them. A block of S with no transaction to the rollup's batch inbox has no batch. The pair holds for blocks that have one. | Reading those blocks' transactions |
 | `low-head-returns` | It holds as it is written. It does not where one validator got an error and the others did not. | Letting that one's word make it a doubt |
-| `left-tie`, which the tables lack | It has no pair while a node serves the new branches. | [Reading their receipts](bugs/a-tie-undid-a-sound-block.md#what-is-left) |
+| `left-tie`, which the tables lack | It has no pair while a node serves the new branches. | [Reading their receipts](bugs/a-tie-undid-a-sound-block.md#reading-the-new-branch), since built |

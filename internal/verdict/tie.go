@@ -105,7 +105,8 @@ func (s *Suspicion) RivalFor(
 func (n *Nodes) rivalFor(agreed Agreed, timestamp, named uint64, w Window) Rival {
 	shown, _ := n.Concurred(agreed, w)
 	first := shown.rival(agreed)
-	if first == noBlock || first.Number > named {
+	// A later batch of a third branch would count if the posted block fell, and it may have the log.
+	if first == noBlock || first.Number > named || agreed.chain.HasStandInOff(named, shown.Has) {
 		return Rival{}
 	}
 	for number := first.Number; number <= named && shown.spans(number); number++ {

@@ -27,9 +27,29 @@ All four cases then held on real processes.
 
 **Cost.** A tie waits for the next block of each further unposted source, as any posted block's proof does. One kind of tie again gets no notice.
 
+## Reading the new branch
+
+**What that left** was `left-tie`. If A too had replaced its sound posted block, and the log was at B1's height, the first judged still fell. So did A1 if B1 rested on a forgery that also waited for A1.
+If both named higher blocks that the new branches have, neither fell. Only the new branches' receipts tell which block is forged, and nothing read a branch that is not agreed.
+
+**The first try** only deleted: a block that rests on an unmatched message counted in no tie, unless timestamps ruled the log out. That was sound, and the simulated tangles passed.
+But it brought back [the hang](refuted-by-a-doomed-posted-block.md) in which both blocks are invalid: three cases of two stories never ended.
+
+**The cure.** Such a block counts only if the branch that its chain's nodes show lacks the log too.
+
+- The nodes must show that branch late and moving, as for any refutation.
+- Its block at the named height is fetched by its hash, and read twice by each validator that a second reading needs. Or an earlier block of it is proven later than the consumer.
+- A log that is found there is remembered, so it is not fetched again, and the block's other messages have their turns.
+- A later batch of a third branch may have the log, so then nothing falls.
+
+**Tests.** `TestBatch_ALeftForgeryRefutesNoBlockThatItsChainHasLeftToo` and `TestBatch_TwoLeftForgeriesOfBlocksOfTheNewBranchesFall` have lost their marks.
+`TestBatch_ATiedBlockRefutesNothingWhileItRestsOnAForgeryThatWaitsToo`, `TestBatch_ALeftForgeryRefutesNoConsumerOfALaterBatch` and `TestBatch_TwoLeftForgeriesFallAmongThreeVoters` are new.
+
+**Cost.** Two more fetches of one block, in such a tie only. It was not timed. No record or request has changed, and a voter of an earlier release still judges by its own rule.
+
 ## What is left
 
-That is `left-tie`, with two marked tests. If A too has replaced its sound posted block, and the log is at B1's height, the first judged still falls. If both name blocks that the new branches have, neither does.
-By reading, a forgery that B1 rests on counts as part of the tie if it too waits for A1, and A1 can then fall.
+`left-tie` is now a wait. If each block consumes a real log of the other's new branch, neither falls, though either's fall would be right. One of them used to.
+To end that, one judgment must know that the other's messages are all on its own rival. That was not built. `TestBatch_OneOfTwoLeftBlocksThatConsumeFromTheNewBranchesFalls` is marked.
 
-Only the new branches' receipts tell which block is forged, and nothing reads a branch that is not agreed. To refuse every such tie would bring back [the hang](refuted-by-a-doomed-posted-block.md) in which both blocks are invalid. Neither was built.
+By reading, a third branch is seen only if it parts from the nodes' within the batch that has the posted block's sibling.

@@ -8,7 +8,7 @@
 
 **The cure.** A posted block outranks its rival only once it is cross-unsafe and all that it rests on stands. Checks, refutations and the sending back share that test.
 
-The first version hung when two chains had each left a posted block that named the other's: neither could prove sound. In that tie the batches count, as before, and the first to be judged falls.
+The first version hung when two chains had each left a posted block that named the other's: neither could prove sound. In that tie the batches count, as before, and the first to be judged falls. It now does so [only if the new branch lacks its log too](a-tie-undid-a-sound-block.md#reading-the-new-branch).
 
 **It came back.** A model that was testing the gate stopped the source's sequencer's node just after its rewind. Once that node was unheard, its replicas were proof again. Its last reply now counts however old it is, until the replicas build on the block.
 

@@ -95,18 +95,72 @@ func TestBatch_ALeftForgeryRefutesNoBlockThatItsChainHasLeftToo(t *testing.T) {
 	})
 }
 
-// Each names a block that the other's new branch has at that timestamp, and forges its log.
-func TestBatch_TwoLeftForgeriesOfBlocksOfTheNewBranchesFall(t *testing.T) {
+// B1's messages have all matched, but it rests on C1, which is forged and waits for A.
+func TestBatch_ATiedBlockRefutesNothingWhileItRestsOnAForgeryThatWaitsToo(t *testing.T) {
+	eachCase(t, rivalHeights, func(t *testing.T, where string) {
+		n, v := alone(t)
+		v.stop()
+		b0 := n.B.Head()
+		a1, rival := n.soundConsumer(where)
+		c1 := n.C.Move(n.C.Head().ChildAt(a1.Time, hello, consume(laterThan(a1))))
+		b1 := b0.ChildAt(a1.Time, consume(c1.Message(0)), consume(a1.Message(0)))
+		n.S.Add(post(c1), post(b1))
+		n.A.Move(a1)
+		n.ticks(n.B.Move(rival).Chain)
+		n.ticks(n.S)
+		v.startReading(readFirst[0])
+		time.Sleep(2 * cascadeTime)
+		n.ticks(n.A)
+		v.shows("invalid", c1, b1)
+		v.shows("cross-unsafe", a1, rival)
+	})
+}
+
+// B's nodes are on a third branch, which lacks the log. The block that has it is posted behind the forgery.
+func TestBatch_ALeftForgeryRefutesNoConsumerOfALaterBatch(t *testing.T) {
 	n, v := alone(t)
 	v.stop()
+	b0 := n.B.Head()
+	a1, standIn := n.soundConsumer(rivalHeights[0])
+	n.S.Add(post(a1), post(b0.ChildAt(a1.Time, consume(laterThan(a1)))), post(standIn))
+	n.A.Move(a1.Parent.ChildAt(a1.Time))
+	n.ticks(n.B.Move(b0.ChildAt(a1.Time, emit("third"))).Chain)
+	n.ticks(n.S)
+	v.startReading(readFirst[0])
+	time.Sleep(2 * cascadeTime)
+	if v.status().Notice > 0 {
+		t.Fatal("the sound A1 was undone")
+	}
+	n.ticks(n.A)
+	v.shows("cross-unsafe", a1, standIn)
+}
+
+// leaveTwoForgeries has each name a block that the other's new branch has at that timestamp, and forge its log.
+func (n *network) leaveTwoForgeries() (a1, b1 *block) {
 	a0, b0 := n.A.Head(), n.B.Head()
 	at := b0.Child().Time
 	rivalA, rivalB := a0.ChildAt(at).ChildAt(at, hello), b0.ChildAt(at).ChildAt(at, hello)
-	a1, b1 := a0.ChildAt(at, consume(forged(rivalB.Message(0)))), b0.ChildAt(at, consume(forged(rivalA.Message(0))))
+	a1, b1 = a0.ChildAt(at, consume(forged(rivalB.Message(0)))), b0.ChildAt(at, consume(forged(rivalA.Message(0))))
 	n.S.Add(post(a1), post(b1))
 	n.ticks(n.A.Move(rivalA).Chain)
 	n.ticks(n.B.Move(rivalB).Chain)
+	return a1, b1
+}
+
+func TestBatch_TwoLeftForgeriesOfBlocksOfTheNewBranchesFall(t *testing.T) {
+	n, v := alone(t)
+	v.stop()
+	a1, b1 := n.leaveTwoForgeries()
 	v.startReading(readFirst[0]).reachesIn(cascadeTime, "invalid", a1, b1)
+}
+
+// A peer must read a block that is not agreed.
+func TestBatch_TwoLeftForgeriesFallAmongThreeVoters(t *testing.T) {
+	n := newNetwork(t)
+	voters := n.found(3)
+	a1, b1 := n.leaveTwoForgeries()
+	start(voters...)
+	voters[0].shows("invalid", a1, b1)
 }
 
 // Nobody forges. Each consumes a real log of the other's new branch, so whichever stands makes the other invalid.
