@@ -94,6 +94,8 @@ func (h replySet) proves(c safety.Chain, f Finding, byNodes, byBatch bool) bool 
 	case !byNodes:
 		return f.Unbuilt == 0 && height <= c.Firm() && byBatch && counts(height)
 	case c.HasStandIn(height):
+		// The chain is on the posted block, so no rival is read, and the first judged falls. That is the bug posted-tie.
+		f.RivalLacksLog = true
 		return counts(min(height, c.Firm()))
 	case f.Unbuilt > 0 && AgreedChain(c).offBranch():
 		return counts(c.Owed().FirstReplaced.Number)
@@ -105,7 +107,12 @@ func (h replySet) proves(c safety.Chain, f Finding, byNodes, byBatch bool) bool 
 // counts, and the first judged falls. But one that rests on an unmatched message may be forged, and the consumer be
 // sound on its rival. So that counts only if the rival lacks the log too.
 func (h replySet) tiesWith(consumer *safety.Link, c safety.Chain, number uint64, rivalLacksLog bool) bool {
-	waits := consumer != nil && (h.dependsOn(consumer, c, number) || rivalLacksLog && h.waitsFor(consumer, c, number))
+	if consumer == nil {
+		return false
+	}
+	// No rival in the consumer's own chain can support it: it is either not its descendant, or comes after the message.
+	rivalLacksLog = rivalLacksLog || h.state.Chain(int(consumer.Chain)).ID() == c.ID()
+	waits := h.dependsOn(consumer, c, number) || rivalLacksLog && h.waitsFor(consumer, c, number)
 	return waits && h.otherwiseSound(consumer, c, number, rivalLacksLog)
 }
 

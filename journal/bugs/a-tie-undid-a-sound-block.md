@@ -43,7 +43,7 @@ But it brought back [the hang](refuted-by-a-doomed-posted-block.md) in which bot
 - A later batch of a third branch may have the log, so then nothing falls.
 
 **Tests.** `TestBatch_ALeftForgeryRefutesNoBlockThatItsChainHasLeftToo` and `TestBatch_TwoLeftForgeriesOfBlocksOfTheNewBranchesFall` have lost their marks.
-`TestBatch_ATiedBlockRefutesNothingWhileItRestsOnAForgeryThatWaitsToo`, `TestBatch_ALeftForgeryRefutesNoConsumerOfALaterBatch` and `TestBatch_TwoLeftForgeriesFallAmongThreeVoters` are new.
+`TestBatch_ATiedBlockRefutesNothingWhileItRestsOnAForgeryThatWaitsToo`, `TestBatch_AForgeryRefutesNoConsumerOfALaterBatch` and `TestBatch_TwoLeftForgeriesFallAmongThreeVoters` are new.
 
 **Cost.** Two more fetches of one block, in such a tie only. It was not timed. No record or request has changed, and a voter of an earlier release still judges by its own rule.
 
@@ -51,5 +51,9 @@ But it brought back [the hang](refuted-by-a-doomed-posted-block.md) in which bot
 
 `left-tie` is now a wait. If each block consumes a real log of the other's new branch, neither falls, though either's fall would be right. One of them used to.
 To end that, one judgment must know that the other's messages are all on its own rival. That was not built. `TestBatch_OneOfTwoLeftBlocksThatConsumeFromTheNewBranchesFalls` is marked.
+
+`posted-tie` is still a wrong answer. If B stays on the forgery, and the block with the log is in a later batch, the first judged falls as before. A case of `TestBatch_AForgeryRefutesNoConsumerOfALaterBatch` is marked.
+Waiting there was tried. Simulated seed 600011, with only crosswise drops, then hung for good: nobody forged, and both chains were on their posted blocks. To read the later batch would not end that either, as it had the log.
+So that cure needs the same judgment of both sides.
 
 By reading, a third branch is seen only if it parts from the nodes' within the batch that has the posted block's sibling.

@@ -116,23 +116,32 @@ func TestBatch_ATiedBlockRefutesNothingWhileItRestsOnAForgeryThatWaitsToo(t *tes
 	})
 }
 
-// B's nodes are on a third branch, which lacks the log. The block that has it is posted behind the forgery.
-func TestBatch_ALeftForgeryRefutesNoConsumerOfALaterBatch(t *testing.T) {
-	n, v := alone(t)
-	v.stop()
-	b0 := n.B.Head()
-	a1, standIn := n.soundConsumer(rivalHeights[0])
-	n.S.Add(post(a1), post(b0.ChildAt(a1.Time, consume(laterThan(a1)))), post(standIn))
-	n.A.Move(a1.Parent.ChildAt(a1.Time))
-	n.ticks(n.B.Move(b0.ChildAt(a1.Time, emit("third"))).Chain)
-	n.ticks(n.S)
-	v.startReading(readFirst[0])
-	time.Sleep(2 * cascadeTime)
-	if v.status().Notice > 0 {
-		t.Fatal("the sound A1 was undone")
-	}
-	n.ticks(n.A)
-	v.shows("cross-unsafe", a1, standIn)
+// The block that has the log is posted behind the forgery, and B's nodes do not show it.
+func TestBatch_AForgeryRefutesNoConsumerOfALaterBatch(t *testing.T) {
+	cases := []string{"B is on a third branch", "B is on the forgery"}
+	eachCase(t, cases, func(t *testing.T, where string) {
+		if where == cases[1] && known.Bug(t, "posted-tie", `the sound A1 was undone`) {
+			return
+		}
+		n, v := alone(t)
+		v.stop()
+		b0 := n.B.Head()
+		a1, standIn := n.soundConsumer(rivalHeights[0])
+		shown := b0.ChildAt(a1.Time, consume(laterThan(a1)))
+		n.S.Add(post(a1), post(shown), post(standIn))
+		if n.A.Move(a1.Parent.ChildAt(a1.Time)); where == cases[0] {
+			shown = b0.ChildAt(a1.Time, emit("third"))
+		}
+		n.ticks(n.B.Move(shown).Chain)
+		n.ticks(n.S)
+		v.startReading(readFirst[0])
+		time.Sleep(2 * cascadeTime)
+		if v.status().Notice > 0 {
+			t.Fatal("the sound A1 was undone")
+		}
+		n.ticks(n.A)
+		v.shows("cross-unsafe", a1, standIn)
+	})
 }
 
 // leaveTwoForgeries has each name a block that the other's new branch has at that timestamp, and forge its log.
