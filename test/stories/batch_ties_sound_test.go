@@ -140,7 +140,7 @@ func TestBatch_AForgeryRefutesNoConsumerOfALaterBatch(t *testing.T) {
 			t.Fatal("the sound A1 was undone")
 		}
 		n.ticks(n.A)
-		v.shows("cross-unsafe", a1, standIn)
+		v.shows("cross-safe", a1, standIn)
 	})
 }
 
