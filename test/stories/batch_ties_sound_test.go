@@ -82,9 +82,6 @@ func TestBatch_ALeftForgeryRefutesNoBlockWhoseNodeIsOnlyBehind(t *testing.T) {
 // A has left its sound block too, and pauses. Once it builds on, neither of its branches has the log that B1 names.
 func TestBatch_ALeftForgeryRefutesNoBlockThatItsChainHasLeftToo(t *testing.T) {
 	eachCase(t, rivalHeights, func(t *testing.T, where string) {
-		if where == rivalHeights[0] && known.Bug(t, "left-tie", `the sound A1 was undone`) {
-			return
-		}
 		n, v, a1, b1 := besideALeftForgery(t, where)
 		n.A.Move(a1.Parent.ChildAt(a1.Time))
 		v.startReading(readFirst[0])
@@ -98,19 +95,100 @@ func TestBatch_ALeftForgeryRefutesNoBlockThatItsChainHasLeftToo(t *testing.T) {
 	})
 }
 
-// Each names a block that the other's new branch has at that timestamp, and forges its log.
+// B1's messages have all matched, but it rests on C1, which is forged and waits for A.
+func TestBatch_ATiedBlockRefutesNothingWhileItRestsOnAForgeryThatWaitsToo(t *testing.T) {
+	eachCase(t, rivalHeights, func(t *testing.T, where string) {
+		n, v := alone(t)
+		v.stop()
+		b0 := n.B.Head()
+		a1, rival := n.soundConsumer(where)
+		c1 := n.C.Move(n.C.Head().ChildAt(a1.Time, hello, consume(laterThan(a1))))
+		b1 := b0.ChildAt(a1.Time, consume(c1.Message(0)), consume(a1.Message(0)))
+		n.S.Add(post(c1), post(b1))
+		n.A.Move(a1)
+		n.ticks(n.B.Move(rival).Chain)
+		n.ticks(n.S)
+		v.startReading(readFirst[0])
+		time.Sleep(2 * cascadeTime)
+		n.ticks(n.A)
+		v.shows("invalid", c1, b1)
+		v.shows("cross-unsafe", a1, rival)
+	})
+}
+
+// The block that has the log is posted behind the forgery, and B's nodes do not show it.
+func TestBatch_AForgeryRefutesNoConsumerOfALaterBatch(t *testing.T) {
+	cases := []string{"B is on a third branch", "B is on the forgery"}
+	eachCase(t, cases, func(t *testing.T, where string) {
+		if where == cases[1] && known.Bug(t, "posted-tie", `the sound A1 was undone`) {
+			return
+		}
+		n, v := alone(t)
+		v.stop()
+		b0 := n.B.Head()
+		a1, standIn := n.soundConsumer(rivalHeights[0])
+		shown := b0.ChildAt(a1.Time, consume(laterThan(a1)))
+		n.S.Add(post(a1), post(shown), post(standIn))
+		if n.A.Move(a1.Parent.ChildAt(a1.Time)); where == cases[0] {
+			shown = b0.ChildAt(a1.Time, emit("third"))
+		}
+		n.ticks(n.B.Move(shown).Chain)
+		n.ticks(n.S)
+		v.startReading(readFirst[0])
+		time.Sleep(2 * cascadeTime)
+		if v.status().Notice > 0 {
+			t.Fatal("the sound A1 was undone")
+		}
+		n.ticks(n.A)
+		v.shows("cross-safe", a1, standIn)
+	})
+}
+
+// leaveTwoForgeries has each name a block that the other's new branch has at that timestamp, and forge its log.
+func (n *network) leaveTwoForgeries() (a1, b1 *block) {
+	a0, b0 := n.A.Head(), n.B.Head()
+	at := b0.Child().Time
+	rivalA, rivalB := a0.ChildAt(at).ChildAt(at, hello), b0.ChildAt(at).ChildAt(at, hello)
+	a1, b1 = a0.ChildAt(at, consume(forged(rivalB.Message(0)))), b0.ChildAt(at, consume(forged(rivalA.Message(0))))
+	n.S.Add(post(a1), post(b1))
+	n.ticks(n.A.Move(rivalA).Chain)
+	n.ticks(n.B.Move(rivalB).Chain)
+	return a1, b1
+}
+
 func TestBatch_TwoLeftForgeriesOfBlocksOfTheNewBranchesFall(t *testing.T) {
-	if known.Bug(t, "left-tie", `after 10s, A1.* is "needs source B\d+"`) {
+	n, v := alone(t)
+	v.stop()
+	a1, b1 := n.leaveTwoForgeries()
+	v.startReading(readFirst[0]).reachesIn(cascadeTime, "invalid", a1, b1)
+}
+
+// A peer must read a block that is not agreed.
+func TestBatch_TwoLeftForgeriesFallAmongThreeVoters(t *testing.T) {
+	n := newNetwork(t)
+	voters := n.found(3)
+	a1, b1 := n.leaveTwoForgeries()
+	start(voters...)
+	voters[0].shows("invalid", a1, b1)
+}
+
+// Nobody forges. Each consumes a real log of the other's new branch, so whichever stands makes the other invalid.
+func TestBatch_OneOfTwoLeftBlocksThatConsumeFromTheNewBranchesFalls(t *testing.T) {
+	if known.Bug(t, "left-tie", `neither block has fallen`) {
 		return
 	}
 	n, v := alone(t)
 	v.stop()
 	a0, b0 := n.A.Head(), n.B.Head()
 	at := b0.Child().Time
-	rivalA, rivalB := a0.ChildAt(at).ChildAt(at, hello), b0.ChildAt(at).ChildAt(at, hello)
-	a1, b1 := a0.ChildAt(at, consume(forged(rivalB.Message(0)))), b0.ChildAt(at, consume(forged(rivalA.Message(0))))
-	n.S.Add(post(a1), post(b1))
+	rivalA, rivalB := a0.ChildAt(at, hello), b0.ChildAt(at, hello)
+	n.S.Add(post(a0.ChildAt(at, consume(rivalB.Message(0)))), post(b0.ChildAt(at, consume(rivalA.Message(0)))))
 	n.ticks(n.A.Move(rivalA).Chain)
 	n.ticks(n.B.Move(rivalB).Chain)
-	v.startReading(readFirst[0]).reachesIn(cascadeTime, "invalid", a1, b1)
+	n.ticks(n.S)
+	v.startReading(readFirst[0])
+	time.Sleep(cascadeTime)
+	if v.status().Notice == 0 {
+		t.Fatal("neither block has fallen")
+	}
 }
