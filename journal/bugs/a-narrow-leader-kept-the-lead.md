@@ -10,7 +10,7 @@ Among distant voters it was seldom tried, as a queue of 50 ms does not double th
 **The cure.** The leader resigns once records have waited for it for half a second and some round trips, if the others are a quorum by themselves and their disks are quick. It takes the next term, and stands in no election for 2 s.
 Its uncommitted entries are dropped, and their proposers send them to the next leader. Voters of 12f1ce31 see only a member that cannot win.
 
-Nothing tells its own narrow link from links that are all narrow, but to try. So a leader that lags within 10 s of a resignation stays for a minute.
+Nothing tells its own narrow link from links that are all narrow, but to try. So a leader that lags within 3 s of a resignation stays for a minute. After a second one in a minute that trial takes 12 s, [as it once always did](../breaking-resignations.md).
 
 | Option that lost | Why |
 |---|---|
@@ -34,4 +34,4 @@ These are the finder's workloads, in one run each.
 
 ## What is left
 
-Between distant voters it takes about 2 s to resign, which can still break Isolation for a moment. A leader stays for a minute if its link narrows within 10 s of another's, and for up to 10 s after an outage.
+Between distant voters it takes about 2 s to resign, which can still break Isolation for a moment. A leader stays for a minute if its link narrows during its trial, and for up to 10 s after an outage.

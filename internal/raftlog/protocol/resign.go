@@ -20,7 +20,9 @@ const (
 	quickWrite = leastLag / 20
 	// It stands in no election for abstainFor, as long as the others can do without it.
 	abstainFor = 2 * time.Second
-	// A leader is on trial for trialFor after a resignation. If it lags by then, it stays for stayFor.
+	// The next leader gets the records that had waited. If it has not lagged within firstTrialFor, its link was wide enough.
+	firstTrialFor = 3 * time.Second
+	// After a second resignation the trial takes trialFor, lest the leadership go round. A leader that lags on trial stays for stayFor.
 	// The first after an outage stays for stayAfterOutage, as any would lag behind that backlog.
 	trialFor, stayFor, stayAfterOutage = 10 * time.Second, time.Minute, 10 * time.Second
 )
@@ -29,7 +31,20 @@ const (
 type resignations struct {
 	// own is when it last resigned, and others when it last heard that another had.
 	own, others time.Time
-	stayUntil   time.Time
+	// latest is when it learnt of the last one, whoever's that was, and previous of the one before.
+	latest, previous time.Time
+	stayUntil        time.Time
+}
+
+// note follows each sign of a resignation. Many statuses tell of the same one.
+func (r *resignations) note(now time.Time) {
+	if now.Sub(r.latest) >= firstTrialFor {
+		r.previous, r.latest = r.latest, now
+	}
+}
+
+func (r *resignations) isTrial(now time.Time) bool {
+	return now.Sub(r.others) < trialFor && (now.Sub(r.latest) < firstTrialFor || now.Sub(r.previous) < stayFor)
 }
 
 // uncommitted is an entry that the leader is timing. It is zero while all are committed.
@@ -99,12 +114,13 @@ func (e *Engine) resignIfLagging() bool {
 	if !e.othersAreAQuorum(wouldKeepUp) {
 		return false
 	}
-	if e.now.Sub(r.others) < trialFor {
+	if r.isTrial(e.now) {
 		r.stayUntil = e.now.Add(stayFor)
 		return false
 	}
 	e.cfg.Logger.Info("agreed log: giving up the leadership, as records wait for this voter's link")
 	r.own = e.now
+	r.note(e.now)
 	e.takeTerm(&Status{Term: m.term + 1})
 	return true
 }

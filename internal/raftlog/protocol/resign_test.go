@@ -86,20 +86,36 @@ func TestALeaderThatHasResignedStandsAgainIfTheOthersAreParted(t *testing.T) {
 	w.wantAppendWithin(5*timeout, rest[1])
 }
 
-// It takes its own narrow link for a sign that all are narrow.
-func TestASecondLeaderWhoseLinkNarrowsSoonAfterTheFirstResignsToo(t *testing.T) {
-	if known.Bug(t, "narrow-leader", `beside leader 2, the others' records took`) {
-		return
-	}
+// narrowInTurn narrows the link of one leader after another, 3 s apart. It returns how long the others' records took beside the last.
+func narrowInTurn(t *testing.T, leaders int) (took time.Duration) {
 	w, _, _ := narrowed(t, 1<<27)
 	w.run(15 * time.Second)
-	for k := range 2 {
+	for k := range leaders {
+		if took > time.Second {
+			t.Fatalf("leader %d has stayed for %v", k, took)
+		}
 		leader, rest := w.leader()
 		leader.ownBytesPerSecond = 128 << 10
-		if took := w.burst(rest...); took > time.Second {
-			t.Errorf("beside leader %d, the others' records took %v", k+1, took)
-		}
+		took = w.burst(rest...)
 		leader.ownBytesPerSecond = 0
 		w.run(3 * time.Second)
+	}
+	return took
+}
+
+func TestASecondLeaderWhoseLinkNarrowsSoonAfterTheFirstResignsToo(t *testing.T) {
+	t.Parallel()
+	if took := narrowInTurn(t, 2); took > time.Second {
+		t.Errorf("the others' records took %v", took)
+	}
+}
+
+// It takes its own narrow link for a sign that all are narrow.
+func TestAThirdLeaderWhoseLinkNarrowsSoonAfterTheSecondResignsToo(t *testing.T) {
+	if known.Bug(t, "narrow-leader", `the others' records took`) {
+		return
+	}
+	if took := narrowInTurn(t, 3); took > time.Second {
+		t.Errorf("the others' records took %v", took)
 	}
 }
