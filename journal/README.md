@@ -204,6 +204,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Testing 62735a4c](testing-62735a4c.md): eleven bugs, what held, and the leads.
 - [Trying to break removals, voids and floods](breaking-operations-and-floods.md): two more ways to lose a last copy.
 - [Trying to break ties, fading and late nodes](breaking-ties-and-fading.md): three ways to undo a sound block.
+- [Trying to break resignations and the cures for overload](breaking-resignations.md): a second leader that stayed on a narrow link, and what held.
 
 ## Runs and bugs
 
