@@ -70,12 +70,16 @@ func skipSettlementAfterATakeover(t *testing.T, first func(*node) *node) (v *nod
 	v.takeOver(backup)
 	v.start().status()
 	_ = v.vouch(votersStopped) // It may stop before it replies.
+	var added time.Time
 	waitFor(t, "heads", func() bool {
 		status, err := v.client.Status(t.Context())
 		if err != nil && strings.Contains(err.Error(), "has taken over") {
 			t.Fatal(err)
 		}
-		n.S.Add()
+		if time.Since(added) >= time.Second { // A block at each look would outrun a slow validator.
+			added = time.Now()
+			n.S.Add()
+		}
 		return err == nil && status.Chains[0].Heads.Finalized != nil
 	})
 	v.resumeEveryHalt()
