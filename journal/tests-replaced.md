@@ -34,7 +34,7 @@ A right answer now outranks time and service, so tests that demanded what a cure
 | `TestAVoidIsAdvisedThoughMostChainsEachHaveALostBlock` (marked) | The same, unmarked, with `Denied` in place of the words "block not found"; and a story with real refusals | The demand is the same. |
 | `TestARefusalOfACertificateIsNotTakenForSilence`, "theirs have expired" | The same | A validator now keeps its good certificate, so the test first makes that one unfit. |
 | `TestSettingsAreGotEditedAndAppliedAtAnyVoter` demanded that a reader's `doctor` leave an agreed chain out | The same | It demands that the agreed node is tested, with no secret shown. |
-| `skipSettlementAfterATakeover` added a block of settlement at every look while it waited. | It adds one each second. | The demands are the same. [It could outrun a slow validator.](bugs/a-story-outran-its-validator.md) No second model has checked this row. |
+| `skipSettlementAfterATakeover` and `yieldsTo` added a block of settlement at every look while they waited. | They add one each second. | The demands are the same. [It could outrun a slow validator.](bugs/a-story-outran-its-validator.md) No second model has checked this row. |
 | `withNoRoomAnywhere` looked for "some validator's disk" | "some voter's disk" | Only the words. |
 
 ### Floods, long queues and the agent's pool

@@ -8,3 +8,4 @@
 With every reply of settlement's node delayed by 300 or 400 ms, neither story of `skipSettlementAfterATakeover` ended in 45 s. At 200 ms one did not.
 
 **The cure.** The story adds a block each second, as others do. Both then pass at all those delays, in 7 to 20 s. Their demands and limits are the same.
+Of the stories' other waits, only that of `yieldsTo` added a block of settlement at every look. It has the same cure.

@@ -70,19 +70,27 @@ func skipSettlementAfterATakeover(t *testing.T, first func(*node) *node) (v *nod
 	v.takeOver(backup)
 	v.start().status()
 	_ = v.vouch(votersStopped) // It may stop before it replies.
-	var added time.Time
+	goOn := paced(n.S)
 	waitFor(t, "heads", func() bool {
 		status, err := v.client.Status(t.Context())
 		if err != nil && strings.Contains(err.Error(), "has taken over") {
 			t.Fatal(err)
 		}
-		if time.Since(added) >= time.Second { // A block at each look would outrun a slow validator.
-			added = time.Now()
-			n.S.Add()
-		}
+		goOn()
 		return err == nil && status.Chains[0].Heads.Finalized != nil
 	})
 	v.resumeEveryHalt()
 	v.outlives(final)
 	return v, backup
+}
+
+// paced returns what adds a block, unless it has within a second. One at each look of a wait would outrun a slow validator.
+func paced(c *chain) func() {
+	var added time.Time
+	return func() {
+		if time.Since(added) >= time.Second {
+			added = time.Now()
+			c.Add()
+		}
+	}
 }

@@ -179,8 +179,9 @@ func (v *node) yieldsTo(later *node, backup string) {
 	stop()
 	v.S.Add(takeover)
 	b := v.finalize(1, hello)[0]
+	goOn := paced(v.S)
 	waitFor(v.t, "the takeover to be read", func() bool {
-		v.S.Add()
+		goOn()
 		status, err := v.client.Status(v.t.Context())
 		if err != nil {
 			return strings.Contains(err.Error(), "has taken over")
