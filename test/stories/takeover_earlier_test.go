@@ -70,7 +70,7 @@ func skipSettlementAfterATakeover(t *testing.T, first func(*node) *node) (v *nod
 	v.takeOver(backup)
 	v.start().status()
 	_ = v.vouch(votersStopped) // It may stop before it replies.
-	goOn := paced(n.S)
+	goOn := addsEachSecond(n.S)
 	waitFor(t, "heads", func() bool {
 		status, err := v.client.Status(t.Context())
 		if err != nil && strings.Contains(err.Error(), "has taken over") {
@@ -84,8 +84,8 @@ func skipSettlementAfterATakeover(t *testing.T, first func(*node) *node) (v *nod
 	return v, backup
 }
 
-// paced returns what adds a block, unless it has within a second. One at each look of a wait would outrun a slow validator.
-func paced(c *chain) func() {
+// addsEachSecond returns what adds a block, unless it has within a second. One at each look of a wait would outrun a slow validator.
+func addsEachSecond(c *chain) func() {
 	var added time.Time
 	return func() {
 		if time.Since(added) >= time.Second {

@@ -179,7 +179,7 @@ func (v *node) yieldsTo(later *node, backup string) {
 	stop()
 	v.S.Add(takeover)
 	b := v.finalize(1, hello)[0]
-	goOn := paced(v.S)
+	goOn := addsEachSecond(v.S)
 	waitFor(v.t, "the takeover to be read", func() bool {
 		goOn()
 		status, err := v.client.Status(v.t.Context())
