@@ -211,6 +211,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 
 - [The last sweep](last-sweep.md): seeds, chaos, mutants, the models and the audit, with every failure and its cause.
 - [The last promise check](last-promise-check.md): how each promise fared, and every run that failed.
+- [Where the documents disagreed](where-the-documents-disagreed.md): 20 contradictions at 12f1ce31, and what became of each.
 - [The last timings](last-timings.md): every run behind the figures in the manual.
 - [The cost of the cures](cost-of-the-cures.md): `peak` and `stock-peak` at 659892ff, and after the bug fixes that followed it.
 - [The promise check after de916af3](promise-check-after-de916af3.md), and [the test runs up to it](test-runs-to-de916af3.md).
