@@ -143,6 +143,11 @@ func (s stall) words(status api.Status) (text, first, command string) {
 		if s.Compared {
 			text = fmt.Sprintf("has waited for over 10 s for a log that block %d of %s seems to lack", s.Source.Number, name(s.Source.ChainID))
 			first = "It becomes invalid once that chain has built a block of the present time, or has posted that one."
+		} else if s.Tied {
+			text = fmt.Sprintf("has waited for over 10 s for block %d of %s, which is posted and waits for it in turn. "+
+				"A later batch may replace that block, and have the log", s.Source.Number, name(s.Source.ChainID))
+			first = "Add nodes that serve the blocks of both chains' later batches. One of the two blocks may be sound, " +
+				"so void the one that is forged, if either is."
 		}
 	}
 	switch {

@@ -40,8 +40,8 @@ type Finding struct {
 	AfterNotice bool
 	// Consumer, unless nil, is the block that an absence would refute.
 	Consumer *safety.Link
-	// RivalLacksLog is set if that refutation is to rest on a [Rival] too.
-	RivalLacksLog bool
+	// Rival, unless zero, is what that refutation is to rest on too.
+	Rival Rival
 	// ByCopyOf, unless zero, is the live block on whose copy in the log index an absence rests.
 	ByCopyOf api.Block
 	// Fetching is set if NotIndexed, but the log is on its way from a peer or from the archive.

@@ -87,25 +87,24 @@ func (h replySet) stands(cut safety.Cut) bool {
 // block proved invalid: in a later batch that has its sibling, or in the blocks that the chain was told to leave for it.
 func (h replySet) proves(c safety.Chain, f Finding, byNodes, byBatch bool) bool {
 	height := max(f.Block.Number, f.Unbuilt)
-	counts := func(number uint64) bool {
-		return h.sound(c, number) || h.tiesWith(f.Consumer, c, number, f.RivalLacksLog)
+	counts := func(number uint64, rivalsLackLog bool) bool {
+		return h.sound(c, number) || h.tiesWith(f.Consumer, c, number, rivalsLackLog)
 	}
+	toldToLeave := f.Unbuilt > 0 && AgreedChain(c).offBranch()
 	switch {
 	case !byNodes:
-		return f.Unbuilt == 0 && height <= c.Firm() && byBatch && counts(height)
+		return f.Unbuilt == 0 && height <= c.Firm() && byBatch && counts(height, f.Rival.coversShown())
 	case c.HasStandIn(height):
-		// The chain is on the posted block, so no rival is read, and the first judged falls. That is the bug posted-tie.
-		f.RivalLacksLog = true
-		return counts(min(height, c.Firm()))
-	case f.Unbuilt > 0 && AgreedChain(c).offBranch():
-		return counts(c.Owed().FirstReplaced.Number)
+		return counts(min(height, c.Firm()), f.Rival.coversShown() || f.Rival.CoversPosted && !toldToLeave)
+	case toldToLeave:
+		return counts(c.Owed().FirstReplaced.Number, f.Rival.coversShown())
 	}
 	return true
 }
 
 // tiesWith reports whether a block cannot be judged before a consumer is, nor the consumer before it. Its batch then
 // counts, and the first judged falls. But one that rests on an unmatched message may be forged, and the consumer be
-// sound on its rival. So that counts only if the rival lacks the log too.
+// sound on its rival. So that counts only if every rival lacks the log too.
 func (h replySet) tiesWith(consumer *safety.Link, c safety.Chain, number uint64, rivalLacksLog bool) bool {
 	if consumer == nil {
 		return false

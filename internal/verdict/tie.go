@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"slices"
 	"time"
 
 	"github.com/meridian-network/belay/api"
@@ -59,7 +60,7 @@ func (t *Tie) Look(
 	tied := h.tiesWith(&consumer, c, left.Number, false)
 	if !tied {
 		t.rival = nodes.rivalFor(agreed, timestamp, named, nodes.moving(w, moved))
-		tied = t.rival != Rival{} && h.tiesWith(&consumer, c, left.Number, true)
+		tied = t.rival.coversShown() && h.tiesWith(&consumer, c, left.Number, true)
 	}
 	return tied && stillPosted && s.Proven(now, nodes, settlement.Nodes)
 }
@@ -81,17 +82,37 @@ func (n *Nodes) leftAndPassed(agreed Agreed, timestamp uint64, w Window) (left, 
 	return noBlock, noBlock
 }
 
-// Rival is the block that can show a log to be absent from the branch for which its chain has left a posted one. At most
-// one field is set. It is proof only once it has been read.
+// maxStandIns bounds the posted siblings that are read for one message. With more, it waits.
+const maxStandIns = 8
+
+// Rival has the blocks that can show a log to be absent from every branch that would count if a posted block fell.
+// It is proof only once they have been read.
 type Rival struct {
-	// Named is at the height that the message names, and must lack the log.
-	Named api.Block
-	// PassedBy is no higher, and must be later than the consumer.
-	PassedBy api.Block
+	// CoversPosted is set if StandIns has all that later batches have at the height that the message names, and then
+	// zeros. Each must lack the log.
+	CoversPosted bool
+	StandIns     [maxStandIns]api.Block
+	// At most one of these is set, for the branch for which the chain's nodes have left the posted block.
+	// Named is at that height, and must lack the log. PassedBy is no higher, and must be later than the consumer.
+	Named, PassedBy api.Block
+}
+
+// coversShown reports whether it covers both the later batches and such a branch.
+func (r Rival) coversShown() bool {
+	return r.CoversPosted && (r.Named != noBlock || r.PassedBy != noBlock)
+}
+
+// ToRead returns the blocks that must lack the log.
+func (r Rival) ToRead() []api.Block {
+	blocks := r.StandIns[:]
+	if !slices.Contains(blocks, r.Named) {
+		blocks = append(blocks, r.Named)
+	}
+	return slices.DeleteFunc(blocks, func(b api.Block) bool { return b == noBlock })
 }
 
 // RivalFor returns the [Rival] that the refutation of an absence needs, if it can rest only on a tie with a block that
-// may be forged. It is zero if none is needed, or none is shown. timestamp is the consumer's, and named the message's height.
+// may be forged. It is zero if none is needed, or none is known. timestamp is the consumer's, and named the message's height.
 func (s *Suspicion) RivalFor(
 	f Finding, timestamp, named uint64, c safety.Chain, nodes *Nodes, settlement Settlement, now time.Time,
 ) Rival {
@@ -102,19 +123,22 @@ func (s *Suspicion) RivalFor(
 	return nodes.rivalFor(AgreedChain(c), timestamp, named, nodes.moving(s.evidence(MaxLag, now), s.Since.Add(MaxLag)))
 }
 
-func (n *Nodes) rivalFor(agreed Agreed, timestamp, named uint64, w Window) Rival {
+func (n *Nodes) rivalFor(agreed Agreed, timestamp, named uint64, w Window) (r Rival) {
+	standIns, all := agreed.chain.StandInsAt(named, maxStandIns)
+	if !all {
+		return r
+	}
+	r.CoversPosted = true
+	copy(r.StandIns[:], standIns)
 	shown, _ := n.Concurred(agreed, w)
 	first := shown.rival(agreed)
-	// A later batch of a third branch would count if the posted block fell, and it may have the log.
-	if first == noBlock || first.Number > named || agreed.chain.HasStandInOff(named, shown.Has) {
-		return Rival{}
-	}
-	for number := first.Number; number <= named && shown.spans(number); number++ {
+	for number := first.Number; first != noBlock && number <= named && shown.spans(number); number++ {
 		if shown.headers[number-shown.first].Time > timestamp {
-			return Rival{PassedBy: shown.At(number)}
+			r.PassedBy = shown.At(number)
+			break
 		} else if number == named {
-			return Rival{Named: shown.At(number)}
+			r.Named = shown.At(number)
 		}
 	}
-	return Rival{}
+	return r
 }

@@ -40,7 +40,7 @@ But it brought back [the hang](refuted-by-a-doomed-posted-block.md) in which bot
 - The nodes must show that branch late and moving, as for any refutation.
 - Its block at the named height is fetched by its hash, and read twice by each validator that a second reading needs. Or an earlier block of it is proven later than the consumer.
 - A log that is found there is remembered, so it is not fetched again, and the block's other messages have their turns.
-- A later batch of a third branch may have the log, so then nothing falls.
+- A later batch of a third branch may have the log, so [that is read too](posted-tie.md).
 
 **Tests.** `TestBatch_ALeftForgeryRefutesNoBlockThatItsChainHasLeftToo` and `TestBatch_TwoLeftForgeriesOfBlocksOfTheNewBranchesFall` have lost their marks.
 `TestBatch_ATiedBlockRefutesNothingWhileItRestsOnAForgeryThatWaitsToo`, `TestBatch_AForgeryRefutesNoConsumerOfALaterBatch` and `TestBatch_TwoLeftForgeriesFallAmongThreeVoters` are new.
@@ -52,8 +52,4 @@ But it brought back [the hang](refuted-by-a-doomed-posted-block.md) in which bot
 `left-tie` is now a wait. If each block consumes a real log of the other's new branch, neither falls, though either's fall would be right. One of them used to.
 To end that, one judgment must know that the other's messages are all on its own rival. That was not built. `TestBatch_OneOfTwoLeftBlocksThatConsumeFromTheNewBranchesFalls` is marked.
 
-`posted-tie` is still a wrong answer. If B stays on the forgery, and the block with the log is in a later batch, the first judged falls as before. A case of `TestBatch_AForgeryRefutesNoConsumerOfALaterBatch` is marked.
-Waiting there was tried. Simulated seed 600011, with only crosswise drops, then hung for good: nobody forged, and both chains were on their posted blocks. To read the later batch would not end that either, as it had the log.
-So that cure needs the same judgment of both sides.
-
-By reading, a third branch is seen only if it parts from the nodes' within the batch that has the posted block's sibling.
+A block whose log is in a later batch still fell then. That was [`posted-tie`](posted-tie.md).

@@ -22,9 +22,12 @@ var tangleFaults = []fault{
 	{"tangle: two chains drop blocks that their rivals rest on", (*world).dropCrosswise},
 }
 
+func (w *world) drawsTangles() bool {
+	return w.seed%1_000_000 >= firstTangleSeed && w.seed%1_000_000 < firstTangleSeed+tangleSeeds
+}
+
 func (w *world) drawTangles() {
-	inRange := w.seed%1_000_000 >= firstTangleSeed && w.seed%1_000_000 < firstTangleSeed+tangleSeeds
-	if mix := wanted(tangleFaults); inRange && len(mix) > 0 {
+	if mix := wanted(tangleFaults); w.drawsTangles() && len(mix) > 0 {
 		w.every(time.Second, func() { w.begin(pick(w, mix...)) })
 	}
 }

@@ -31,6 +31,7 @@ const (
 	bugSoleVoter      listedBug = "sole-voter"
 	bugRestoredRivals listedBug = "A-reprieve-waits"
 	bugStaleList      listedBug = "A8-stale-list"
+	bugPostedTie      listedBug = "posted-tie"
 	bugDeadDerived    listedBug = "restored-derived-chain"
 )
 

@@ -32,7 +32,7 @@ type lateness struct {
 func (l lateness) explained() listedBug {
 	return cmp.Or(l.awaitsSettlement(), l.afterRestart(), l.afterLostWitness(), l.afterFurtherFall(),
 		l.awaitsChain(), l.behindUnreadBatch(), l.awaitsReading(), l.awaitsDerivation(), l.awaitsSafeSource(), l.awaitsChild(),
-		l.awaitsSoleVoter(), l.awaitsPostedBlocksSources(), l.amongAnnouncedBlocks())
+		l.awaitsSoleVoter(), l.awaitsPostedBlocksSources(), l.amongAnnouncedBlocks(), l.behindPostedTie())
 }
 
 // grows reports whether the clock ran in the last tick. If not, a lateness that was explained stays so.

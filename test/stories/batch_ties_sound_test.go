@@ -1,9 +1,13 @@
 package stories
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/known"
 )
 
@@ -120,9 +124,6 @@ func TestBatch_ATiedBlockRefutesNothingWhileItRestsOnAForgeryThatWaitsToo(t *tes
 func TestBatch_AForgeryRefutesNoConsumerOfALaterBatch(t *testing.T) {
 	cases := []string{"B is on a third branch", "B is on the forgery"}
 	eachCase(t, cases, func(t *testing.T, where string) {
-		if where == cases[1] && known.Bug(t, "posted-tie", `the sound A1 was undone`) {
-			return
-		}
 		n, v := alone(t)
 		v.stop()
 		b0 := n.B.Head()
@@ -142,6 +143,55 @@ func TestBatch_AForgeryRefutesNoConsumerOfALaterBatch(t *testing.T) {
 		n.ticks(n.A)
 		v.shows("cross-safe", a1, standIn)
 	})
+}
+
+// stayOnTies has both chains post a block and then its sibling, and stay on the first. Each of those names a log of
+// the other's sibling, as spoilt by a function. The validator is stopped.
+func stayOnTies(t *testing.T, spoil func(message.Message) message.Message) (n *network, v *node, tied, standIns []*block) {
+	n, v = alone(t)
+	v.stop()
+	a0, b0 := n.A.Head(), n.B.Head()
+	at := b0.Child().Time
+	standInA, standInB := a0.ChildAt(at, hello), b0.ChildAt(at, hello)
+	a1, b1 := a0.ChildAt(at, consume(standInB.Message(0))), b0.ChildAt(at, consume(spoil(standInA.Message(0))))
+	n.S.Add(post(a1), post(b1), post(standInA), post(standInB))
+	n.ticks(n.A.Move(a1).Chain)
+	n.ticks(n.B.Move(b1).Chain)
+	n.ticks(n.S)
+	return n, v, []*block{a1, b1}, []*block{standInA, standInB}
+}
+
+// Only the later batches' receipts tell which block is forged.
+func TestBatch_OfTwoBlocksThatNameLaterBatchesOnlyTheForgeryFalls(t *testing.T) {
+	_, v, tied, standIns := stayOnTies(t, forged)
+	v.startReading(readFirst[0]).reachesIn(cascadeTime, "invalid", tied[1])
+	v.shows("cross-safe", tied[0], standIns[1])
+}
+
+func unspoilt(m message.Message) message.Message { return m }
+
+// Nobody forges, so whichever stands makes the other invalid.
+func TestBatch_OneOfTwoBlocksThatConsumeFromLaterBatchesFalls(t *testing.T) {
+	if known.Bug(t, "posted-tie", `neither block has fallen`) {
+		return
+	}
+	_, v, _, _ := stayOnTies(t, unspoilt)
+	v.startReading(readFirst[0])
+	time.Sleep(cascadeTime)
+	if v.status().Notice == 0 {
+		t.Fatal("neither block has fallen")
+	}
+}
+
+func TestBatch_TheStatusNamesATieOfLaterBatchesAndAVoidEndsIt(t *testing.T) {
+	_, v, tied, standIns := stayOnTies(t, unspoilt)
+	v.startReading(readFirst[0])
+	time.Sleep(cascadeTime)
+	waitFor(t, "the status to name the tie", func() bool {
+		return slices.ContainsFunc(v.status().Diagnosis, func(t api.Trouble) bool { return strings.Contains(t.Text, "waits for it in turn") })
+	})
+	v.voidsAsAdvised(tied[1])
+	v.shows("cross-safe", tied[0], standIns[1])
 }
 
 // leaveTwoForgeries has each name a block that the other's new branch has at that timestamp, and forge its log.

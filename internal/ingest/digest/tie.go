@@ -13,7 +13,7 @@ import (
 	"github.com/meridian-network/belay/internal/verdict"
 )
 
-var errOnRival = errors.New("its source has left a posted block that waits for it, and has the log on its new branch")
+var errOnRival = errors.New("a posted block of its source waits for it, and a rival of that block has the log")
 
 // rivalLog says that a block which is not agreed has the log of the consumer's message with an index.
 type rivalLog struct {
@@ -85,16 +85,25 @@ func (m *matching) rivalFor(state *safety.State, source int, consumed ethrpc.Con
 }
 
 func (m *matching) isOnRival(rival verdict.Rival, consumed ethrpc.Consumed) bool {
-	_, found := m.onRival.Load(rivalLog{rival.Named, consumed.LogIndex})
-	return found
+	return slices.ContainsFunc(rival.ToRead(), func(b api.Block) bool {
+		_, found := m.onRival.Load(rivalLog{b, consumed.LogIndex})
+		return found
+	})
 }
 
-// confirmRival checks that a rival at the height that is named lacks the log. No index has it, so it is read twice.
-func (m *matching) confirmRival(ctx context.Context, g grounds) error {
-	if g.rival.Named == (api.Block{}) {
-		return nil
+// confirmRivals checks that each rival at the height that is named lacks the log.
+func (m *matching) confirmRivals(ctx context.Context, g grounds) error {
+	for _, rival := range g.rival.ToRead() {
+		if err := m.confirmRival(ctx, g, rival); err != nil {
+			return err
+		}
 	}
-	q := question{Chain: uint32(g.source), Block: g.rival.Named, Log: g.consumed.Claim.LogIndex}
+	return nil
+}
+
+// confirmRival reads one twice, as no index has it.
+func (m *matching) confirmRival(ctx context.Context, g grounds, rival api.Block) error {
+	q := question{Chain: uint32(g.source), Block: rival, Log: g.consumed.Claim.LogIndex}
 	for range 2 {
 		readings, err := m.rereadPatiently(ctx, q)
 		if slices.ContainsFunc(readings, func(r reading) bool { return r.has(g.consumed.Claim) }) {
