@@ -249,10 +249,11 @@ func TestASafeHeadFromBeforeAThawVouchesForNothing(t *testing.T) {
 	s.nodes.BlockTime = modelBlockTime
 	s.passes(minFrozenAfter)
 	s.head = s.child(s.head, s.now)
-	if s.poll(tick, s.head); s.nodes.SafeThrough(s.agreed()) != 0 {
+	came := Window{Since: s.nodes.Safe.Readings[0].Asked, Now: s.now, ForAnswer: true}
+	if s.poll(tick, s.head); s.nodes.SafeThrough(s.agreed(), came) != 0 {
 		t.Error("it does, though the chain may have left block 3 meanwhile")
 	}
-	if s.passes(tick); s.nodes.SafeThrough(s.agreed()) != 3 {
+	if s.passes(tick); s.nodes.SafeThrough(s.agreed(), came) != 3 {
 		t.Error("a newer one does not")
 	}
 }

@@ -28,7 +28,8 @@
 //	the answer                rests on                                      allowance
 //	any                       the agreed log                                0
 //	cross-safe                settlement's head stands, and so do the       0
-//	                          derived blocks that it depends on
+//	                          derived blocks that it depends on, which
+//	                          their nodes call safe
 //	invalid, by comparison    the block compared stands, and settlement     0
 //	                          has no batch that is not yet agreed
 //	valid, below cross-safe   the block stands                              1 s

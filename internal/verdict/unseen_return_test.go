@@ -5,36 +5,32 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/api"
-	"github.com/meridian-network/belay/test/known"
 )
 
-// vouchesAfter reports whether a safe head from before a gap in the polls counts just after it.
-// The chain may have left block 3 in that gap, and come back.
-func vouchesAfter(t *testing.T, gap time.Duration) bool {
-	s := newDerivedScene(t)
-	s.derives(s.blocks[3], s.settlementHead)
-	s.settlesAt(api.CrossSafe, 3, "at first")
-	s.poll(gap, s.head)
-	vouches := s.nodes.SafeThrough(s.agreed()) == 3
-	if s.passes(tick); s.nodes.SafeThrough(s.agreed()) != 3 {
-		t.Fatal("a newer safe head vouches for nothing")
-	}
-	return vouches
-}
-
-func TestASafeHeadFromBeforeAMissedPollVouchesForNothing(t *testing.T) {
-	for _, gap := range []time.Duration{missedPoll + tick, MaxLag, 2 * MaxLag} {
-		if vouchesAfter(t, gap) {
-			t.Errorf("after a gap of %v it does", gap)
+// The chain may have left block 3 in any gap between two polls, and come back.
+func TestASafeHeadFromBeforeAnyGapVouchesForNothing(t *testing.T) {
+	for _, gap := range []time.Duration{tick, 250 * time.Millisecond, 510 * time.Millisecond, MaxLag, 2 * MaxLag} {
+		s := newDerivedScene(t)
+		s.derives(s.blocks[3], s.settlementHead)
+		s.settlesAt(api.CrossSafe, 3, "at first")
+		s.poll(gap, s.head)
+		came := Window{Since: s.now, Now: s.now, ForAnswer: true}
+		if s.nodes.SafeThrough(s.agreed(), came) == 3 {
+			t.Errorf("after a gap of %v it still vouches", gap)
+		}
+		if s.passes(tick); s.nodes.SafeThrough(s.agreed(), came) != 3 {
+			t.Errorf("after a gap of %v a newer safe head vouches for nothing", gap)
 		}
 	}
 }
 
-func TestASafeHeadFromBeforeAnyGapVouchesForNothing(t *testing.T) {
-	if known.Bug(t, "unseen-return", `it still vouches`) {
-		return
-	}
-	if vouchesAfter(t, missedPoll/2) {
-		t.Error("it still vouches")
+func TestASlowReplyDoesNotReplaceANewerSafeHead(t *testing.T) {
+	s := newDerivedScene(t)
+	s.derives(s.blocks[3], s.settlementHead)
+	s.settlesAt(api.CrossSafe, 3, "at first")
+	r := &s.nodes.Safe.Readings[0]
+	*r = r.WithLatest(s.blocks[2].Block(), s.now.Add(2*tick)).Next(*s.safe, s.now.Add(tick))
+	if got := s.nodes.SafeThrough(s.agreed(), Window{Since: s.now, Now: s.now, ForAnswer: true}); got != 2 {
+		t.Errorf("block %d is taken for posted", got)
 	}
 }

@@ -311,6 +311,11 @@ func TestDerived_ASafeHeadFromBeforeASignOfLifeRaisesNothing(t *testing.T) {
 			rollup.Hold(chaintest.Everything)
 			n.A.MakeSafe(a1.Parent)
 			n.keepProducing(n.A, 500*time.Millisecond)
+			if level == "cross-safe" { // It is no longer posted. A finalized block would be vouched for all the same.
+				v.keeps("not vouched for", a1)
+				n.A.MakeSafe(a1)
+				rollup.Heal()
+			}
 			v.keeps(level, a1)
 		})
 	}

@@ -26,9 +26,9 @@ const (
 // PollEnough asks just enough nodes for a reading since a time. It returns when they are late.
 // The caller must pass that to [Watcher.AwaitEnough].
 func (w *Watcher) PollEnough(since time.Time) (late time.Time) {
-	now := time.Now()
-	first, wait := w.watched.Load().quickest(now)
-	return w.forChecks.add(first, since, now).Add(wait)
+	now, watched := time.Now(), w.watched.Load()
+	first, wait := watched.quickest(now)
+	return w.forChecks.add(watched.demands(first), since, now).Add(wait)
 }
 
 // quickest returns the `agree` nodes to ask first, and how long to give them. It returns all if too few are fit.
@@ -55,14 +55,14 @@ func (w *watched) quickest(now time.Time) (first []*poller, wait time.Duration) 
 }
 
 func (p *poller) usualWait() time.Duration {
-	return spareTrips*time.Duration(p.roundTrip.Load()) + p.interval() + spareSlack
+	return spareTrips*time.Duration(p.roundTrip.Load()) + p.watcher.interval() + spareSlack
 }
 
 // AwaitFirst follows [Watcher.PollEnough]. It reports whether the nodes that were asked concur before they are late.
 func (w *Watcher) AwaitFirst(ctx context.Context, since, late time.Time) bool {
 	for {
 		now, replaced := w.watched.Watch()
-		if now.concurSince(since) {
+		if now.enoughSince(since) {
 			return true
 		}
 		if left := time.Until(late); left <= 0 || !sleep.Unless(ctx, left, replaced) {
@@ -76,8 +76,10 @@ func (w *Watcher) AwaitEnough(ctx context.Context, since, late time.Time) {
 	if w.AwaitFirst(ctx, since, late) {
 		return
 	}
-	for _, p := range w.watched.Load().pollers {
-		p.prompt.since(since)
+	if now := w.watched.Load(); !now.concurSince(since) {
+		for _, p := range now.pollers {
+			p.prompt.since(since)
+		}
 	}
 	w.Await(ctx, since, false)
 }
@@ -101,6 +103,9 @@ func (w *Watcher) Replies(since time.Time) (count int, enough bool) {
 	if nodes.Safe != nil {
 		for _, r := range nodes.Safe.Readings {
 			if !r.Asked.Before(since) {
+				count++
+			}
+			if !r.LatestAsked.Before(since) {
 				count++
 			}
 		}

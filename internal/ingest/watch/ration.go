@@ -17,14 +17,15 @@ const rationPace = 5 * time.Millisecond
 // PollForAnyone is [Watcher.Poll] for a client with no key.
 func (w *Watcher) PollForAnyone() {
 	w.pollSafeHeads()
-	for _, p := range w.watched.Load().pollers {
+	now := w.watched.Load()
+	for _, p := range now.demands(now.pollers) {
 		p.wantedByAnyone.sent.note()
 		p.wantedByAnyone.Send()
 	}
 }
 
 // keepPollingForAnyone prompts the polls that clients with no key want, as fast as the ration allows.
-func (p *poller) keepPollingForAnyone(ctx context.Context) {
+func (p *demand) keepPollingForAnyone(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -35,12 +36,12 @@ func (p *poller) keepPollingForAnyone(ctx context.Context) {
 	}
 }
 
-func (p *poller) polledSince(at time.Time) bool {
+func (p *demand) polledSince(at time.Time) bool {
 	sent := p.prompt.sent.Load()
 	return sent != nil && !sent.Before(at)
 }
 
-func (p *poller) promptWithinRation(ctx context.Context) {
+func (p *demand) promptWithinRation(ctx context.Context) {
 	for !p.polledSince(*p.wantedByAnyone.sent.Load()) {
 		// A poll that has been paid for, and is yet to be sent, serves later questions too.
 		if paid := p.paid.Load(); paid != nil && !p.polledSince(*paid) {

@@ -20,13 +20,13 @@ const (
 // pollQueue holds the polls that wait to go out together. The zero pollQueue is ready for use.
 type pollQueue struct {
 	mu      sync.Mutex
-	waiting []*poller
+	waiting []*demand
 	// due is when the next polls may go.
 	due time.Time
 }
 
 // add sees that some nodes are asked after a time. It returns when that will be.
-func (q *pollQueue) add(pollers []*poller, since, now time.Time) time.Time {
+func (q *pollQueue) add(pollers []*demand, since, now time.Time) time.Time {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	timerIsSet := len(q.waiting) > 0

@@ -21,7 +21,7 @@ func TestChecksPollsWaitForEachOtherOnlyWhenTheyAreMany(t *testing.T) {
 			for k := 0; k < checks || len(wanted) > 0; k++ {
 				time.Sleep(test.gap)
 				if p := pollers[k%len(pollers)]; k < checks {
-					queue.add([]*poller{p}, time.Now().Add(-1), time.Now())
+					queue.add([]*demand{&p.demand}, time.Now().Add(-1), time.Now())
 					if wanted[p].IsZero() {
 						wanted[p] = time.Now()
 					}
