@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -79,6 +80,8 @@ type headReplies struct {
 	mu     sync.Mutex
 	last   headReply
 	breaks uint64
+	// erred counts those breaks that were an answer.
+	erred atomic.Uint64
 }
 
 func (h *headReplies) note(reply headReply) {
@@ -106,6 +109,7 @@ func (h *headReplies) noteNoHead(err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.breaks++
+	h.erred.Add(1)
 }
 
 func (h *headReplies) latest() (last headReply, breaks uint64) {
@@ -119,6 +123,10 @@ func (n *Node) Breaks() uint64 {
 	_, breaks := n.replies.latest()
 	return breaks
 }
+
+// Errors counts those breaks in which a poll was answered with an error. Unlike the others, such a break cannot be only
+// the validator's own, or its network's.
+func (n *Node) Errors() uint64 { return n.replies.erred.Load() }
 
 // keepOnly leaves the pool one idle connection at most. That is kept, if the pool has it.
 func (p *pool) keepOnly(kept *conn) {

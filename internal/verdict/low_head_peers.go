@@ -21,6 +21,8 @@ type Low struct {
 	Lasted, Higher time.Duration
 	// Rewound is set if the node was seen to come down, and has answered ever since.
 	Rewound bool `json:",omitempty"`
+	// Erred is set if some validator had an error from the node as it came down. That outweighs any other's Rewound.
+	Erred bool `json:",omitempty"`
 }
 
 // Lows returns, for the peers, the low heads that the validator is watching now and that could be a rollback.
@@ -30,7 +32,7 @@ func (n *Nodes) Lows(now time.Time) (lows []Low) {
 		for _, own := range r.lowHeads {
 			if Age(r.Asked, now) <= MaxLag {
 				low := Low{Node: n.nameOf(r), To: own.to, Newest: r.newest, Lasted: now.Sub(own.since)}
-				low.Rewound = own.rewound && r.doubted.Before(own.since)
+				low.Rewound, low.Erred = own.rewound && !own.erred && r.doubted.Before(own.since), own.erred
 				lows = append(lows, low)
 			}
 		}
@@ -79,6 +81,7 @@ func (low *lowHead) take(told Low, r *Reading, asked, answered time.Time) {
 	sawHigher := told.Higher > 0 && told.To >= max(low.to, r.Tip.Number)
 	watchedSame := told.Higher == 0 && told.To == low.to && told.Newest == r.newest
 	noBreak := !low.since.After(asked) // This validator's watch began before the peer's ended.
+	low.erred = low.erred || (watchedSame && told.Erred)
 	switch {
 	case sawHigher:
 		if answered.Sub(r.Asked) > maxWholeGap {

@@ -40,6 +40,9 @@ type RelayedReply struct {
 	Came time.Duration `json:",omitempty"`
 	// LeastGap, unless zero, is as in [Shown].
 	LeastGap time.Duration `json:",omitempty"`
+	// Breaks is the peer's [Reply.Breaks]. Erred is as in a [Low], for any low head that the node has now.
+	Breaks uint64 `json:",omitempty"`
+	Erred  bool   `json:",omitempty"`
 	// Headers is the top of the node's branch, newest first.
 	Headers []ethrpc.Header
 	// moved, unless zero, is a time of the asker's after which the node came to that head.
@@ -70,6 +73,7 @@ func (n *Nodes) Relay(agreed Agreed, since time.Time) Relayed {
 			if moved := n.movedAfter(&r.stay); !moved.IsZero() && !r.stay.undated {
 				reply.Came = max(time.Nanosecond, Age(moved, since))
 			}
+			reply.Breaks, reply.Erred = r.Breaks, slices.ContainsFunc(r.lowHeads, func(low lowHead) bool { return low.erred })
 			base := r.base(agreed, agreed.known).Number
 			reply.Headers = r.downTo(max(r.first, base-min(base, relaySlackBlocks)))
 		}
@@ -126,7 +130,11 @@ func (r *Reading) withRelayed(reply RelayedReply, asked, answered time.Time, agr
 		return r
 	}
 	whole := Reply{Branch: branch, Tip: reply.Tip, TipTime: reply.Headers[0].Time, Asked: asked, Answered: answered}
+	whole.Breaks = reply.Breaks
 	next := r.Next(whole, agreed)
+	for k := range next.lowHeads {
+		next.lowHeads[k].erred = next.lowHeads[k].erred || reply.Erred
+	}
 	if reply.Tip != r.Tip && !r.returnsTo(reply.Tip, agreed) {
 		next.stay.moved = later(next.stay.moved, reply.moved)
 	}

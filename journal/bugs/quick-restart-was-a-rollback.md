@@ -22,9 +22,23 @@
 
 **It came back.** A second model gave each validator one error, on real processes, and the consumer fell. The validator took that error for an unknown method, and asked again in another form, so the poll as a whole had none.
 The break is now counted where the reply is read, if the node was known to offer that form. `TestAnErrorThatAnotherFormHidesIsStillABreak` fails without that.
-If only one validator of three gets the error, the others still give the rollback. That is `low-head-returns`. No veto by one validator was tried: its own faulty proxy could then withhold any such notice.
 
 **Cost.** A node that gives such an error in the middle of a real rewind gets no notice until its chain builds. That is `C-cut-socket`.
+
+## An error that only one validator gets
+
+**Who found it.** The model that read [the two histories](../two-histories.md#what-a-second-reading-found) again. If the restart fell between the polls of two validators of three, those two gave the rollback.
+
+**The cure.** A validator that had an error as the head came down tells its peers, with its low heads. That makes it a doubt for all, and they pass it on.
+An error from before the last higher head, or after the first low one, is not told of. Nor is any while the node gives that validator no head. So a faulty proxy of its own does not withhold every notice.
+
+A connection that is cut for one validator alone is still no sign. The others' connections then show that the node has not restarted, and a partition would otherwise hold up the notice.
+
+**The same mistake elsewhere.** A peer that relayed a node's replies left out its breaks. So a validator that could not hear the node took any such restart for a rewind. Both signs are now relayed.
+
+**Tests.** `TestLowHead_AnErrorThatOneValidatorHadMakesItADoubtForAll` fails without it, on real processes too. `TestARelayPassesOnABreakBeforeALowHead` and `TestAValidatorTellsOfAnErrorOnlyIfTheHeadCameDownWithIt` are new.
+
+**Cost.** One validator's error in the middle of a real rewind now puts off the notice until the chain builds. Two messages between peers have optional fields, which earlier releases ignore: such a voter still gives the rollback.
 
 ## A node that answers all along (open)
 

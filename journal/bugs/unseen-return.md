@@ -10,4 +10,23 @@
 
 **Cost.** After such a gap, a cross-safe check of a derived chain waits for one reading of its op-nodes. If those are silent, it gets retry until they answer. That took a gap of 1 s before.
 
-**What is left** is `unseen-return`: a return within a shorter gap. The cure would be a safe head from after each question. It was not tried. It would add up to 50 ms, the pace of those readings, to each such check, and none would be valid while the op-nodes are silent.
+## A safe head from after the question
+
+**What that left** was `unseen-return`: a return within a shorter gap. The test of the 500 ms rule was seen to fail without that rule. The rule is now gone.
+
+**The cure.** An answer goes only by safe heads that were asked for after its question came, as it does for heads.
+The poller of a rollup node also asks for its records, which can take 250 ms. So checks have the node asked apart from that, at most every 10 ms. Those replies tell the gate nothing. Polls for clients with no key come out of the node's ration, as those of heads do.
+
+**Tests.** `TestASafeHeadFromBeforeAnyGapVouchesForNothing` has lost its mark. `TestDerived_NoCheckGoesByASafeHeadFromBeforeItCame` and `TestDerived_ACrossSafeCheckNeedsOnlyEnoughRollupNodes` fail without the cure, on real processes too.
+
+**Cost.** While too few op-nodes answer, no cross-safe block of that chain is valid, nor any that depends on one. Before, those stayed valid while the chain's head was watched.
+Each op-node gets up to 100 more calls a second from each validator.
+
+These are cross-safe checks of a sole voter, as a real process, with stand-ins for the nodes on loopback. Each is one run of 3 s, on five busy cores. No real op-node, and no full load, was measured.
+
+| Clients | Before: median, p99 | After |
+|---|---|---|
+| One with a key, every 37 ms | 1.0, 1.5 ms | 1.2, 8.4 ms |
+| Eight with a key, 3 ms apart | 1.2, 3.7 ms | 7.1, 8.2 ms |
+| One with no key | 1.1, 18 ms | 2.1, 18 ms |
+| Eight with no key, which wait for the ration | 45, 51 ms | 46, 51 ms |

@@ -80,3 +80,32 @@ func TestLowHead_ARestartBehindAProxyIsOnlyADoubt(t *testing.T) {
 	v.shows("cross-unsafe", b1)
 	v.told()
 }
+
+// The same, but the restart is so quick that only one validator's polls meet it.
+func TestLowHead_AnErrorThatOneValidatorHadMakesItADoubtForAll(t *testing.T) {
+	n := newNetwork(t)
+	voters := n.found(3)
+	start(voters...)
+	a1, b1 := n.pair()
+	for _, v := range voters {
+		v.says(b1.Message(0), "valid cross-unsafe")
+	}
+
+	erring := voters[0].endpoints[n.A]
+	erring.Tamper(chaintest.Heads, func(string) string {
+		return `{"jsonrpc":"2.0","id":null,"error":{"code":-32603,"message":"upstream connect error"}}`
+	})
+	waitFor(t, "a poll to get the error", func() bool { return erring.Faulted() >= 2 })
+	for _, v := range voters {
+		v.endpoints[n.A].Lag(a1.Parent)
+	}
+	erring.Heal()
+	voters[1].outlasts(15*time.Second, b1)
+	voters[1].withholds(a1.Message(0), b1.Message(0))
+	for _, v := range voters {
+		v.endpoints[n.A].Lag(nil)
+	}
+	n.A.Add()
+	voters[1].shows("cross-unsafe", b1)
+	voters[1].told()
+}
