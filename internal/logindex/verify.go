@@ -6,6 +6,8 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
+
+	"github.com/meridian-network/belay/internal/base/absent"
 )
 
 // Verified returns the record of a block that is whole on the disk, or nil. It reads the pages the first time,
@@ -57,7 +59,7 @@ func (x *Index) Scrub(ctx context.Context, id SegmentID, pay func(readBytes int6
 }
 
 // RewriteRecords appends the records that an open segment has in memory, and that its file has lost.
-// It reports whether there were any.
+// It reports whether there were any. It fails if the file cannot be read, as a restart would not get as far as those.
 func (x *Index) RewriteRecords(ctx context.Context, id SegmentID) (bool, error) {
 	var anyLost atomic.Bool // The writer may go on after ctx has ended.
 	err := x.InWriter(ctx, func() error {
@@ -65,7 +67,10 @@ func (x *Index) RewriteRecords(ctx context.Context, id SegmentID) (bool, error) 
 		if s == nil {
 			return nil
 		}
-		stored := s.storedRecords()
+		stored, err := s.storedRecords()
+		if err != nil {
+			return err
+		}
 		for number := range uint64(SegmentHeights) {
 			at := s.slot(number)
 			for _, r := range slices.Concat(at.blocks, at.damaged, []*Record{at.final}) {
@@ -86,17 +91,17 @@ func (x *Index) RewriteRecords(ctx context.Context, id SegmentID) (bool, error) 
 }
 
 // storedRecords returns the set of encoded records that the disk gives.
-func (s *segment) storedRecords() map[string]bool {
+func (s *segment) storedRecords() (map[string]bool, error) {
 	file, err := os.Open(s.path + RecordsSuffix)
 	if err != nil {
-		return nil
+		return nil, absent.Ignore(err)
 	}
 	defer file.Close()
 	uncache(file)
 	stored := map[string]bool{}
-	records, _ := io.ReadAll(io.LimitReader(file, maxRecordsBytes))
+	records, err := io.ReadAll(io.LimitReader(file, maxRecordsBytes))
 	for data := range slices.Chunk(records, RecordBytes) {
 		stored[string(data)] = true
 	}
-	return stored
+	return stored, err
 }

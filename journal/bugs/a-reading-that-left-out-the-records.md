@@ -11,4 +11,4 @@
 **Cost.** Each segment's records, about 50 kB, are read once more. A removal that is refused and repeated for days rests on a reading that is as old.
 To sync every segment was not tried: that is six syncs for each, and a week has thousands.
 
-**What is left.** By reading, the proof before an eviction (`hasWhole`) takes an open segment's records from memory too.
+The proof before an eviction had [the same gap](a-proof-that-left-out-the-records.md).

@@ -119,9 +119,17 @@ func (f *Filler) serveProof(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case chainErr != nil || firstErr != nil || first%logindex.SegmentHeights != 0:
 		w.WriteHeader(http.StatusBadRequest)
-	case f.index.IsEvicting(id) || f.index.Disk.SyncSegment(id) != nil || !f.hasWhole(id):
+	case f.index.IsEvicting(id) || f.makeLasting(r.Context(), id) != nil || !f.hasWhole(id):
 		w.WriteHeader(http.StatusNotFound)
 	}
+}
+
+// makeLasting has a segment outlast a loss of power. An open one's records come from memory, and its file may have lost some.
+func (f *Filler) makeLasting(ctx context.Context, id logindex.SegmentID) error {
+	if _, err := f.index.RewriteRecords(ctx, id); err != nil {
+		return err
+	}
+	return f.index.Disk.SyncSegment(id)
 }
 
 // hasWhole reads a segment's final blocks from the disk itself. It has those that are damaged fetched again.

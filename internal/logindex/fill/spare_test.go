@@ -106,6 +106,42 @@ func TestAHolderThatCannotSyncASegmentDoesNotVouchForIt(t *testing.T) {
 	}
 }
 
+// The holder has the segment open, and so has its records in memory. A seal is never synced.
+func TestWhatAHolderHasVouchedForOutlastsALossOfPower(t *testing.T) {
+	t.Parallel()
+	blocks, disk := slowPast(1), newPlatter(t)
+	sealedIn(t, disk.Index(), blocks)
+	holder := startNode(t, disk.Index(), logindex.Options{SyncPath: disk.Sync, Unserved: chainAIsDead}, new(fakeChain))
+	holder.setFinal(blocks[len(blocks)-1])
+	id := logindex.SegmentOf(chainA, 0)
+	vouches := func() bool { return holder.askForProof(holder.addr, id) == nil }
+	eventually.Holds(t, "it vouches", vouches)
+	records := holder.index.Disk.Path(id) + logindex.RecordsSuffix
+	overwrite(t, records, make([]byte, len(contentOf(t, records))))
+	eventually.Holds(t, "it vouches again", vouches)
+	if !blocks[0].WholeIn(disk.AfterPowerLoss(t)) {
+		t.Error("the block is not whole")
+	}
+}
+
+// Records that are appended to a file which cannot be read would be of no use to a restart.
+func TestAHolderThatCannotReadItsRecordsDoesNotVouchForThem(t *testing.T) {
+	t.Parallel()
+	blocks, dir := slowPast(1), t.TempDir()
+	sealedIn(t, dir, blocks)
+	holder := startNode(t, dir, logindex.Options{Unserved: chainAIsDead}, new(fakeChain))
+	holder.setFinal(blocks[len(blocks)-1])
+	id := logindex.SegmentOf(chainA, 0)
+	eventually.Holds(t, "it vouches", func() bool { return holder.askForProof(holder.addr, id) == nil })
+	records := holder.index.Disk.Path(id) + logindex.RecordsSuffix
+	if err := errors.Join(os.Remove(records), os.Mkdir(records, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	if err := holder.askForProof(holder.addr, id); !errors.Is(err, logindex.ErrNotHeld) {
+		t.Errorf("it says %v", err)
+	}
+}
+
 func TestALowDiskEvictsSecondCopiesAndSaysThatItLacksItsShare(t *testing.T) {
 	t.Parallel()
 	r := startTrio(t, logindex.Options{CapacityBytes: 1})
