@@ -13,7 +13,6 @@
 
 ## Left by the tester of the operator's tools
 
-- A voter's holdings list only final blocks. One that alone has saved blocks which finality no longer waits for, as the others' disks are low, may be removed.
 - A bucket may be emptied with no restart, and a removal then go by the last listing.
 
 ## Left by the last checks

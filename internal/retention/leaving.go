@@ -40,10 +40,10 @@ func (k *Keeper) ServeShare(w http.ResponseWriter, r *http.Request) {
 		share = fill.ShareHeld
 		leaving := r.URL.Query().Get("leaving")
 		for _, spec := range k.Replica.Load().Network().Chains {
-			share = max(share, f.Logs.Filler.ShareOf(spec.ID, leaving))
 			if r.URL.Query().Has("read") && !f.Logs.Filler.HasReadThrough(spec.ID, leaving) {
 				share = fill.ShareUnread
 			}
+			share = max(share, f.Logs.Filler.ShareOf(spec.ID, leaving)) // This comes last, as the reading may find damage.
 		}
 	}
 	_ = json.NewEncoder(w).Encode(share) // The asker notices a short body.

@@ -88,6 +88,19 @@ func (k *Keeper) Unfinalized(chain message.ChainID) (blocks []api.Block) {
 	return blocks
 }
 
+// Entrusted lists a chain's finalized head, and the blocks above it that some voter has said are saved.
+func (k *Keeper) Entrusted(chain message.ChainID) (blocks []api.Block) {
+	snapshot := k.Replica.Load()
+	if i, known := snapshot.IndexOf(chain); known {
+		c := snapshot.Chain(i)
+		end, _ := c.AwaitsHashing()
+		for n := c.Height(api.Finalized); n < end && n <= c.Height(api.LocalUnsafe); n++ {
+			blocks = append(blocks, c.At(n).Block)
+		}
+	}
+	return blocks
+}
+
 // Fallen yields a chain's blocks above its finalized head that are invalid, or have left its branch.
 func (k *Keeper) Fallen(chain message.ChainID) iter.Seq[api.Block] {
 	return func(yield func(api.Block) bool) {

@@ -20,7 +20,8 @@ func (v *Validator) openIndex(network *safety.Network) (*following, error) {
 	options := logindex.Options{
 		Key: network.Key, BudgetBytes: v.config.Tuning.IndexBudgetMB << 20, MemoryBytes: logindex.MemoryFor(len(network.Chains)),
 		ExpiryWindow: chainspec.ExpiryWindow(network), Digests: retention.AgreedDigests{Replica: v.replica}, Logger: v.logger,
-		Unserved: v.keeper.Unserved, Unfinalized: v.keeper.Unfinalized, Fallen: v.keeper.Fallen, Voters: v.keeper.Voters,
+		Unserved: v.keeper.Unserved, Unfinalized: v.keeper.Unfinalized, Entrusted: v.keeper.Entrusted,
+		Fallen: v.keeper.Fallen, Voters: v.keeper.Voters,
 	}
 	var archived *archive.Archive
 	if c := v.config.Archive; c != nil {

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/config"
@@ -110,4 +111,57 @@ func TestMember_ADiskThatTakesNoLogsHoldsUpNoReplacementThatLosesNone(t *testing
 	v.replaces(api.VoterRequest{Name: next.config.Name, Replaces: goes.config.Name})
 	goes.stop()
 	next.says(old.Message(0), "valid finalized")
+}
+
+// isNotLetGo demands that a change of members is refused for the sake of some logs.
+func isNotLetGo(t *testing.T, change func() error) {
+	t.Helper()
+	waitFor(t, "a refusal", func() bool {
+		err := change()
+		if err == nil {
+			t.Fatal("LOST: the voter with the only copy has left")
+		}
+		return strings.Contains(err.Error(), "last copy") || strings.Contains(err.Error(), "still copying")
+	})
+}
+
+// Only one disk takes A1, which finality then waits for no longer. A's nodes prune it, and its batch is not yet final.
+func TestMember_AVoterDoesNotLeaveWithTheOnlyCopyOfABlockThatIsNotYetFinal(t *testing.T) {
+	eachCase(t, []string{"running", "stopped"}, func(t *testing.T, leaver string) {
+		n, voters := threeVoters(t)
+		stays, goes := voters[:2], voters[2]
+		first := n.C.Add(hello)
+		var makeRoom []func()
+		for _, v := range stays {
+			v.says(first.Message(0), "valid cross-unsafe")
+			v.stop()
+			makeRoom = append(makeRoom, v.hasNoRoomFor(n.A))
+			v.start()
+		}
+		b := n.A.Add(hello)
+		batch := n.S.Add(post(b))
+		goes.shows("cross-safe", b)
+		goes.neverShows(10*time.Second, "finalized", b) // It reports what it has saved within three turns of 2 s.
+		for _, v := range voters {
+			v.endpoints[n.A].Tamper(chaintest.Receipts, notFound)
+		}
+		if leaver == "stopped" {
+			goes.stop()
+		}
+		remove := func() error { return stays[0].admin.Call(t.Context(), nil, "admin_removeMember", goes.config.Name) }
+		isNotLetGo(t, remove)
+		if leaver == "stopped" {
+			goes.start()
+		}
+		makeRoom[1]()
+		succeeds(t, "the removal", remove)
+		goes.stop()
+		for _, v := range stays {
+			v.stop()
+			v.config.Voters = v.config.Voters[:2]
+		}
+		launchAll(stays...)
+		n.S.Finalize(batch)
+		stays[1].says(b.Message(0), "valid finalized")
+	})
 }

@@ -107,6 +107,8 @@ type chainFiller struct {
 	// missed says who was asked for what an unserved chain's copying could not get. It is nil until a walk has ended.
 	missed      atomic.Pointer[denials]
 	readThrough readThrough
+	// seeksEntrusted is set while entrusted blocks are being copied.
+	seeksEntrusted atomic.Bool
 	// hole is nil unless the backfill is stuck.
 	hole atomic.Pointer[deniedBlock]
 	// markedBelow is a height under which every block that is held, and can be told to be final, is marked.

@@ -11,14 +11,14 @@ import (
 
 // A voter that leaves takes its disk away. Holdings tell whether that disk has the last copy of an unexpired log.
 
-// Holdings says which final blocks a validator's disk has, or the archive.
+// Holdings says which final and entrusted blocks a validator's disk has, or the archive.
 type Holdings map[message.ChainID]chainHoldings
 
 type chainHoldings struct {
 	Held []span
 	// Unlinked has the heights with a block that may be final, though the disk cannot tell. So it is just after a start.
 	Unlinked []span
-	// Unexpired includes every final block that is not known to have expired, held or not.
+	// Unexpired includes every final or entrusted block that is not known to have expired, held or not.
 	Unexpired span
 }
 
@@ -48,7 +48,8 @@ func (f *Filler) holdingsOf(c *chainFiller) (h chainHoldings) {
 	if x.Expiry.PassedWholly(c.id) {
 		return h
 	}
-	h.Unexpired.End = final.Number + 1
+	entrusted, end := f.entrusted(c.id)
+	h.Unexpired.End = max(final.Number+1, end)
 	for _, first := range x.Disk.Catalog.Firsts(c.id) {
 		h.addSegment(x, logindex.SegmentOf(c.id, first))
 	}
@@ -56,6 +57,12 @@ func (f *Filler) holdingsOf(c *chainFiller) (h chainHoldings) {
 		lowest := message.Position{ChainID: c.id, BlockNumber: h.Held[0].First}
 		if time, known := x.FinalTime(lowest); known && x.Expiry.Passed(c.id, time) {
 			h.Unexpired.First = lowest.BlockNumber + 1
+		}
+	}
+	f.seekEntrusted(c) // A reader that is to take a voter's place is asked for nothing else.
+	for _, id := range entrusted {
+		if x.Disk.Has(id) {
+			h.Held = withNumber(h.Held, id.Number)
 		}
 	}
 	if f.archive == nil {
@@ -93,7 +100,7 @@ func (h *chainHoldings) addSegment(x *logindex.Index, id logindex.SegmentID) {
 	}
 }
 
-// withNumber adds a number that is above all the spans.
+// withNumber adds a number. Those that are added in order take the fewest spans.
 func withNumber(spans []span, n uint64) []span {
 	if last := len(spans) - 1; last >= 0 && spans[last].End == n {
 		spans[last].End++

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/eventually"
 )
 
@@ -36,6 +38,35 @@ func TestHoldingsNameABlockThatOnlyAnotherDiskHas(t *testing.T) {
 	kept.Add(holdingsWith(t, logindex.Options{}, blocks[90:110]))
 	if got := kept.Lacked(whole) + kept.Lacked(kept.Everything()); got != "" {
 		t.Errorf("together they have all, yet lack %s", got)
+	}
+}
+
+func TestHoldingsNameAnEntrustedBlockThatOnlyAnotherDiskHas(t *testing.T) {
+	t.Parallel()
+	blocks := run(chainA, 0, 6, 1)
+	o := logindex.Options{Entrusted: func(message.ChainID) []api.Block {
+		return []api.Block{blocks[3].ID().Block(), blocks[4].ID().Block(), blocks[5].ID().Block()}
+	}}
+	holding := func(onDisk []sample) (h Holdings) {
+		dir := t.TempDir()
+		store(t, finalizeIn(t, dir, blocks[:4]...), onDisk...)
+		n := startNode(t, dir, o, new(fakeChain))
+		n.setFinal(blocks[3])
+		eventually.Holds(t, "it lists its blocks", func() bool {
+			marked := n.isFinal(blocks[0])
+			h, _ = n.Holdings()
+			return marked && h != nil
+		})
+		return h
+	}
+	whole, kept := holding(blocks[4:]), holding(blocks[4:5])
+	for _, leaving := range []Holdings{whole, kept.Everything()} {
+		if got, want := kept.Lacked(leaving), fmt.Sprint("block 5 of chain ", chainA); got != want {
+			t.Errorf("they lack %q, and not %q", got, want)
+		}
+	}
+	if got := whole.Lacked(whole) + whole.Lacked(whole.Everything()); got != "" {
+		t.Errorf("it has all, yet lacks %s", got)
 	}
 }
 

@@ -70,6 +70,10 @@ func (f *Filler) readChainThrough(chain message.ChainID, leaving string) error {
 			}
 		}
 	}
+	entrusted, _ := f.entrusted(chain)
+	for _, id := range entrusted {
+		x.Verified(id, f.payer(f.copyPace)) // One that proves damaged is no longer held, and so is sought.
+	}
 	return nil
 }
 

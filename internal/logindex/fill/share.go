@@ -41,6 +41,8 @@ func (f *Filler) ShareOf(chain message.ChainID, leaving string) Share {
 	case f.lacksRoom():
 		return ShareRefused
 	case unserved: // See also [Filler.Lacking].
+	case f.seekEntrusted(c):
+		return ShareAwaited
 	case !f.hasPeersShare(c) || c.mayNeed(leaving):
 		c.backfill.wake.Send()
 		return ShareAwaited
