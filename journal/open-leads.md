@@ -11,10 +11,6 @@
 - No second model has tried the last rules for [full links](lateness-is-not-loss.md#what-is-left), the reserved share of checks, or the bound on the state.
 - No second model has tried the cures of a dead chain's last segment, of a drill's machine, of a void that asks every voter, or of a removed node's refutation.
 
-## Left by the tester of the operator's tools
-
-- A bucket may be emptied with no restart, and a removal then go by the last listing.
-
 ## Left by the last checks
 
 [Their page](last-checks.md#after-12f1ce31) has the runs.

@@ -16,6 +16,7 @@ import (
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/bucket"
 	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/message"
 )
 
 const (
@@ -69,7 +70,7 @@ func (c chainWriter) keepArchive() {
 // round reports whether it had anything to write.
 func (w *archiver) round() (busy bool, err error) {
 	receipts := w.receipts() // A later one may be of an object that is newer than the listing.
-	listed, err := w.list()
+	listed, err := w.list(w.ctx, w.chain, w.end)
 	if bucket.IsGone(err) { // Receipts outlast an outage, but not their bucket.
 		w.shelf.Relist(map[uint64]bool{}, w.floor)
 	}
@@ -112,21 +113,37 @@ func (a *Archive) rank(id logindex.SegmentID) int {
 	return a.Rank(a.format.RecordSeed(id.Chain) + id.First/logindex.SegmentHeights)
 }
 
-// list returns the chain's complete segments that are in the bucket, sound or not.
-func (w *archiver) list() (listed map[uint64]bool, err error) {
-	ctx, cancel := context.WithTimeout(w.ctx, requestTimeout)
+// list returns a chain's segments below some block that are in the bucket, sound or not.
+func (a *Archive) list(ctx context.Context, chain message.ChainID, end uint64) (listed map[uint64]bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	defer func() { CountRequest("list", err) }()
 	listed = map[uint64]bool{}
-	for name, err := range w.Bucket.List(ctx, folderOf(w.format, w.chain)) {
+	for name, err := range a.Bucket.List(ctx, folderOf(a.format, chain)) {
 		if err != nil {
 			return nil, err
 		}
-		if first, err := strconv.ParseUint(name, 10, 64); err == nil && first < w.end && first%logindex.SegmentHeights == 0 {
+		if first, err := strconv.ParseUint(name, 10, 64); err == nil && first < end && first%logindex.SegmentHeights == 0 {
 			listed[first] = true
 		}
 	}
 	return listed, nil
+}
+
+// ListAgain has [Archive.Has] go by a new listing, as the archiver's may be a minute old. If the store does not answer, the last stands.
+func (a *Archive) ListAgain(ctx context.Context, x *logindex.Index, chain message.ChainID) {
+	final, started := x.FinalHead(chain)
+	if !started {
+		return
+	}
+	listed, err := a.list(ctx, chain, logindex.ArchivedBelow(final))
+	if bucket.IsGone(err) {
+		listed, err = map[uint64]bool{}, nil
+	}
+	if shelf := a.ShelfOf(chain); err == nil {
+		shelf.Relist(listed, 0)
+		shelf.WakeWriter()
+	}
 }
 
 // expire raises the floor, and deletes what is below it: from the bucket, from listed and from the agreed log.

@@ -2,14 +2,23 @@ package fill
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/message"
 )
 
 // A voter that leaves takes its disk away. Holdings tell whether that disk has the last copy of an unexpired log.
+
+const (
+	// listingTimeout is how long a store that does not answer holds up a question about a removal.
+	listingTimeout   = 4 * time.Second
+	parallelListings = 32
+)
 
 // Holdings says which final and entrusted blocks a validator's disk has, or the archive.
 type Holdings map[message.ChainID]chainHoldings
@@ -31,15 +40,38 @@ func (f *Filler) Holdings() (Holdings, error) {
 	if !f.index.Disk.Catalog.IsComplete() {
 		return nil, logindex.ErrUnlisted
 	}
-	all := Holdings{}
+	var chains []message.ChainID
 	for _, held := range f.chains.Range {
 		c := held.(*chainFiller)
 		if !f.KnowsFinal(c.id) {
 			return nil, logindex.ErrUnlisted
 		}
-		all[c.id] = f.holdingsOf(c)
+		chains = append(chains, c.id)
+	}
+	f.listArchive(chains...)
+	all := Holdings{}
+	for _, id := range chains {
+		all[id] = f.holdingsOf(f.chain(id))
 	}
 	return all, nil
+}
+
+// listArchive looks at what the bucket has of some chains. It may have been emptied since the archiver last did.
+func (f *Filler) listArchive(chains ...message.ChainID) {
+	if f.archive == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(f.ctx, listingTimeout)
+	defer cancel()
+	var listing sync.WaitGroup
+	for some := range slices.Chunk(chains, 1+len(chains)/parallelListings) {
+		listing.Go(func() {
+			for _, chain := range some {
+				f.archive.ListAgain(ctx, f.index, chain)
+			}
+		})
+	}
+	listing.Wait()
 }
 
 func (f *Filler) holdingsOf(c *chainFiller) (h chainHoldings) {

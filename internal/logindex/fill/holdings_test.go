@@ -2,11 +2,15 @@ package fill
 
 import (
 	"fmt"
+	"net/http"
+	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/logindex/archive"
 	"github.com/meridian-network/belay/message"
 	"github.com/meridian-network/belay/test/eventually"
 )
@@ -118,4 +122,48 @@ func TestADiskMayHaveTheLastCopyOfABlockThatItCannotYetTellToBeFinal(t *testing.
 	if got, want := holdingsWith(t, logindex.Options{}, blocks[10:]).Lacked(taken), fmt.Sprint("block 0 of chain ", chainA); got != want {
 		t.Errorf("the others lack %q, and not %q", got, want)
 	}
+}
+
+// The archiver's next listing is a minute away.
+func TestNoVoterLeavesOnTheStrengthOfABucketThatHasBeenEmptied(t *testing.T) {
+	t.Parallel()
+	blocks := run(chainA, 0, logindex.SegmentHeights+1, 1)
+	emptied := func(t *testing.T, dir string, peers ...string) node {
+		s3 := archived(t, logindex.Options{}, blocks)
+		var frozen atomic.Bool
+		noWrites := through(t, s3, func(r *http.Request) {
+			if frozen.Load() && r.Method != http.MethodGet {
+				panic(http.ErrAbortHandler)
+			}
+		})
+		o := usingStore(t, noWrites, logindex.Options{}, archive.Options{Rank: always(0)})
+		n := startNode(t, dir, o, new(fakeChain), peers...)
+		n.setFinalWithNoBackfill(blocks[len(blocks)-1])
+		n.awaitArchive(t)
+		eventually.Holds(t, "the segment is archived", func() bool {
+			return n.index.Disk.Catalog.IsComplete() && n.index.Archived(blocks[0].ID().Segment())
+		})
+		frozen.Store(true)
+		if err := os.RemoveAll(s3.Folder()); err != nil {
+			t.Fatal(err)
+		}
+		return n
+	}
+	t.Run("its holdings", func(t *testing.T) {
+		h, err := emptied(t, t.TempDir()).Holdings()
+		if got, want := h.Lacked(h.Everything()), fmt.Sprint("block 0 of chain ", chainA); got != want {
+			t.Errorf("it lacks %q, and not %q: %v", got, want, err)
+		}
+	})
+	t.Run("its reading", func(t *testing.T) {
+		sound, damaged := t.TempDir(), t.TempDir()
+		finalizeIn(t, sound, blocks...)
+		damagePages(t, finalizeIn(t, damaged, blocks...), blocks[7], 0)
+		leaving := startNode(t, sound, logindex.Options{}, new(fakeChain))
+		leaving.setFinal(blocks[len(blocks)-1])
+		eventually.Holds(t, "its marks count", func() bool { return leaving.isFinal(blocks[0]) })
+		if err := emptied(t, damaged, leaving.addr).readChainThrough(chainA, leaving.addr); err != nil || !blocks[7].WholeIn(damaged) {
+			t.Errorf("the block is not mended: %v", err)
+		}
+	})
 }

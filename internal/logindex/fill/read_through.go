@@ -63,6 +63,7 @@ func (f *Filler) readChainThrough(chain message.ChainID, leaving string) error {
 	if !x.Disk.Catalog.IsComplete() {
 		return logindex.ErrUnlisted
 	}
+	f.listArchive(chain)
 	for _, first := range x.Disk.Catalog.Firsts(chain) {
 		if id := logindex.SegmentOf(chain, first); !x.Archived(id) {
 			if err := f.readSegmentThrough(id, leaving); err != nil {
