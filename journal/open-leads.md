@@ -6,7 +6,6 @@
 ## Left by the testers of the latest cures
 
 - [The testers of 62735a4c](testing-62735a4c.md#leads) left five.
-- `--forget-old-secrets` at a fresh voter, with an early backup, may drop a later `auto_halt` with no warning.
 - [The cures for unsaved logs and overheard keys](breaking-saved-logs-and-keys.md) and [the quicker log](breaking-the-quicker-log.md) each leave leads. The filling of a block from go-ethereum's pool, and the sum of a header's timestamp, were only read.
 - No second model has tried the last rules for [full links](lateness-is-not-loss.md#what-is-left), the reserved share of checks, or the bound on the state.
 - No second model has tried the cures of a dead chain's last segment, of a drill's machine, of a void that asks every voter, or of a removed node's refutation.

@@ -82,6 +82,9 @@ func merge(logged, remembered safety.Settings) safety.Settings {
 	if secretReplaced || wentBack {
 		other = safety.Settings{Revoked: remembered.Revoked}
 	}
+	if secretReplaced && !wentBack && remembered.ChosenAtMS > logged.ChosenAtMS {
+		next = withUnencrypted(next, remembered)
+	}
 	if other.ChosenAtMS > next.ChosenAtMS {
 		next, other = other, next
 	}
@@ -103,6 +106,14 @@ func merge(logged, remembered safety.Settings) safety.Settings {
 		}
 	}
 	return next
+}
+
+// withUnencrypted takes what needs no key from some later settings. Their time makes a confirmation ask about the rest.
+func withUnencrypted(s, later safety.Settings) safety.Settings {
+	if s.ChosenAtMS = later.ChosenAtMS; later.LimitsChosen {
+		s.AutoHalt, s.AbandonAfterMS, s.LimitsChosen = later.AutoHalt, later.AbandonAfterMS, true
+	}
+	return s
 }
 
 // withRevoked revokes some secrets, for good.

@@ -57,6 +57,35 @@ func TestSettings_ARestoreWithoutTheTakeoverSecretLocksNone(t *testing.T) {
 	v.hasAdmins("on-call")
 }
 
+// The backup is from before the change, and the restoring voter remembers nothing. The others' memories have the old secret.
+func TestSettings_ANewTakeoverSecretDropsNoLimitThatAVoterRemembers(t *testing.T) {
+	_, voters, reader := alikeWithAReader(t)
+	reader.stop()
+	v, backup := voters[0], filepath.Join(t.TempDir(), "backup")
+	v.settings()
+	v.saveBackup(backup)
+	v.configures(func(s *config.Settings) { s.AutoHalt.CascadeBlocks = 2 })
+	for _, voter := range voters {
+		voter.settings()
+	}
+	for _, voter := range voters {
+		voter.stop()
+		must(t, os.RemoveAll(voter.config.DataDir))
+		voter.withAnotherSecret()
+	}
+	v.forgetsSettings()
+	v.replaceSecret(backup)
+	launchAll(voters...)
+	waitFor(t, "the limit", func() bool { return v.settings().AutoHalt.CascadeBlocks == 2 })
+	waitFor(t, "the confirmation to ask about the nodes", func() bool {
+		err := v.vouch(votersStopped)
+		if err == nil {
+			t.Fatal("nobody is told that a change of nodes may be lost")
+		}
+		return strings.Contains(err.Error(), "belay config get")
+	})
+}
+
 func TestSettings_NoneOfADrillComesIntoARealRestoreOnItsMachine(t *testing.T) {
 	n, v := alone(t)
 	backup := filepath.Join(t.TempDir(), "backup")
