@@ -29,7 +29,7 @@
 
 ## Left by the cures after 12f1ce31
 
-- Anybody can post again a withdrawal that 12f1ce31 made, and so withdraw a later secret. A restore by 12f1ce31 does not see [a dated one](bugs/replaced-secret.md#a-withdrawal-that-was-posted-again).
+- A restore by 12f1ce31 does not see [a dated withdrawal](bugs/replaced-secret.md#a-withdrawal-that-was-posted-again).
 - No second model has tried the scheduler, the second hashing that skips the trie (beside a faulty voter and a lying agent), or the rule for [a conflict below rivals](bugs/conflict-below-rivals.md).
 - Chaos seed 600002 gives retry beside a spare node, with or without its ages. Its sequencer is killed just after a forced abandon and a rebuild.
 - `TestForgery_TwentyForgedBatchesInARow` took 24 s once on a starved machine, and `TestLowHeadDuringARollingRestart` 10.2 s. They took 12 and 9.1 s in 16 runs after that.

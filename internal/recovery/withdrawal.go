@@ -47,7 +47,7 @@ func withdrawalTopic(state *safety.State, key safety.PublicKey) common.Hash {
 // withdrawal is that of every key but one.
 type withdrawal struct {
 	spared safety.PublicKey
-	// date is zero in one that 12f1ce31 made, which counts as of its block, and spares nothing.
+	// date is zero in one that 12f1ce31 made, which ends a saved log's key as of its block, and spares nothing.
 	date uint64
 }
 
@@ -71,9 +71,9 @@ func withdrawals(state *safety.State, isWanted func(withdrawal) bool) *ethrpc.Lo
 	}}
 }
 
-// withdrawalsOf finds each withdrawal of a key, from some date on.
-func withdrawalsOf(state *safety.State, key safety.PublicKey, since uint64) *ethrpc.LogSearch {
-	search := withdrawals(state, func(w withdrawal) bool { return w.spared != key && (w.date == 0 || w.date >= since) })
+// withdrawalsOf finds each withdrawal of a key that has a date for which counts is true, or names that key alone.
+func withdrawalsOf(state *safety.State, key safety.PublicKey, counts func(date uint64) bool) *ethrpc.LogSearch {
+	search := withdrawals(state, func(w withdrawal) bool { return w.spared != key && counts(w.date) })
 	search.Or = &ethrpc.LogSearch{
 		Topic: withdrawalTopic(state, key), Accepts: func(data []byte) bool { return bytes.Equal(data, key[:]) },
 	}
@@ -103,7 +103,7 @@ func mayKeepKey(
 ) error {
 	_, final, _ := state.SettlementHeads()
 	above := goodAbove(state, final.Number)
-	also.Or = withdrawalsOf(state, state.HeededKey(), above)
+	also.Or = withdrawalsOf(state, state.HeededKey(), func(date uint64) bool { return date == 0 || date >= above })
 	in, err := latestWithdrawal(ctx, settlement, above, head, &also)
 	if in == 0 {
 		return err
@@ -138,7 +138,9 @@ func (r Restoration) mayHeedOnly(
 	if err != nil {
 		return err
 	} else if sparedIn > 0 {
-		if in, err := latestWithdrawal(ctx, settlement, above, head, withdrawalsOf(state, key, date.Load())); in == 0 {
+		// One with no date was made before any that has one. If it counted, a stranger could keep every new secret out.
+		later := withdrawalsOf(state, key, func(made uint64) bool { return made >= date.Load() })
+		if in, err := latestWithdrawal(ctx, settlement, above, head, later); in == 0 {
 			return err
 		}
 		return errNewOneWithdrawn

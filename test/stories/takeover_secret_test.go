@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -8,10 +9,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/client"
 	"github.com/meridian-network/belay/internal/config"
 	"github.com/meridian-network/belay/internal/safety"
+	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
 )
 
 // A backup of de916af3 has no key. Its heir lacks the secret that the cluster came to have.
@@ -90,6 +96,57 @@ func TestTakeover_AWithdrawalThatIsPostedAgainBringsBackNoSecret(t *testing.T) {
 			heir.restoreFrom(third)
 		}
 	})
+}
+
+// withAnUndatedWithdrawal returns a backup, and what 12f1ce31 had its operator post when the cluster took an earlier secret.
+func withAnUndatedWithdrawal(t *testing.T) (n *network, backup string, undated chaintest.Log) {
+	n, old := alone(t)
+	_, backup = old.finalizeAndBackUp()
+	old.stop()
+	var saved struct{ Records [][]byte }
+	must(t, json.NewDecoder(strings.NewReader(gunzipped(t, backup))).Decode(&saved))
+	for _, data := range saved.Records {
+		record, err := safety.Decode(data)
+		must(t, err)
+		if dated, ok := record.(*safety.Dated); ok {
+			record = dated.Record
+		}
+		if network, ok := record.(*safety.Network); ok && undated.Data == nil {
+			var none, spared safety.PublicKey
+			spared[0] = 1
+			undated.Topics = []common.Hash{crypto.Keccak256Hash([]byte("belay withdrawal topic"), network.Key[:], none[:])}
+			undated.Data = append(spared[:], crypto.Keccak256([]byte("belay only key"), network.Key[:], spared[:])...)
+		}
+	}
+	return n, backup, undated
+}
+
+// A stranger posts it after each of the operator's.
+func TestTakeover_AnUndatedWithdrawalThatIsPostedAgainKeepsNoNewSecretOut(t *testing.T) {
+	n, backup, undated := withAnUndatedWithdrawal(t)
+	n.S.Finalize(n.S.Add(undated))
+	n.elsewhere().restoreIsRefused(backup, "has been withdrawn")
+	heir := n.elsewhere().withAnotherSecret()
+	heir.forgetOldSecrets(func(env ...string) (string, error) {
+		n.S.Add(undated)
+		return heir.tryRestore(backup, "none", env...)
+	})
+}
+
+func TestTakeover_AnUndatedWithdrawalThatIsPostedAgainWithdrawsNoLaterSecret(t *testing.T) {
+	if known.Bug(t, "undated-withdrawal", `the saved log's takeover secret has been withdrawn`) {
+		return
+	}
+	n, backup, undated := withAnUndatedWithdrawal(t)
+	heir := n.elsewhere().withAnotherSecret()
+	heir.replaceSecret(backup)
+	heir.start().confirm()
+	heir.saveBackup(backup)
+	heir.stop()
+	n.S.Finalize(n.S.Add(undated))
+	if said, err := heir.tryRestore(backup, "none"); err != nil {
+		t.Fatal(said)
+	}
 }
 
 // The second secret is not at hand when an older backup is restored, so the operator makes a third.
