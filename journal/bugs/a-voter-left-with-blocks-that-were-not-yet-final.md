@@ -1,6 +1,6 @@
 # A voter left with the only copy of blocks that were not yet final
 
-**Who found it.** A model that tested the operator's tools at 62735a4c, by reading.
+**Who found it.** A model that tested the operator's tools at 62735a4c, by reading. Another showed it on real processes at 87178bba, 2 times in 2: seven or eight finalized blocks were lost.
 
 **How it showed.** In a story with no archive. Two of three disks refused a block. The third took it, so finality waited for it no longer, and the others let go of it. Its nodes pruned it.
 One disk then had room again, and the third voter was removed. The block was finalized later, and its log got retry for good.

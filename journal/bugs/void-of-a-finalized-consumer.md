@@ -14,6 +14,6 @@ Only a block whose batch is known not to be final needs no question.
 **That cure asked only the indexes.** A second model emptied every data folder, and the void was accepted again before the confirmation, 2 times in 2. So until then it is also refused if the chain's nodes show the block as finalized.
 A node may have no such tag, so their silence refuses nothing, and costs such a void up to 2 s. The test is `TestRestore_NoBlockThatItsNodesShowAsFinalizedIsVoidedBeforeTheConfirmation`.
 
-**What is left.** An index that is lost, or is a drill's, shows nothing. Nor is one asked about a block that neither the saved log nor any node has.
+**What is left.** An index that is lost, or is a drill's, shows nothing. A block that neither the saved log nor any node has [gets retry](void-while-the-node-is-behind.md).
 
 **Test.** `TestRestore_AConsumerThatAnIndexShowsAsFinalizedIsNeverVoided`.

@@ -112,6 +112,20 @@ func TestRestore_NoFinalizedBlockIsVoidedWhileItsNodesCannotShowIt(t *testing.T)
 	})
 }
 
+// The node has the saved log's finalized head, and has yet to catch up with the block that was finalized next.
+func TestRestore_NoBlockIsVoidedBecauseANodeThatIsBehindLacksIt(t *testing.T) {
+	n, v := alone(t)
+	restore := v.backUp()
+	final := n.finalize(1, hello)[0]
+	v.shows("finalized", final)
+	restore()
+	v.stop()
+	v.follows(n.A).RPC = chaintest.New("A", 1, genesisTime).Serve(t).URL
+	v.start().status()
+	_, err := v.admin.VoidBlock(t.Context(), api.VoidRequest{ChainID: n.A.ID, Hash: final.Hash, Reason: "a story"})
+	wantCode(t, err, api.CodeRetry)
+}
+
 // Every index is lost too, so only the chain's node knows of the finality.
 func TestRestore_NoBlockThatItsNodesShowAsFinalizedIsVoidedBeforeTheConfirmation(t *testing.T) {
 	n, v := alone(t)
