@@ -93,5 +93,6 @@ Rules 4 add these:
 - A digest makes finality wait for its block's second hashing, which a `Hashed` record reports. `ArchivedOnce` lists the blocks that were archived without one.
 - A later piece of a long batch is marked, and [counts only after the piece before it](bugs/tail-of-a-long-batch.md). Each chain notes which batch settled its finalized head.
 - The gate's records say [by which settings their nodes were read](bugs/removed-node-finalized.md), and are refused if there are later ones.
+- Once 16,384 keys have been issued, a new one [takes the place of one that was revoked](bugs/only-16384-keys.md).
 - A head may be marked as old. It then leaves its chain abandoned.
 - An `unsent` announcement of a block that was never agreed [invalidates the blocks that had declared it](bugs/announced-and-never-agreed.md).

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/caller"
 	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/safety"
@@ -33,12 +34,18 @@ func MayKeepKeys(state *safety.State, settings, codes []string) error {
 
 // revokeAgain ends each key that a lost state had revoked.
 func revokeAgain(ctx context.Context, access *quorum.Access, ours, lost *safety.State) error {
+	var records []*safety.RevokeKey
 	for _, key := range lost.Keys() {
 		if _, inForce := ours.KeyInForce(key.Hash); inForce && key.Revoked != nil {
-			record := &safety.RevokeKey{Hash: key.Hash, Act: quorum.Act(key.Revoked.By, key.Revoked.Reason)}
-			if _, err := access.Change(ctx, record); err != nil {
-				return err
-			}
+			records = append(records, &safety.RevokeKey{Hash: key.Hash, Act: quorum.Act(key.Revoked.By, key.Revoked.Reason)})
+		}
+	}
+	for _, hash := range ours.ForgottenIn(lost) {
+		records = append(records, &safety.RevokeKey{Hash: hash, Act: quorum.Act(api.Automatic, "a lost log may have revoked it long ago")})
+	}
+	for _, record := range records {
+		if _, err := access.Change(ctx, record); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// maxKeys counts revoked keys too. They are kept, so that a record which
-	// arrives twice cannot bring one back.
+	// maxKeys counts revoked keys too. They are kept, so that a record which arrives twice cannot bring one back.
+	// Only a key that is issued keptMillis after one's revocation takes its place. See [keyRing.toForget].
 	maxKeys         = 16384
+	keptMillis      = 24 * 60 * 60 * 1000
 	maxKeyNameBytes = 64
 )
 
@@ -38,7 +39,7 @@ type key struct {
 	Revoked *Act `rlp:"nil"`
 }
 
-// keyRing has every key that was ever issued, oldest first.
+// keyRing has every key that was issued and is not forgotten, oldest first.
 type keyRing struct {
 	all     []key
 	indexOf map[common.Hash]int
@@ -64,11 +65,51 @@ func (r *IssueKey) apply(t *step) error {
 		return fmt.Errorf("%w: a key needs a name of at most %d bytes", ErrInvalidRecord, maxKeyNameBytes)
 	case slices.ContainsFunc(t.keys.all, func(k key) bool { return k.Name == r.Name && k.Revoked == nil }):
 		return fmt.Errorf("%w: a key named %q is in force; revoke it, or choose another name", ErrInvalidRecord, r.Name)
-	case len(t.keys.all) >= maxKeys:
-		return fmt.Errorf("%w: %d keys have been issued", ErrInvalidRecord, maxKeys)
 	}
-	t.keys = newKeyRing(append(slices.Clip(t.keys.all), key{IssueKey: *r}))
+	kept := t.keys.all
+	if len(kept) >= maxKeys {
+		i, found := t.keys.toForget(r.UnixMilli)
+		if !found || t.rules < Rules4 {
+			return fmt.Errorf("%w: %d keys are in force, or were revoked in the last day", ErrInvalidRecord, maxKeys)
+		}
+		kept = slices.Concat(kept[:i], kept[i+1:])
+	}
+	t.keys = newKeyRing(append(slices.Clip(kept), key{IssueKey: *r}))
 	return nil
+}
+
+// toForget returns the key that ended first, if that was keptMillis before some time.
+//
+// The ring stays full from then on, and every revoked key that is left has ended later. So the record that issued the
+// forgotten one finds no room if it arrives again, however late.
+func (ring keyRing) toForget(nowMillis uint64) (index int, found bool) {
+	before := nowMillis - min(nowMillis, keptMillis)
+	for i, k := range ring.all {
+		if k.Revoked == nil {
+			continue
+		}
+		if ended := max(k.UnixMilli, k.Revoked.UnixMilli); ended < before {
+			index, found, before = i, true, ended
+		}
+	}
+	return index, found
+}
+
+// ForgottenIn returns the hashes of the keys in force that another history may have revoked, and then forgotten.
+func (s *State) ForgottenIn(other *State) (hashes []common.Hash) {
+	if len(other.keys.all) < maxKeys {
+		return nil
+	}
+	var latest uint64
+	for _, k := range other.keys.all {
+		latest = max(latest, k.UnixMilli)
+	}
+	for _, k := range s.keys.all {
+		if _, has := other.keys.indexOf[k.Hash]; !has && k.Revoked == nil && k.UnixMilli+keptMillis < latest {
+			hashes = append(hashes, k.Hash)
+		}
+	}
+	return hashes
 }
 
 func (r *RevokeKey) apply(t *step) error {
@@ -92,7 +133,7 @@ func (k key) wire() api.Key {
 	return described
 }
 
-// Keys lists every key that was ever issued, oldest first.
+// Keys lists every key that was issued and is not forgotten, oldest first.
 func (s *State) Keys() []api.Key { return mapped(s.keys.all, key.wire) }
 
 // KeyInForce returns the key with that hash, unless it has been revoked.
