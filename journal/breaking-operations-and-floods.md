@@ -28,7 +28,7 @@ The peer port's handshakes under a flood, the two ports, lookups by source, the 
 
 - Of 200 simulated seeds, 1000000000008 broke the promise of support at 50fa399c: a cross-safe head that was not settled. Records were being held while a derived chain dropped posted blocks, and returned to them. It was not traced. 62735a4c passes that seed, on another schedule.
 - All of an HTTP proxy's connections share one account for the kernel's buffers between requests. Slow readers behind a proxy that does not buffer might get another client's large reply reset.
-- After a reissue, `certs renew` on its folder passes over a member that `init member` has added since, and the old folder is refused. Naming that member's file should work.
+- After a reissue, `certs renew` on its folder passes over a member that `init member` has added since, and the old folder is refused. That was real, and [is cured](bugs/renew-of-a-later-member.md).
 - The proof before an eviction takes an open segment's records from memory. That was real, and [is cured](bugs/a-proof-that-left-out-the-records.md).
 
 ## Replaced tests

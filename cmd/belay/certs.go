@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -26,7 +27,7 @@ func renewCommand() *cobra.Command {
 		Use:   "renew DIR [CONFIG...]",
 		Short: "Give members certificates for two more years",
 		Long: `Give members certificates for two more years. DIR is the folder that "belay init" made,
-or the last "belay certs reissue".
+or the last "belay certs reissue". After a reissue, a member that "belay init member" has added since is renewed in the first.
 A running validator renews its own, if a voter has ca-key.pem. This is for any other.
 
 It renews each member that was set up in DIR, even if its folder has been moved, or else those whose configuration files you name.
@@ -46,15 +47,15 @@ and a running validator takes them up with no restart.`,
 			members = append(members, member)
 		}
 		renewals, err := provision.Renew(args[0], members)
-		if err != nil {
+		if len(renewals) == 0 {
 			return err
 		}
-		return out.show(renewals, func() {
+		return errors.Join(out.show(renewals, func() {
 			out.row("NAME", "VALID UNTIL", "COPY TO ITS MACHINE")
 			for _, r := range renewals {
 				out.row(r.Name, r.Expires.Format(time.DateOnly), strings.Join(r.Files, " "))
 			}
-		})
+		}), err)
 	}
 	return cmd
 }

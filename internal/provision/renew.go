@@ -27,6 +27,7 @@ type Renewal struct {
 // Renew gives members new certificates from the authority in dir. With no members given, it
 // renews all that dir knows. Their keys stay, so nothing secret needs to be copied.
 // If the authority would expire before a new certificate, its own is renewed too, likewise.
+// One member's failure stops no other's renewal: after a reissue, dir may have members of two authorities.
 func Renew(dir string, members []*config.Config) (renewals []Renewal, err error) {
 	if len(members) == 0 {
 		members = reissuedMembers(dir)
@@ -44,13 +45,13 @@ func Renew(dir string, members []*config.Config) (renewals []Renewal, err error)
 		return nil, fmt.Errorf("%w; give the folder that `belay init` made", err)
 	}
 	for _, member := range members {
-		renewal, err := renewMember(member, authority)
-		if err != nil {
-			return renewals, fmt.Errorf("%s: %w", member.Name, err)
+		if renewal, failure := renewMember(member, authority); failure == nil {
+			renewals = append(renewals, renewal)
+		} else {
+			err = errors.Join(err, fmt.Errorf("%s: %w", member.Name, failure))
 		}
-		renewals = append(renewals, renewal)
 	}
-	return renewals, nil
+	return renewals, err
 }
 
 // reissuedMembers returns those of a folder that [Reissue] has made, and none for any other. It has no configurations.
