@@ -14,7 +14,7 @@ A trial said retry for as long as the store was down. That was not taken, as an 
 **Cost.** Each voter lists its copy every 10 s. A halt's reply waits for a slow store, a second for one that refuses, and 5 s for one that hangs.
 
 **Left open.** Notices and other acts wait 80 ms at most. The audit reads names, so it misses damage inside an object.
-To read each object back was weighed, and not built. It would double the store's requests, and find only damage that came within seconds of the write. A new whole log mends any damage within 1,200 tails, and a restore says when it meets some. It is listed under `no-archive`.
+To read each object back was weighed, and not built. It would double the store's requests, and find only damage that came within seconds of the write. A new whole log mends any damage within 1,200 tails, and a restore says when it meets some. It is listed as `damaged-copy`.
 
 **The first cure had bugs of its own,** which a model that was testing it found. A listing that was lost in an outage held every halt's reply for a minute; a whole log now ends the doubt too.
 Each repeat of a halt waited for a later entry, so none was acknowledged beside 3 s writes. One refused write, or an old failure of a whole log, made the store count as down. A route's level did not wait at all.

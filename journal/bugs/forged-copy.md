@@ -14,4 +14,4 @@ The first try demanded a signature on each part that a restore happened to read.
 
 **Cost.** A hash and a signature for each object, and one more whole log as the rules rise. A restore also asks after the secret was replaced, or if only a voter without it wrote the last entries.
 
-**What is left.** An earlier release's copy has no signature, and must open. So a restore from that release's backup cannot tell it from a forgery. Whoever can write to the store can still delete.
+**What is left.** An earlier release's copy has no signature, and must open. So a restore from that release's backup cannot tell it from a forgery, and asks. Whoever can write to the store can still delete.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/recovery"
+	"github.com/meridian-network/belay/test/known"
 	"github.com/meridian-network/belay/test/s3test"
 )
 
@@ -71,6 +72,25 @@ func TestRestore_DamageToACopyFromBeforeARestartHindersNoRestore(t *testing.T) {
 	}
 	if v.mustRestore(backup, ""); !v.start().hasHalt("after it") {
 		t.Error("the halt is lost")
+	}
+}
+
+// The validator runs for three audits after the damage, and has all that the store has lost.
+func TestRestore_DamageInsideTheCopyIsMendedWhileTheClusterRuns(t *testing.T) {
+	if known.Bug(t, "damaged-copy", `the damage was not mended`) {
+		return
+	}
+	v, store, backup := backedUpWithStore(t)
+	v.halt("before the damage")
+	waitFor(t, "a whole log", func() bool { return len(wholeLogs(store)) > 0 })
+	time.Sleep(copyTime)
+	for _, file := range store.LogCopy() {
+		_ = os.Truncate(file, 100) // It may just have been replaced.
+	}
+	time.Sleep(35 * time.Second)
+	v.stop()
+	if said, err := v.tryRestore(backup, ""); err != nil || !v.start().hasHalt("before the damage") {
+		t.Errorf("the damage was not mended: %s", said)
 	}
 }
 
