@@ -46,5 +46,5 @@ The second also showed that a skip which failed gave the wrong reason. It read t
 |---|---|
 | A dead pod's name no longer resolves. | With an archive a skip asks nothing of that address. With none, a name that is gone proves no more than silence: a pod that is deleted by force may still run. |
 | `unagreed-tail` | The archive could show that a tail was never acknowledged, but only if the store was up. A halt is acknowledged while it is down, and then [the two histories](bugs/unagreed-tail.md) have the same bytes there too. |
-| `A8-stale-list` | With no archive, [two worlds have the same bytes](bugs/snapshots-after-a-restore.md). A restore that brings a removed voter back now posts a takeover, but not if it has none to post, or was made by 12f1ce31. |
+| `A8-stale-list` | With no archive, [two worlds have the same bytes](bugs/snapshots-after-a-restore.md). A restore that brings a removed voter back now posts a takeover, but not if it has none to post, or was made by 12f1ce31. A sole voter with an archive could be excused as larger clusters are. That was only read, and left: one snapshot would then be enough for a wrong answer, after such a restore with another archive. |
 | `C-abandon-after-restart` | An abandon undoes just the unposted blocks. Voters that have not read settlement since their start cannot tell which those are, and a posted one may be final. A void says which block is meant, and works. |

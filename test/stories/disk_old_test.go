@@ -65,7 +65,7 @@ func TestDisk_AVoterThatCaughtUpFromAnOldDiskRecoversItsNotices(t *testing.T) {
 	if said, err := v.recoverAlone(); err != nil {
 		t.Fatalf("%v: %s", err, said)
 	}
-	v.start()
+	v.start().shows("invalid", b1) // Nothing is judged yet. Later the takeover's block could let the rollback be found again.
 	must(t, v.vouch(votersStopped))
 	waitFor(t, "B1 to be judged", func() bool { return v.standing(b1) == "invalid" || v.standing(b1) == "cross-unsafe" })
 	if got := v.standing(b1); got != "invalid" {
