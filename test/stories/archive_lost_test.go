@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"slices"
 	"testing"
 	"time"
 
@@ -49,6 +50,24 @@ func TestArchive_ObjectsAreBelievedAfterARestoreWithNeitherANoteNorTheLogsCopy(t
 	must(t, os.RemoveAll(v.digestsFolder()))
 	v.restoreAndRetireA(backup)
 	v.hasNotLost(past[7].Message(0))
+}
+
+// No voter's disk takes A's logs, and a reader's does.
+func TestArchive_AReadersDiskKeepsNoBlockOutOfTheArchive(t *testing.T) {
+	n := newNetwork(t)
+	v, reader := n.found(1)[0], n.configure("reader")
+	shareStore(v, reader)
+	v.start().shows("cross-unsafe", n.C.Add(hello))
+	reader.start()
+	v.stop()
+	v.hasNoRoomFor(n.A)
+	v.launch()
+	waitFor(t, "the reader to be heard", func() bool {
+		node, err := v.client.Node(t.Context())
+		return err == nil && slices.ContainsFunc(node.Members, func(m api.Member) bool { return !m.Voter && m.Alive })
+	})
+	b := n.finalize(1, hello)[0]
+	reader.shows("finalized", b)
 }
 
 // No voter's disk takes A's logs. A dies, and all the voters are stopped and started.

@@ -25,7 +25,7 @@ import (
 )
 
 // A segment is archived only once all its blocks are final, and memory holds only the last seconds. So a block that no
-// validator's disk takes is archived singly, and stays there until its segment is. The object is the block as peers
+// voter's disk takes is archived singly, and stays there until its segment is. The object is the block as peers
 // send it, and is believed only if its SHA-256 is in the agreed log. No check or notice waits for any of this.
 //
 //	FORMAT/blocks/CHAIN/NUMBER-DIGEST   | chain 32 | record | pages |
@@ -180,7 +180,7 @@ func (w *Writer) seeToSingle(ctx, writing context.Context, id logindex.BlockID) 
 
 var errUnlinked = errors.New("the block may be final, and no parent link shows that yet")
 
-// writeSingle returns nil once a block is in the archive, or on some disk. A disk is not enough for the tail of a dead chain.
+// writeSingle returns nil once a block is in the archive, or on a voter's disk. A disk is not enough for the tail of a dead chain.
 func (w *Writer) writeSingle(ctx context.Context, p *logindex.Packed) error {
 	a, id := w.Archive, p.ID()
 	a.singles.turns <- struct{}{}

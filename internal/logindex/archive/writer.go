@@ -22,7 +22,7 @@ type Validator interface {
 	Archiving(ctx context.Context, id logindex.SegmentID) error
 	// CorrectEverywhere replaces a block's wrong reading here and on every peer.
 	CorrectEverywhere(*logindex.Packed)
-	// IsOnADisk reports whether this disk or a peer's has taken a block.
+	// IsOnADisk reports whether a running voter's disk has taken a block. A reader's lets no block be finalized.
 	IsOnADisk(ctx context.Context, id logindex.BlockID) bool
 	HasPeers() bool
 	// IsDead reports whether a chain has had no nodes for long enough to be walked to its end.

@@ -52,10 +52,13 @@ func (f forArchive) IsDead(chain message.ChainID) bool {
 }
 
 func (f forArchive) IsOnADisk(ctx context.Context, id logindex.BlockID) bool {
-	return f.index.Disk.Has(id) || slices.ContainsFunc(f.peers(), func(addr string) bool {
+	return slices.ContainsFunc(f.index.ListVoters(), func(v logindex.Voter) bool {
+		if v.Self || !slices.Contains(f.peers(), v.Peer) {
+			return v.Self && f.index.Disk.Has(id)
+		}
 		ctx, cancel := context.WithTimeout(ctx, transferPatience)
 		defer cancel()
-		body, err := f.get(ctx, addr, fmt.Sprintf("%s/%s/%d/%s", storedPath, id.Chain, id.Number, id.Hash))
+		body, err := f.get(ctx, v.Peer, fmt.Sprintf("%s/%s/%d/%s", storedPath, id.Chain, id.Number, id.Hash))
 		return err == nil && body.Close() == nil
 	})
 }

@@ -110,7 +110,8 @@ func TestABlockThatAPeersDiskHasTakenIsNotArchivedSingly(t *testing.T) {
 	c, blocks := newFullDisks(t), run(chainA, 5, 7, 1)
 	roomy := startNode(t, t.TempDir(), logindex.Options{}, new(fakeChain))
 	blocks[0].Put(roomy.index)
-	n := c.start(roomy.addr)
+	voters := func() []logindex.Voter { return []logindex.Voter{{Self: true}, {Name: "roomy", Peer: roomy.addr}} }
+	n := c.startWith(logindex.Options{CapacityBytes: 1, Voters: voters}, roomy.addr)
 	blocks[0].Put(n.index)
 	blocks[1].Put(n.index)
 	n.awaitSingles(t)
