@@ -50,7 +50,6 @@
 - After a restore with no archive, a dead chain's blocks that were finalized since the backup stall, though the index has them.
 - Starved validators take on [ever more large fetches](bugs/unread-consumer.md). A healthy one that has lost a race overtakes nobody for 14 s.
 - [The last checks](last-checks.md#the-recorder) saw logs called invalid that later became canonical.
-- After a dead voter's removal beside a tight budget, one segment had no seal on any disk. Its log still checked valid.
 - On a throttled link, a filled reader was refused again and again as "still copying".
 - The random operator's seed 67 had no steady leader for 27 s after a confirmation. Six validators shared one core.
 - In `make promises`, `peak-faults` had a p99 of 5.2 s on busy cores. A regression is not ruled out.

@@ -143,7 +143,7 @@ func (d *Disk) confirm(id BlockID) bool {
 // Link marks a block final, as parent links have led to it.
 func (x *Index) Link(id BlockID) {
 	if !x.Disk.confirm(id) {
-		x.Keep(FinalMark(id))
+		x.keep(FinalMark(id), true) // Memory may outlast a segment that was evicted, or a write that was refused.
 	}
 }
 

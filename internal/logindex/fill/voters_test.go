@@ -86,3 +86,21 @@ func TestABackfillThatCannotEndStillFetchesWhatAChangeOfVotersGives(t *testing.T
 	n.setFinal(blocks[len(blocks)-1])
 	eventually.Holds(t, "it has its share", func() bool { return n.hasItsShare(blocks) })
 }
+
+// Memory still has the marks that went with the segment.
+func TestASegmentThatIsFetchedAgainIsMarkedAgain(t *testing.T) {
+	t.Parallel()
+	blocks := slowPast(2)
+	n := startNode(t, t.TempDir(), logindex.Options{}, new(fakeChain), startHolder(t, blocks).addr)
+	n.setFinal(blocks[len(blocks)-1])
+	isMarked := func() bool {
+		return !slices.ContainsFunc(blocks, func(s sample) bool {
+			_, marked := n.index.Disk.Final(s.ID().Height)
+			return !marked
+		})
+	}
+	eventually.Holds(t, "the disk has the marks", isMarked)
+	n.removeSegmentOf(t, blocks[0])
+	n.chain(chainA).walkAgain()
+	eventually.Holds(t, "it has them again", isMarked)
+}
