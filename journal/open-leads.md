@@ -6,15 +6,9 @@
 ## Left by the testers of the latest cures
 
 - [The testers of 62735a4c](testing-62735a4c.md#leads) left five.
-- `--forget-old-secrets` at a fresh voter, with an early backup, may drop a later `auto_halt` with no warning.
 - [The cures for unsaved logs and overheard keys](breaking-saved-logs-and-keys.md) and [the quicker log](breaking-the-quicker-log.md) each leave leads. The filling of a block from go-ethereum's pool, and the sum of a header's timestamp, were only read.
 - No second model has tried the last rules for [full links](lateness-is-not-loss.md#what-is-left), the reserved share of checks, or the bound on the state.
 - No second model has tried the cures of a dead chain's last segment, of a drill's machine, of a void that asks every voter, or of a removed node's refutation.
-
-## Left by the tester of the operator's tools
-
-- A voter's holdings list only final blocks. One that alone has saved blocks which finality no longer waits for, as the others' disks are low, may be removed.
-- A bucket may be emptied with no restart, and a removal then go by the last listing.
 
 ## Left by the last checks
 
@@ -35,7 +29,7 @@
 
 ## Left by the cures after 12f1ce31
 
-- Anybody can post again a withdrawal that 12f1ce31 made, and so withdraw a later secret. A restore by 12f1ce31 does not see [a dated one](bugs/replaced-secret.md#a-withdrawal-that-was-posted-again).
+- A restore by 12f1ce31 does not see [a dated withdrawal](bugs/replaced-secret.md#a-withdrawal-that-was-posted-again).
 - No second model has tried the scheduler, the second hashing that skips the trie (beside a faulty voter and a lying agent), or the rule for [a conflict below rivals](bugs/conflict-below-rivals.md).
 - Chaos seed 600002 gives retry beside a spare node, with or without its ages. Its sequencer is killed just after a forced abandon and a rebuild.
 - `TestForgery_TwentyForgedBatchesInARow` took 24 s once on a starved machine, and `TestLowHeadDuringARollingRestart` 10.2 s. They took 12 and 9.1 s in 16 runs after that.
@@ -56,7 +50,6 @@
 - After a restore with no archive, a dead chain's blocks that were finalized since the backup stall, though the index has them.
 - Starved validators take on [ever more large fetches](bugs/unread-consumer.md). A healthy one that has lost a race overtakes nobody for 14 s.
 - [The last checks](last-checks.md#the-recorder) saw logs called invalid that later became canonical.
-- After a dead voter's removal beside a tight budget, one segment had no seal on any disk. Its log still checked valid.
 - On a throttled link, a filled reader was refused again and again as "still copying".
 - The random operator's seed 67 had no steady leader for 27 s after a confirmation. Six validators shared one core.
 - In `make promises`, `peak-faults` had a p99 of 5.2 s on busy cores. A regression is not ruled out.
