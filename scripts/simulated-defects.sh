@@ -111,7 +111,7 @@ defect 'An age is a second short' safety/buried.go '.time() < seconds }' '.time(
 first=900000
 defect 'A stream applies blocks below its level' blockstream/events.go 'through := v.height(v.Vouched)' 'through := v.height(max(v.Vouched-1, 1))'
 defect 'A stream keeps blocks whose level has fallen' blockstream/undo.go 'live.Number > head; {' 'false; {'
-defect 'An undo goes a block too deep' blockstream/undo.go 'live = v.chain().At(max(head, fall.New.At(v.Level).Number)).Block' \
+defect 'An undo goes a block too deep' blockstream/undo.go 'live = v.chain().At(max(head, v.keptBy(fall.New))).Block' \
 	'live = v.chain().At(max(v.height(api.Finalized), max(head, 1)-1)).Block'
 defect 'A subscriber takes a view from before it came' blockstream/feed.go 'if hasAnswer && isFresh {' 'if _ = isFresh; hasAnswer {'
 defect 'A wait goes by the height alone' blockstream/await.go 'case c.IsLive(b) && b.Number <=' 'case b.Number <='

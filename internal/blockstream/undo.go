@@ -17,14 +17,25 @@ func (v *View) undos(after api.Block) ([]api.BlockEvent, error) {
 	}
 	// Settlement has reorganized, or the block has returned from a rollback and has yet to rise again.
 	for head := v.height(v.Level); live.Number > head; {
-		notice, fall := v.lastFall(lowers(v.Level, live.Number))
+		notice, fall := v.lastFall(v.lowers(live))
 		if fall == nil {
-			return events, retry("the cursor %v has not reached %v", live, v.Level)
+			return events, v.errBelowLevel(after, live)
 		}
-		live = v.chain().At(max(head, fall.New.At(v.Level).Number)).Block
+		live = v.chain().At(max(head, v.keptBy(fall.New))).Block
 		events = append(events, undo(live, notice))
 	}
 	return events, nil
+}
+
+// errBelowLevel is for a live block that lacks the level, though no notice that is kept has lowered it. Its client is
+// early, and may wait. But if the block is older than all those notices, a forgotten one may have lowered it.
+func (v *View) errBelowLevel(after, live api.Block) error {
+	oldest := v.State.OldestNotice()
+	mayHaveForgotten := v.Level != api.Finalized && v.chain().LastNotice() != 0 && oldest > v.State.NoticeRun().From+1
+	if made := v.chain().At(live.Number).Time; mayHaveForgotten && made != 0 && made <= v.State.StampOf(oldest).ChainTime {
+		return v.refuse(after, "it is not %v, and is older than the notices that are kept", v.Level)
+	}
+	return retry("the cursor %v has not reached %v", live, v.Level)
 }
 
 func undo(to api.Block, notice uint64) api.BlockEvent {
@@ -33,7 +44,7 @@ func undo(to api.Block, notice uint64) api.BlockEvent {
 
 // leaveFallen leads from a cursor down to its highest live ancestor, which may be itself.
 func (v *View) leaveFallen(after api.Block) (events []api.BlockEvent, live api.Block, err error) {
-	c := v.chain()
+	c, lowest := v.chain(), after
 	for live = after; !c.IsLive(live); {
 		parent, known := c.ParentOf(live)
 		if !known {
@@ -42,7 +53,8 @@ func (v *View) leaveFallen(after api.Block) (events []api.BlockEvent, live api.B
 			}
 			break
 		}
-		events, live = withUndo(events, undo(parent, c.UndoneBy(live))), parent
+		events = withUndo(events, undo(parent, c.UndoneBy(live)))
+		lowest, live = live, parent
 	}
 	if len(events) == 0 {
 		return nil, live, nil
@@ -52,7 +64,7 @@ func (v *View) leaveFallen(after api.Block) (events []api.BlockEvent, live api.B
 	}
 	// A block that is found invalid after its rollback no longer names the notice of that.
 	if last := &events[len(events)-1]; last.Notice == 0 {
-		notice, _ := v.lastFall(replaces(live.Number + 1))
+		notice, _ := v.lastFall(v.replaces(lowest))
 		if notice == 0 {
 			return nil, live, v.refuse(after, "it is not on the chain's branch, and no notice that is kept has undone it")
 		}
@@ -115,16 +127,46 @@ func (v *View) lastFall(fits func(*api.Fall) bool) (notice uint64, _ *api.Fall) 
 	return 0, nil
 }
 
-// lowers fits a fall that took the head at a level from a height, or from above it, to below it.
-func lowers(level api.Level, height uint64) func(*api.Fall) bool {
+// lowers fits a fall that took the view's level from a live block. A rival of that block may have lost it too.
+func (v *View) lowers(live api.Block) func(*api.Fall) bool {
 	return func(f *api.Fall) bool {
-		return level != api.Finalized && f.New.At(level).Number < height && height <= f.Old.At(level).Number
+		if v.Level == api.Finalized || f.Old.At(v.Level).Number < live.Number {
+			return false
+		}
+		// The heights rule most falls out, with no walk down their branches.
+		crossed := f.New.At(v.Level).Number < live.Number || replacesHeight(f, live.Number)
+		return crossed && v.keptBy(f.New) < live.Number && live.Number <= v.keptBy(f.Old)
 	}
 }
 
-// replaces fits a fall that replaced the block at a height.
-func replaces(height uint64) func(*api.Fall) bool {
-	return func(f *api.Fall) bool {
-		return f.FirstReplaced != nil && f.FirstReplaced.Number <= height && height <= f.LastReplaced.Number
+// keptBy returns the height up to which the present branch had the view's level under some earlier heads. It looks no
+// lower than the present head at that level.
+func (v *View) keptBy(heads api.Heads) uint64 {
+	c, b := v.chain(), *heads.At(v.Level)
+	for floor := v.height(v.Level); b.Number > floor && !c.Has(b); {
+		parent, known := c.ParentOf(b)
+		if !known {
+			break // A restore has lost that branch, so only its height is left to go by.
+		}
+		b = parent
 	}
+	return b.Number
+}
+
+// replaces fits a fall that replaced a block.
+func (v *View) replaces(fallen api.Block) func(*api.Fall) bool {
+	return func(f *api.Fall) bool {
+		if !replacesHeight(f, fallen.Number) {
+			return false
+		}
+		b, known := *f.LastReplaced, true
+		for known && b.Number > fallen.Number {
+			b, known = v.chain().ParentOf(b)
+		}
+		return !known || b == fallen // as in [View.keptBy]
+	}
+}
+
+func replacesHeight(f *api.Fall, height uint64) bool {
+	return f.FirstReplaced != nil && f.FirstReplaced.Number <= height && height <= f.LastReplaced.Number
 }

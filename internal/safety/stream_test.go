@@ -20,6 +20,7 @@ func TestStreamOfBlocksAgreesWithModel(t *testing.T) {
 	mustOccur := []string{
 		"undo at local-unsafe", "undo at cross-unsafe", "undo at cross-safe", "undo of a live block", "two undos in a page",
 		"undo below the finalized head", "block applied again", "apply below the finalized head", "cursor placed after a restore",
+		"early cursor",
 	}
 	checkHistories(t, *histories/4, mustOccur, func(t *rapid.T, counts map[string]int) {
 		h := newHistory(t, counts)
@@ -34,6 +35,9 @@ func TestStreamOfBlocksAgreesWithModel(t *testing.T) {
 			readAll(prompt)
 			if h.oneIn(16) {
 				readAll(late)
+				for _, c := range late {
+					c.readFromAbove()
+				}
 			}
 		}
 		h.run(t)
@@ -107,6 +111,18 @@ func (c *streamClient) read() {
 	}
 }
 
+// readFromAbove tries each live block that lacks the level as a cursor. It gets retry, or a notice that did undo it.
+func (c *streamClient) readFromAbove() {
+	view := blockstream.View{State: c.state, Chain: c.chain, Level: c.level, Vouched: c.level}
+	for _, b := range c.blocksAt(api.LocalUnsafe)[len(c.blocksAt(c.level)):] {
+		events, _ := view.Events(b)
+		c.count("early cursor", len(events) == 0)
+		if len(events) > 0 && c.state.NoticeBase() == 0 && !c.isUndoneBy(b, uint64(events[0].Notice)) {
+			c.t.Fatalf("%v, from the live block %v, got %+v", c, b, events)
+		}
+	}
+}
+
 func (c *streamClient) String() string {
 	return fmt.Sprintf("the %v client of %c", c.level, 'A'+c.chain)
 }
@@ -147,9 +163,10 @@ func (c *streamClient) isUndoneBy(b api.Block, number uint64) bool {
 		return false
 	}
 	notice := notices[0]
+	isUnder := func(head *api.Block) bool { return c.byName[nameOf(head.Hash)].extends(c.byName[nameOf(b.Hash)]) }
 	return notice.Fault.Block == b || slices.ContainsFunc(notice.Chains, func(f api.Fall) bool {
-		replaced := f.FirstReplaced != nil && f.FirstReplaced.Number <= b.Number && b.Number <= f.LastReplaced.Number
-		lowered := f.New.At(c.level).Number < b.Number && b.Number <= f.Old.At(c.level).Number
+		replaced := f.FirstReplaced != nil && f.FirstReplaced.Number <= b.Number && isUnder(f.LastReplaced)
+		lowered := isUnder(f.Old.At(c.level)) && !isUnder(f.New.At(c.level))
 		return f.ChainID == c.state.Chain(c.chain).ID() && (replaced || lowered)
 	})
 }
