@@ -12,3 +12,5 @@ To go on to a distrusted validator needs the retry budget, and an overload empti
 **Tests.** `TestADeadValidatorIsNotAskedInPlaceOfASlowOne`, in which 91 of 100 passes had missed the validator that lives.
 
 **Gain.** [Half the failed attempts](../where-the-time-goes.md#the-clients-cure-by-itself), in a burst with one validator dead.
+
+**The TypeScript client** had it too, as a model saw by reading. With none trusted it asked its preferred validator first, dead or not. It has the same cure, and the test "a dead validator is not asked in place of a slow one". Its gain was not measured.

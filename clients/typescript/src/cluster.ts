@@ -19,7 +19,7 @@ export type Options = {
   timeoutMs?: number
 }
 
-export type Validator = { url: string; distrustedUntilMs: number; lastTookMs: number; slowest?: { tookMs: number; atMs: number }; heardAtMs?: number; soundedAtMs?: number }
+export type Validator = { url: string; distrustedUntilMs: number; lastTookMs: number; slowest?: { tookMs: number; atMs: number }; heardAtMs?: number; soundedAtMs?: number; unreached?: boolean }
 
 /** What one validator made of a request: a result or an error. */
 export type Reply = { from: Validator; result?: any; error?: Error }
@@ -166,11 +166,12 @@ export class Cluster {
     return best!
   }
 
+  /** In a burst none is trusted, and the retry budget may allow one attempt only. So one that gave no reply comes after those that are slow. */
   #trustedFirst(): Validator[] {
-    const distrusted = (v: Validator) => Number(!trusted(v))
+    const rank = (v: Validator) => (trusted(v) ? 0 : v.unreached ? 2 : 1)
     const [preferred, ...rest] = this.validators
     const rotated = rest.map((_, i) => rest[(this.#turn + i) % rest.length])
-    return [preferred, ...rotated].sort((a, b) => distrusted(a) - distrusted(b))
+    return [preferred, ...rotated].sort((a, b) => rank(a) - rank(b))
   }
 
   /**
@@ -254,6 +255,7 @@ export class Cluster {
       (result): Reply => ({ from, result }),
       (error): Reply => ({ from, error }),
     )
+    if (!signal?.aborted) from.unreached = worth(reply) === 0
     // A doubt concerns one chain or block, and says little about the validator.
     if (!signal?.aborted && unsure(reply) && !doubts.includes(reply.result?.reason)) distrust(from)
     if (this.validators.length === 1 && unsure(reply)) this.#redial.wanted = true

@@ -1,6 +1,7 @@
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
 import { setTimeout as sleep } from 'node:timers/promises'
+import { Cluster } from '../src/cluster.js'
 import { createBelayClient, type HeadsUpdate } from '../src/index.js'
 import { cluster, type Script, wireBlock } from './validator.js'
 
@@ -63,6 +64,24 @@ test('a client with one URL connects anew when its validator is unsure', bounded
   const belay = createBelayClient(urls)
   while (!(await belay.getStatus().catch(() => undefined))) await sleep(50, undefined, { signal: t.signal })
   assert.ok(ports.length > 2)
+})
+
+test('a dead validator is not asked in place of a slow one', bounded, async (t) => {
+  const [dead, slow] = ['http://127.0.0.1:1', 'http://127.0.0.1:2']
+  const asked: string[] = []
+  t.mock.method(globalThis, 'fetch', async (url: string) => {
+    asked.push(url)
+    if (url === dead) throw new TypeError('fetch failed')
+    return Response.json({ result: { verdict: 'valid' } })
+  })
+  const validators = new Cluster([dead, slow])
+  await validators.race('belay_check', [])
+  assert.deepEqual(asked.splice(0), [dead, slow])
+
+  for (const v of validators.validators) v.distrustedUntilMs = Infinity
+  t.mock.method(validators.retries, 'allows', () => false)
+  assert.deepEqual((await validators.race('belay_check', [])).result, { verdict: 'valid' })
+  assert.deepEqual(asked, [slow])
 })
 
 test('a key in a URL is refused at once, and is not shown', () => {
