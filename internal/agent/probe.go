@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/agent/engine"
 	"github.com/meridian-network/belay/internal/agent/obey"
 	"github.com/meridian-network/belay/internal/agent/upstream"
@@ -36,6 +37,9 @@ func Probes(cfg *config.Agent) (all []Probe) {
 	add("rollup_node", cfg.RollupNode, p.rollupNode)
 	if cfg.AsksBelay() {
 		all = append(all, Probe{"belay.urls", p.belay})
+	}
+	if cfg.AsksBelay() && cfg.Belay.Key != "" {
+		all = append(all, Probe{"belay.key", p.key})
 	}
 	if cfg.Engine != nil {
 		all = append(all, Probe{"engine.url at " + config.NodeName(cfg.Engine.URL), p.engine})
@@ -125,6 +129,24 @@ func (p prober) belay(ctx context.Context) (string, error) {
 		}
 	}
 	return "Belay follows chain " + p.config.Chain.String(), err
+}
+
+// key sends a declaration that no validator records, as it links one chain twice. A validator looks at the key first.
+func (p prober) key(ctx context.Context) (string, error) {
+	belay, err := dialBelay(p.config.Belay)
+	if err != nil {
+		return "", err
+	}
+	defer belay.Close()
+	link := api.ChainBlock{ChainID: p.config.Chain}
+	err = belay.DeclareLinks(ctx, p.config.Chain, api.Declaration{Links: []api.ChainBlock{link, link}})
+	switch refusal, refused := errors.AsType[*api.Error](err); {
+	case refused && refusal.Code == api.CodeMalformed:
+		err = nil
+	case refused && refusal.Code == api.CodeUnauthorized:
+		err = fmt.Errorf("%w; `belay keys issue NAME --chain %v` gives one", err, p.config.Chain)
+	}
+	return "it is the key of chain " + p.config.Chain.String(), err
 }
 
 func flagProbe(method string) func(context.Context, *upstream.Client) (string, error) {
