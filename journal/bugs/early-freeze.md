@@ -21,3 +21,6 @@ So a chain that misses exactly three blocks, or a settlement that misses three s
 Calls other than checks, such as for heads, do not wait.
 
 **Tests.** `TestNode_NoCheckGetsRetryUntilItsNodeHasFrozen`, `TestAForgeryGetsNoRetryUntilItsNodeHasFrozen` and `TestOnlyHealthyNodesFade`. [The seeds](../regressions.md) have the counts.
+
+**The clients wait only 2 s.** On the fake clock, checks of a head that had arrived 1.5 or 1.9 s late got `unconfirmed`. At 2.05 and 2.2 s, those of the fade's first moments got retry with a time-out error, and a stream that was otherwise silent was dialled again.
+The verdict is the same, up to 0.25 s sooner. So it costs an answer only if such a chain builds in just that quarter of a second. A longer default would cost every client of a paused validator, and was not taken.

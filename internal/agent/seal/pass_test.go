@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/known"
 	"github.com/meridian-network/belay/test/optest"
 )
 
@@ -66,6 +67,20 @@ func TestABlockThatIsOutAlreadyIsCheckedAgainOnlyOnce(t *testing.T) {
 	r.execution.FallBack(0)
 	r.belay.With(func(s *script) { s.Answer, s.Blocks[block.Hash.Hex()] = invalid, api.BlockReport{Standing: api.Live} })
 	r.before("belay_check", func(*script) { time.Sleep(1600 * time.Millisecond) })
+	must(t, r.chooseAsOf(time.Now(), block))
+	r.wantHead(block)
+}
+
+// Another sequencer sealed the block before the halt, and Belay needs this node to see it. The guard is told just what
+// it is in the case "the agent restarts, and a halt" above, where it must refuse.
+func TestAStandbysNewGuardTakesABlockFromBeforeAHalt(t *testing.T) {
+	if known.Bug(t, "standby-in-a-halt", `its pass has lapsed, and messages from .* are halted`) {
+		return
+	}
+	r := newRig(t, time.Minute, consumer)
+	block := r.sealDirectly(r.execution.Head().Block())
+	r.execution.FallBack(0)
+	r.belay.With(func(s *script) { s.Gate.Halts = []api.Halt{{}} })
 	must(t, r.chooseAsOf(time.Now(), block))
 	r.wantHead(block)
 }
