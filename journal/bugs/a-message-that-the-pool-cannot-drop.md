@@ -57,3 +57,15 @@ Each was run once. By reading, there was a fourth: of the two lists the longer w
 - Only plain go-ethereum's pool is read. An OP Stack block has further limits, and no such node was at hand to try. That is the known issue `stuck-in-an-op-pool`.
 - A pool that is full of stuck messages refuses whoever tips less. That is the node's own rule, and its sender is told.
 - Transactions from the pool count with their gas limits, so a few with vast limits and the best tips leave a refilled block mostly unused.
+
+## A list that is too large to send
+
+A model that was testing the clients, at 87178bba, left one delivery in geth's pool, and sent 100 plain transactions of 16 KB. Every block was empty from then on.
+
+**Cause.** go-ethereum's ordinary port takes requests of 5 MiB. The agent sent the list twice, in hex, so 1.25 MiB was too much. It took HTTP 413 for a node that is down, and built an empty block.
+
+**Cure.** The list is sent once, and is cut to 2 MiB. After a 413, as from a proxy, it is halved by its bytes. That alone was not relied on: a server that refuses a request unread may reset the connection first.
+
+**Tests.** `TestAStuckMessageBesideMoreBytesThanARequestTakesEmptiesNoBlock`, on go-ethereum, and `TestAListThatIsTooLargeForAProxyIsCutByItsBytes`.
+
+**Cost.** While a message is stuck, a block has at most 2 MiB of transactions, on any node.

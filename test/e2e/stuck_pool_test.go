@@ -124,3 +124,32 @@ func TestABlocksWorthOfStuckMessagesKeepsNoOtherTransactionOut(t *testing.T) {
 	awaitPending()
 	wantIf("one in the pool spends another's nonce", undone, api.Gate{}, sponsors, others[0], others[1])
 }
+
+// go-ethereum's ordinary port takes requests of 5 MiB, and a list is twice as long in hex.
+func TestAStuckMessageBesideMoreBytesThanARequestTakesEmptiesNoBlock(t *testing.T) {
+	t.Parallel()
+	g, other := startGuardedGeth(t), sure(crypto.GenerateKey())
+	gift := signedFor901(userKey, &types.DynamicFeeTx{To: addressOf(other), Value: big.NewInt(1e18), Gas: 1e6})
+	parent := g.sealSigned(1, []hexutil.Bytes{sure(gift.MarshalBinary())})
+	pool := func(tx *types.Transaction) hexutil.Bytes {
+		eventually.Succeeds(t, func() error { return g.SendTransaction(t.Context(), tx) }) // It must have seen the gift.
+		return sure(tx.MarshalBinary())
+	}
+	_, names := namingBlock(2)
+	pool(signedFor901(other, &types.DynamicFeeTx{
+		To: &user, Gas: 1e6, GasTipCap: big.NewInt(5e9), AccessList: types.AccessList{names},
+	}))
+	var large []hexutil.Bytes
+	for nonce := range uint64(24) {
+		large = append(large, pool(signedFor901(userKey, &types.DynamicFeeTx{
+			Nonce: 1 + nonce, To: addressOf(other), Gas: 2e6, GasTipCap: big.NewInt(1e9), Data: make([]byte, 120_000),
+		})))
+	}
+	g.begin(parent.Block, 2, 1+len(large))
+
+	g.belay.With(func(s *agenttest.Script) { s.Answer = api.Answer{Verdict: api.Invalid, Reason: api.ReasonRolledBack} })
+	got, want := sure(engine.ParsePayload(sure(g.fetch()))).Transactions, large[:(2<<20)/len(large[0])]
+	if !slices.EqualFunc(got, want, slices.Equal) {
+		t.Errorf("the block has %d transactions, and not the first %d large ones", len(got), len(want))
+	}
+}

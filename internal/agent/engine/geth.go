@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 
 	beacon "github.com/ethereum/go-ethereum/beacon/engine"
 	"github.com/ethereum/go-ethereum/common"
@@ -19,8 +20,9 @@ func (n *Node) buildOnGeth(ctx context.Context, reason Reason, recipe Recipe) (e
 		return nil, err
 	}
 	forced := append([]hexutil.Bytes{}, recipe.Attributes.Forced()...) // Null would mean the pool.
-	err = n.geth.Ask(ctx, &envelope, "testing_buildBlockV1",
-		recipe.Choice.Head, recipe.Attributes, forced, recipe.ExtraData)
+	attributes := maps.Clone(recipe.Attributes)
+	delete(attributes, "transactions") // The node would ignore them there, and they would double the request.
+	err = n.geth.Ask(ctx, &envelope, "testing_buildBlockV1", recipe.Choice.Head, attributes, forced, recipe.ExtraData)
 	if err != nil || recipe.GasLimit == 0 {
 		return envelope, err
 	}

@@ -19,8 +19,9 @@ import (
 // nothing else is ever offered. So the guard keeps what remains of the node's choice, and fills the rest from the pool.
 
 const (
-	// maxChosenBytes keeps a block well below the 8 MiB that Osaka allows.
-	maxChosenBytes = 4 << 20
+	// maxChosenBytes bounds the transactions of a block that is built again. In hex they must fit the 5 MiB that
+	// go-ethereum's ordinary port takes in a request.
+	maxChosenBytes = 2 << 20
 	// maxBuilds bounds the tries to build one list. The first few that fail cost only one sender's transactions each.
 	maxBuilds, narrowBuilds = 6, 2
 )
@@ -91,28 +92,51 @@ func (r *refill) choose(goes func(candidate int) bool) []hexutil.Bytes {
 // should use no more than the whole choice did.
 func (r *refill) roomAfter(some []hexutil.Bytes) (gas uint64, bytes int) {
 	var limits uint64
-	for _, encoded := range slices.Concat(r.fetched.Transactions[:r.forced], some) {
-		limits, bytes = limits+gasOf(encoded), bytes+len(encoded)
+	all := slices.Concat(r.fetched.Transactions[:r.forced], some)
+	for _, encoded := range all {
+		limits += gasOf(encoded)
 	}
-	return r.fetched.GasLimit - min(limits, r.fetched.GasUsed, r.fetched.GasLimit), maxChosenBytes - bytes
+	return r.fetched.GasLimit - min(limits, r.fetched.GasUsed, r.fetched.GasLimit), maxChosenBytes - bytesOf(all)
 }
 
 // buildWithMost builds a fetched block again, with as much of a list as the node will execute. A node's own builder
 // passes over a transaction that fails, as when an earlier one has spent its nonce or its funds. Given a list, it
 // refuses the whole.
 func (g *Guard) buildWithMost(ctx context.Context, c call, list []hexutil.Bytes) (*engine.Payload, error) {
+	list = firstBytes(list, maxChosenBytes)
 	for try := 0; try < maxBuilds && len(list) > 0; try++ {
 		payload, err := g.buildWith(ctx, c, list)
 		if err == nil {
 			return payload, nil
 		}
 		g.logger.Warn("the block cannot be built with all its other transactions, so it gets fewer", "error", err)
-		if !upstream.Refused(err) {
-			break
+		switch {
+		case upstream.Refused(err):
+			list = fewer(list, err, try < narrowBuilds)
+		case upstream.TooLarge(err): // The node, or a proxy, has a lower limit than usual.
+			list = firstBytes(list, bytesOf(list)/2)
+		default:
+			list = nil
 		}
-		list = fewer(list, err, try < narrowBuilds)
 	}
 	return g.buildWith(ctx, c, nil)
+}
+
+func bytesOf(list []hexutil.Bytes) (bytes int) {
+	for _, encoded := range list {
+		bytes += len(encoded)
+	}
+	return bytes
+}
+
+// firstBytes returns as much of a list's start as fits in some bytes.
+func firstBytes(list []hexutil.Bytes, bytes int) []hexutil.Bytes {
+	for k, encoded := range list {
+		if bytes -= len(encoded); bytes < 0 {
+			return list[:k]
+		}
+	}
+	return list
 }
 
 var namesSender = regexp.MustCompile(`address (0x[0-9a-fA-F]{40})`)

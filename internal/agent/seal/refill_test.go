@@ -2,10 +2,16 @@ package seal
 
 import (
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
@@ -49,6 +55,27 @@ func TestATransactionThatFailsKeepsNoEarlierOneOut(t *testing.T) {
 	t.Log("with many, the block has what comes before them")
 	r.cannotExecute(pooled[5:]...)
 	r.wantSealed(pooled[1:5]...)
+}
+
+func TestAListThatIsTooLargeForAProxyIsCutByItsBytes(t *testing.T) {
+	names := types.AccessTuple{Address: message.Inbox, StorageKeys: message.AccessList(messageOf(10).Claim())}
+	padding := types.AccessTuple{StorageKeys: make([]common.Hash, 100)}
+	pooled := []hexutil.Bytes{signedBy(1, 0, names), signedBy(2, 0, padding), signedBy(3, 0, padding), signedBy(4, 0)}
+	execution := optest.NewExecution(t)
+	target, err := url.Parse(execution.URL)
+	must(t, err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength > 10_000 {
+			_, _ = io.Copy(io.Discard, r.Body)
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+			return
+		}
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	r := newRigAt(t, execution, proxy.URL, time.Hour, pooled...)
+	r.belay.With(func(s *script) { s.Answer = invalid })
+	r.wantSealed(pooled[1])
 }
 
 // The node's block has room for only the young message. Its pool also has a payment.

@@ -64,13 +64,19 @@ type rig struct {
 }
 
 func newRig(t *testing.T, blockTime time.Duration, pooled ...hexutil.Bytes) *rig {
-	r := &rig{t: t, belay: agenttest.NewBelay(t), execution: optest.NewExecution(t)}
+	execution := optest.NewExecution(t)
+	return newRigAt(t, execution, execution.URL, blockTime, pooled...)
+}
+
+// newRigAt has the guard call its node's Engine API at some URL.
+func newRigAt(t *testing.T, execution *optest.Execution, url string, blockTime time.Duration, pooled ...hexutil.Bytes) *rig {
+	r := &rig{t: t, belay: agenttest.NewBelay(t), execution: execution}
 	r.execution.Pooled = func() []hexutil.Bytes { return pooled }
 	secret := filepath.Join(t.TempDir(), "secret")
 	must(t, os.WriteFile(secret, []byte(common.Hash{1}.Hex()), 0o600))
 	cfg := &config.Agent{
 		Chain: chain, Node: r.execution.URL, BlockTime: blockTime, Belay: &config.AgentBelay{Key: "key"},
-		Engine: &config.AgentEngine{URL: r.execution.URL, JWTSecretFile: secret, MinLevel: api.CrossUnsafe},
+		Engine: &config.AgentEngine{URL: url, JWTSecretFile: secret, MinLevel: api.CrossUnsafe},
 	}
 	node, err := engine.Open(cfg)
 	must(t, err)

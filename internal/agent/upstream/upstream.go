@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"strings"
 	"sync/atomic"
@@ -120,6 +121,12 @@ func (r *refusal) ErrorData() any { return r.data }
 
 // Refused reports whether an error is the program's own.
 func Refused(err error) bool { return Says(err, "") }
+
+// TooLarge reports whether a program's HTTP server refused a request for its size.
+func TooLarge(err error) bool {
+	reply, isHTTP := errors.AsType[rpc.HTTPError](err)
+	return isHTTP && reply.StatusCode == http.StatusRequestEntityTooLarge
+}
 
 // Says reports whether a program refused a call with some words, in lower case. Some give no code that would tell.
 func Says(err error, words string) bool {
