@@ -82,6 +82,16 @@ test('with no WebSocket, a check is held over HTTP', bounded, async (t) => {
   assert.equal(validators[0].asked.at(-1)!.params[0].wait, 500)
 })
 
+test('with no WebSocket, a check is held by another validator if the first stops', bounded, async (t) => {
+  let stoppedAtWait: number | undefined
+  const overHTTP = (script: Script): Script => (request, socket) => (socket ? void socket.terminate() : script(request))
+  const stops: Script = ({ params }) => ((stoppedAtWait ??= params[0]?.wait) ? undefined : { result: retry('not-seen') })
+  const holds: Script = ({ params }) => (stoppedAtWait ? { result: params[0]?.wait > 0 ? valid : retry('not-seen') } : undefined)
+  const { urls } = await cluster(t, overHTTP(stops), overHTTP(holds))
+  assert.equal((await createBelayClient(urls, { timeoutMs: forever }).check({ ...question, waitMs: forever })).verdict, 'valid')
+  assert.equal(stoppedAtWait, 500)
+})
+
 test('a check that nobody will hold still waits, and does not spin', async (t) => {
   const { urls, validators } = await cluster(t, says(retry('not-seen')))
   const began = performance.now()
