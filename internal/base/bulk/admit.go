@@ -30,9 +30,9 @@ const (
 type admission struct {
 	// waiting has each class's work, the oldest first.
 	waiting [Draft][]*waiter
-	// turns counts the work that has been admitted, and has neither ended nor had its time.
-	turns          int
-	oldestAdmitted time.Time
+	// turns counts the work that has been admitted, and has neither ended nor had its time. passedTurns counts what had a pass.
+	turns, passedTurns int
+	oldestAdmitted     time.Time
 	// owedBytes is what published blocks are to have, for the work that has been done while they waited.
 	owedBytes int
 	// unfetchedUntil is as in [NoteUnfetched], and tightUntil as in [NoteTightLink].
@@ -50,17 +50,25 @@ type waiter struct {
 
 type passKey struct{}
 
-// WithPass has [Admit] let work begin without a turn, at any time that passes says so and a worker is free. That must not wait.
+// WithPass has [Admit] let work go ahead of the line, at any time that passes says so and no job waits for a worker.
+// That must not wait. Such work has as many turns again, as a whole backlog may get its passes at once.
 func WithPass(ctx context.Context, passes func() bool) context.Context {
 	return context.WithValue(ctx, passKey{}, passes)
 }
 
-// pass admits the work, if it needs no turn.
+// pass admits the work, if it need not stand in line.
 func (q *queue) pass(w *waiter) bool {
-	if w.passed = w.passes != nil && q.published.Load() == 0 && w.passes(); w.passed {
+	if w.passed = w.passes != nil && q.passedTurns < 2*q.workers && len(q.tasks) == 0 && w.passes(); w.passed {
+		q.passedTurns++
 		close(w.admitted)
 	}
 	return w.passed
+}
+
+func (q *queue) passWaiting() {
+	for class, waiting := range q.waiting {
+		q.waiting[class] = slices.DeleteFunc(waiting, q.pass)
+	}
 }
 
 // Admit waits until some work may begin, or ctx ends. It returns the work's context, and what to call once it has ended.
@@ -91,17 +99,24 @@ func (q *queue) awaitTurn(ctx context.Context, class Class) (_ context.Context, 
 		}
 	}
 	ctx = WithTask(ctx, newTask(class, time.Now().Add(admittedGivesWay)))
-	if w.passed {
-		return ctx, func() {}
+	endTurn, latest := sync.OnceFunc(func() { q.endTurn(w) }), time.Now()
+	if !w.passed {
+		latest = latest.Add(tightTurnLasts)
 	}
-	endTurn := sync.OnceFunc(func() {
-		q.mu.Lock()
-		defer q.mu.Unlock()
+	timer := q.limitTurn(latest, endTurn)
+	return ctx, func() { timer.Stop(); endTurn() }
+}
+
+func (q *queue) endTurn(w *waiter) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if w.passed {
+		q.passedTurns--
+		q.passWaiting()
+	} else {
 		q.turns--
 		q.admit()
-	})
-	timer := q.limitTurn(time.Now().Add(tightTurnLasts), endTurn)
-	return ctx, func() { timer.Stop(); endTurn() }
+	}
 }
 
 // limitTurn ends a turn once it has had its time, which on a tight link goes on until the latest.
@@ -201,9 +216,7 @@ func (q *queue) noteTightLink() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.tightUntil = time.Now().Add(unfetchedLasts)
-	for class, waiting := range q.waiting {
-		q.waiting[class] = slices.DeleteFunc(waiting, q.pass)
-	}
+	q.passWaiting()
 }
 
 // Backlogged reports whether any work has waited long for its turn.

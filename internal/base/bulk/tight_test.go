@@ -100,3 +100,39 @@ func TestWorkWithAPassWaitsBehindNoOtherOnATightLink(t *testing.T) {
 		}
 	})
 }
+
+// After a burst the link may look like the limit, and every chain's second hashings then get their passes at once.
+func TestABacklogWithPassesBeginsAFewAtATime(t *testing.T) {
+	onBench(t, func(b *bench) {
+		ctx, cancel := context.WithCancel(b.t.Context())
+		defer cancel()
+		b.noteUnfetched(true)
+		var passes atomic.Bool
+		ends := make(chan func(), 100)
+		for range cap(ends) {
+			go func() {
+				_, end := b.awaitTurn(WithPass(ctx, passes.Load), Spare)
+				ends <- end
+			}()
+		}
+		want := func(underWay int, when string) {
+			if synctest.Wait(); len(ends) != underWay {
+				b.t.Fatalf("%s, %d are under way", when, len(ends))
+			}
+		}
+		want(0, "with no passes")
+		b.add(NewDraft(), "")
+		passes.Store(true)
+		b.noteTightLink()
+		want(0, "while a job waits for a worker")
+		b.runNext()
+		b.noteTightLink()
+		want(2*b.workers, "with passes")
+		(<-ends)()
+		want(2*b.workers, "once one has ended")
+		time.Sleep(turnLasts)
+		if synctest.Wait(); len(ends) < 4*b.workers {
+			b.t.Errorf("once those have hung, only %d have begun", len(ends))
+		}
+	})
+}
