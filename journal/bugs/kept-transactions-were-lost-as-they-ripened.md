@@ -24,3 +24,13 @@ A sender's transactions are now checked together. Each used to wait for the one 
 If the chain stalls, the pool still gains a window every 30 s. The agent's own are then offered again, but others' may be pushed out.
 
 **Tests.** `TestWhatThePoolSilentlyDropsIsOfferedAgain`, `TestOnlyAWindowOfWhatRipensTogetherIsInThePoolAtOnce`, and the others in `internal/agent/young/deliver_test.go`.
+
+## A prompt relayer's were never kept
+
+**Who found it.** A model that was testing the clients, at 87178bba. Relayers sent each delivery as soon as its source block was sealed, on a route with an age of 60 s. Of 7,515 that were acknowledged, 2,415 never got into a block.
+
+**The cause.** The agent kept only what Belay called `too-young`. These got `not-seen`, and went to go-ethereum, whose pool has no filter. They filled it while they aged, and it trimmed them.
+
+**The cure.** Any retry will do, if the gate says that the route has an age. To have Belay hold the first check was not chosen: it would slow each reply, and miss a halt or a slow source.
+
+**Cost.** One call of `belay_gate` a second, while such transactions come. **Test.** `TestAMessageThatBelayHasYetToSeeIsKeptOnlyIfItsRouteHasAnAge`.

@@ -55,8 +55,9 @@ type Queue struct {
 
 	room, window, calls *semaphore.Weighted
 	// hashes has that of each transaction that is kept.
-	hashes sync.Map
-	lines  lines
+	hashes   sync.Map
+	lines    lines
+	lastGate lastGate
 	// fullAt is when one last found no room.
 	fullAt atomic.Pointer[time.Time]
 }
@@ -196,7 +197,7 @@ func (q *Queue) keepIfEarly(ctx context.Context, s sent, price *big.Int) (isKept
 	}
 	answer := q.check(ctx, s.claims)
 	isBehind := answer.Verdict != api.Invalid && q.lines.isBehind(s.turn)
-	if answer.Reason != api.ReasonTooYoung && !isBehind {
+	if !isBehind && !q.mustAge(s.claims, answer) {
 		return false, nil
 	}
 	paid, err := q.canPay(ctx, s.sender, price)

@@ -209,3 +209,22 @@ func TestTheSenderGetsThePoolsRefusalOfWhatIsNotKept(t *testing.T) {
 		})
 	}
 }
+
+func TestAMessageThatBelayHasYetToSeeIsKeptOnlyIfItsRouteHasAnAge(t *testing.T) {
+	source, other := message.ChainIDFromUint64(902), message.ChainIDFromUint64(903)
+	for _, reason := range []api.Reason{api.ReasonNotSeen, api.ReasonBelowLevel, api.ReasonHalted, api.ReasonUnconfirmed} {
+		for _, aged := range []message.ChainID{source, other} {
+			r, transaction := newRig(t), consuming(2)
+			r.belay.With(func(s *script) {
+				s.Answer = api.Answer{Verdict: api.Retry, Reason: reason}
+				s.Gate.Routes = []api.RouteLevel{{Route: api.Route{From: aged}, MinLevel: api.CrossUnsafe, MinAge: 60}}
+			})
+			if r.sends(transaction); aged == source {
+				r.wantPool()
+				r.belay.With(func(s *script) { s.Answer = api.Answer{Verdict: api.Valid, Level: api.CrossUnsafe} })
+				r.letsGoOfAll()
+			}
+			r.wantPool(transaction)
+		}
+	}
+}
