@@ -34,3 +34,25 @@ If the chain stalls, the pool still gains a window every 30 s. The agent's own a
 **The cure.** Any retry will do, if the gate says that the route has an age. To have Belay hold the first check was not chosen: it would slow each reply, and miss a halt or a slow source.
 
 **Cost.** One call of `belay_gate` a second, while such transactions come. **Test.** `TestAMessageThatBelayHasYetToSeeIsKeptOnlyIfItsRouteHasAnAge`.
+On real processes, once, all 9,000 got into blocks.
+
+## A rebuild lost them all
+
+**Who found it.** The same model. About 8,000 of 12,000 kept transactions were in blocks, which the agent replaced for another chain's rollback. None was ever in a block again, and nothing was logged.
+
+**The cause.** The agent forgot a transaction once an unsafe block had spent its nonce. go-ethereum puts undone transactions back newest first, and refuses the rest once its pool is full. Those are the lowest nonces, so it then trims the others too.
+
+**The cure.** The agent remembers each with the head at which its nonce was spent, and keeps it again if the node leaves that head. The nonce is read at that head's hash, or a rollback between the two calls would go unseen.
+
+| Option that lost, by argument | Why |
+|---|---|
+| Keep it in its line until its block is posted | It would take the room from young ones, and each sender would be polled for as long. |
+| The same, with a room of its own | When that is full the newest are forgotten, which are the likeliest to be undone. |
+| Go by Belay's notices | A node that crashes loses blocks with no notice. |
+
+**Cost.** Up to 256 MB more, if the transactions are large. Two more calls for each look that finds a nonce spent, and about one a second for an hour afterwards. The node must take a block's hash in `eth_getTransactionCount` (EIP-1898).
+A sender's own replacement counts as the kept transaction, so if the node loses that too, it gets the one that was replaced.
+
+**Tests.** `TestWhatAnUndoneBlockHadIsOfferedAgainUnlessTheNodeHasIt` and `TestWhatBlocksHaveTakenIsBoundedAndTheLowestGoesFirst`. On real processes, once, all 12,000 got into blocks again.
+
+**Left.** Transactions that went straight to the node are the node's to keep, and go-ethereum can lose them in the same way.

@@ -12,7 +12,7 @@ import (
 )
 
 // A pool that has taken a transaction may still drop it, and tells nobody. So a transaction is kept until a block has
-// spent its nonce, and is offered again whenever the node lacks that nonce.
+// spent its nonce, and is offered again whenever the node lacks that nonce. See undone.go for what follows.
 //
 // Many transactions can ripen at once, as when their source posts a batch. All together they would overflow the pool,
 // and push other users' out. So only a window of them is in the pool at a time.
@@ -66,7 +66,11 @@ func (q *Queue) serve(l *line) {
 // advance looks at the node once, and gives it what is due. It reports whether to look again soon.
 func (q *Queue) advance(l *line, waiting []*kept) (isBusy bool) {
 	var spent, lacks hexutil.Uint64
+	var head api.Block
 	err := q.call(&spent, "eth_getTransactionCount", l.sender, "latest")
+	if err == nil && waiting[0].nonce < uint64(spent) {
+		head, spent, err = q.spentAtHead(l.sender)
+	}
 	if err == nil {
 		err = q.call(&lacks, "eth_getTransactionCount", l.sender, "pending")
 	}
@@ -79,6 +83,7 @@ func (q *Queue) advance(l *line, waiting []*kept) (isBusy bool) {
 		switch isSpent := one.nonce < uint64(spent); {
 		case isSpent && isInNode:
 			q.forget(l, one)
+			q.remember(one.sent, head)
 		case isSpent:
 			q.drop(l, one, errNonceSpent)
 		case time.Since(one.since) > maxKeep:
@@ -193,8 +198,12 @@ func (q *Queue) forget(l *line, one *kept) {
 }
 
 func (q *Queue) drop(l *line, one *kept, why error) {
-	q.logger.Warn("a transaction that was kept for its message's age is dropped", "hash", one.hash, "reason", why)
+	q.logDrop(one.sent, why)
 	q.forget(l, one)
+}
+
+func (q *Queue) logDrop(s sent, why error) {
+	q.logger.Warn("a transaction that was kept for its message's age is dropped", "hash", s.hash, "reason", why)
 }
 
 // call asks the node for a line. Tens of thousands of those may wake together.

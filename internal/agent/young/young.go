@@ -57,6 +57,7 @@ type Queue struct {
 	// hashes has that of each transaction that is kept.
 	hashes   sync.Map
 	lines    lines
+	included included
 	lastGate lastGate
 	// fullAt is when one last found no room.
 	fullAt atomic.Pointer[time.Time]
@@ -204,7 +205,7 @@ func (q *Queue) keepIfEarly(ctx context.Context, s sent, price *big.Int) (isKept
 	if err == nil && !paid {
 		return false, nil
 	}
-	if isKept = paid && q.keep(s); !isKept && isBehind {
+	if isKept = paid && q.keep(&kept{sent: s}); !isKept && isBehind {
 		return false, errCannotWait
 	}
 	return isKept, nil
@@ -220,14 +221,15 @@ func (q *Queue) canPay(ctx context.Context, sender common.Address, price *big.In
 }
 
 // keep reports whether there is room.
-func (q *Queue) keep(s sent) bool {
-	if !q.room.TryAcquire(s.cost()) {
+func (q *Queue) keep(one *kept) bool {
+	if !q.room.TryAcquire(one.cost()) {
 		q.fullAt.Store(new(time.Now()))
 		return false
 	}
-	if _, again := q.hashes.LoadOrStore(s.hash, nil); again {
-		q.room.Release(s.cost())
-	} else if begun := q.lines.join(&kept{sent: s, since: time.Now()}); begun != nil {
+	one.since = time.Now()
+	if _, again := q.hashes.LoadOrStore(one.hash, nil); again {
+		q.room.Release(one.cost())
+	} else if begun := q.lines.join(one); begun != nil {
 		go q.serve(begun)
 	}
 	return true

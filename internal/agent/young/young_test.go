@@ -49,10 +49,12 @@ type rig struct {
 	isStalled bool
 	// looks counts the readings of a pending nonce.
 	looks int
+	// branch has the node's blocks.
+	branch []api.Block
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{t: t, belay: agenttest.NewBelay(t), balance: 1 << 40, has: map[turn]bool{}}
+	r := &rig{t: t, belay: agenttest.NewBelay(t), balance: 1 << 40, has: map[turn]bool{}, branch: []api.Block{{Hash: common.Hash{1}}}}
 	cfg := &config.Agent{Chain: message.ChainIDFromUint64(chainID), Node: optest.Serve(t, r.node).URL}
 	var err error
 	if r.queue, err = New(t.Context(), cfg, r.belay.Client, slog.New(slog.DiscardHandler)); err != nil {
@@ -71,8 +73,14 @@ func (r *rig) node(c optest.Call) (any, error) {
 	if c.Method == "eth_getBalance" {
 		return (*hexutil.Big)(big.NewInt(r.balance)), nil
 	}
+	if c.Method == "eth_getBlockByNumber" {
+		if number := int(optest.Param[rpc.BlockNumber](c, 0)); number >= 0 && number < len(r.branch) {
+			return r.branch[number], nil
+		}
+		return r.branch[len(r.branch)-1], nil
+	}
 	if c.Method == "eth_getTransactionCount" {
-		next, isPending := turn{sender: optest.Param[common.Address](c, 0)}, optest.Param[string](c, 1) == "pending"
+		next, isPending := turn{sender: optest.Param[common.Address](c, 0)}, optest.Param[any](c, 1) == "pending"
 		for r.has[next] && (isPending || !r.isStalled) {
 			next.nonce++
 		}
