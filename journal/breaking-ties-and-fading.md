@@ -25,7 +25,7 @@ A model that wrote none of them read the cures of `left-tie`, `early-freeze` and
 - **A refutation's first concurrence** skips the wait for settlement only in a call that returns no proof.
 - **Overtaking** and **the Go client's batches** change who reads and when a check leaves, and no answer.
 
-A fade can last 2.25 s, and the Go client's timeout is 2 s. So a check may then get an error in place of retry. That was not run.
+A fade can last 2.25 s, and the Go client's timeout is 2 s. So a check may then get an error in place of retry. That was [run later](bugs/early-freeze.md).
 
 ## The tests that were changed
 

@@ -5,7 +5,7 @@
 
 ## Left by the testers of the latest cures
 
-- [The testers of 62735a4c](testing-62735a4c.md#leads) left five.
+- [The testers of 62735a4c](testing-62735a4c.md#leads) left five, of which the last two are open.
 - [The cures for unsaved logs and overheard keys](breaking-saved-logs-and-keys.md) and [the quicker log](breaking-the-quicker-log.md) each leave leads. The filling of a block from go-ethereum's pool, and the sum of a header's timestamp, were only read.
 - No second model has tried the last rules for [full links](lateness-is-not-loss.md#what-is-left), the reserved share of checks, or the bound on the state.
 - No second model has tried the cures of a dead chain's last segment, of a drill's machine, of a void that asks every voter, or of a removed node's refutation.
@@ -21,7 +21,6 @@
 ## Left by the speed work and the agreed settings
 
 - [Two of three whole runs of the target at b4a707c2](where-the-time-goes.md#the-whole-target-afterwards) were slower at the leader's death than 5256c82e's better runs, one of them on a quiet host. In one run of each commit, a rollback took seven notices.
-- The TypeScript client asks its preferred validator first when none is trusted, even if that is dead. [The Go client had such a bug](bugs/dead-validator-asked-first.md). This is by reading only.
 - [A full link keeps itself full](scale-out.md#the-loop), as validators then read the nodes' JSON too. Six validators collapsed so at half the target.
 - [1,200 chains no longer keep up](scale-out.md#what-1200-chains-would-need) at peak's load, and a validator holds about 15 files for each.
 - The scene `features-1` once had a cascade of 11.24 s, on a busy machine.
@@ -42,7 +41,6 @@
 
 ## Seen, and not traced
 
-- In a halt, an Engine guard that has just started refuses its node's first block if that has messages, until Belay has the block from other nodes. This was seen on mocks only. It cannot tell a standby's block from its own sequencer's, whose pass is lost. A standby whose node Belay needs would stall until the resume. `init agent --replica` writes no guard.
 - Chaos seed 600002 broke `cascade` in one of four runs, on starved cores. A forced abandon was lifted 2 s after its notice, and the chain returned with its block. Consumers from in between stood, and the judge took them to have fallen.
 - In one of 23 starts under load, a voter of a new cluster was "still copying" a chain for over 27 s.
 - One slow node of three makes some `invalid` answers take 1.6 s.
@@ -61,7 +59,7 @@
 - A halt that was never acknowledged, on a voter that was rightly skipped, halts every chain when that voter returns.
 - Blocks that stay unlinked below a hole count against a leaving voter, and never for those that stay. Beside a low disk, that may refuse a replacement.
 - [A held chain](bugs/a-held-chain-lost-its-order.md) may still get retry from `belay_gate` for good, if the sibling's batch lands after its node has taken the replacement, and before Belay has agreed that.
-- `belay doctor agent` does not test `belay.key`. `belay recover` cannot list what was lost with tails that have no whole log.
+- `belay recover` cannot list what was lost with tails that have no whole log.
 - The 256 blocks in which a withdrawal is sought may be too few on a fast settlement.
 
 ## Fixes that are left to try

@@ -24,8 +24,8 @@ Peak load, derived chains, conductors, the bound on the state, real overload of 
 
 ## Leads
 
-- After `kill -9` of a sequencer's go-ethereum, with posted blocks, the chain never went on, 5 times of 5. No control was run. The node answered the agent's forkchoice with "layer stale", or SYNCING.
-- A stream's cursor that has not reached its level can get an `undo` that names an old notice for another block of that height. It gets only retry once the notice that lowered it is forgotten. Both are by reading (`blockstream/undo.go`).
-- A Go stream once gave four `apply` events after another connection had the notice that undid them. It ended right, and a frozen link would explain it.
+- A chain never went on after `kill -9` of its go-ethereum. That is [the node's own fault](bugs/unsaved-geth.md).
+- A stream's `undo` could name a rival block's notice. That was [real, and is cured](bugs/an-undo-named-a-rivals-notice.md).
+- A Go stream once gave four `apply` events after another connection had the notice that undid them. That run was not traced, but a slow reader gives just that, and then the `undo` (`TestStream_AnApplyThatANoticeOvertakesIsFollowedByItsUndo`). No promise orders two connections. A follower that comes after the notice gets no such event.
 - Hung nodes of many chains share the budget for repeated polls with all others.
 - Beside slow chains, a slow validator may never be overtaken, and a slow peer's pull never raced.
