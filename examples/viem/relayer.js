@@ -94,11 +94,14 @@ async function deliver(entry, nonce) {
   }
 }
 
-/** The message stays in the ledger, as its sender may be owed a refund. */
+/**
+ * The message stays in the ledger, as its sender may be owed a refund. A block with an earlier timestamp can still deliver it.
+ * So refund it only once the destination has finalized a block that is past its expiry, with no delivery.
+ */
 function giveUp(entry) {
   entry.expired = true
   save()
-  console.log(`${nameOf(entry)} has expired, and can no longer be delivered`)
+  console.log(`${nameOf(entry)} has expired, and is passed over`)
 }
 
 const awaited = new WeakSet()
