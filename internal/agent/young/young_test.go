@@ -108,6 +108,15 @@ func (r *rig) with(do func()) {
 
 func (r *rig) young(blocks ...uint64) { r.belay.With(func(s *script) { s.Young = blocks }) }
 
+// silenceBelay has checks get no reply. A bound of zero alone would race with the reply.
+func (r *rig) silenceBelay() {
+	r.queue.askWithin = 0
+	r.belay.Intercept(func(optest.Call, optest.Handler) (any, error) {
+		<-r.t.Context().Done()
+		return nil, r.t.Context().Err()
+	})
+}
+
 // consuming returns a transaction that names a message of a source's block. Each block has a sender of its own.
 func consuming(block uint64) *types.Transaction {
 	m := message.Message{Identifier: message.Identifier{Position: message.Position{ChainID: message.ChainIDFromUint64(902), BlockNumber: block}}}
@@ -200,7 +209,7 @@ func TestTheSenderGetsThePoolsRefusalOfWhatIsNotKept(t *testing.T) {
 		"it is not young":   func(r *rig) { r.young() },
 		"it is unfunded":    func(r *rig) { r.with(func() { r.balance = 99 }) },
 		"there is no room":  func(r *rig) { r.queue.room.TryAcquire(maxBytes) },
-		"Belay has no word": func(r *rig) { r.queue.askWithin = 0 },
+		"Belay has no word": func(r *rig) { r.silenceBelay() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
