@@ -40,9 +40,10 @@ type Limits struct {
 	// besideAgents counts the blocks that the nodes are asked for while their agents may yet serve them.
 	besideAgents atomic.Int64
 	// latePolls pays for the second requests of polls, and lateReads for those of other small calls. Clients cause some
-	// of those, and must not be able to spend what polls need.
-	latePolls, lateReads repeats
-	spare                spareConnections
+	// of those, and must not be able to spend what polls need. Nor must nodes that hang, for whose polls silentPolls pays.
+	latePolls, lateReads, silentPolls repeats
+
+	spare spareConnections
 	// chains counts those that are being read.
 	chains atomic.Int64
 	// spooledBytes is what all spools together take of the disk.

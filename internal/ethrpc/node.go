@@ -46,7 +46,7 @@ func (c *Chain) newNode(d dialer) *Node {
 	d.tryWebSocket = true
 	n.heads = newPool(n.life, d, ration, memory)
 	n.heads.unraced = []*pool{n.receipts, n.lookups}
-	n.heads.repeats = &c.limits.latePolls
+	n.heads.repeats, n.heads.repeatsIfSilent = &c.limits.latePolls, &c.limits.silentPolls
 	c.limits.spare.share(n.life, n.headers, n.receipts, n.lookups)
 	n.headers.repeats, n.receipts.repeats, n.lookups.repeats = &c.limits.lateReads, &c.limits.lateReads, &c.limits.lateReads
 	return n

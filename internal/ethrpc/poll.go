@@ -135,22 +135,22 @@ func (p poll) race(first *conn, begun chan<- *pollRace) {
 	defer r.cancel()
 	r.spareFirst = context.AfterFunc(r.ctx, first.interrupt)
 	begun <- r
-	late := time.Now()
-	if !p.node.heads.repeats.await(r.ctx) {
+	late, payer := time.Now(), p.node.heads.payer()
+	if !payer.await(r.ctx) {
 		r.why = r.ctx.Err()
 		return
 	}
 	ctx, cancel := context.WithDeadline(r.ctx, p.deadline.Add(time.Since(late)))
 	defer cancel()
-	if r.reply, r.won = p.repeat(ctx); !r.won {
+	if r.reply, r.won = p.repeat(ctx, payer); !r.won {
 		<-ctx.Done()
 		r.why = ctx.Err()
 	}
 }
 
 // repeat sends the second request, and reports whether its reply is to be taken for the poll's.
-func (p poll) repeat(ctx context.Context) (_ headReply, won bool) {
-	reply, err := askAnew(ctx, p.node.heads, func(c *conn) (headReply, error) {
+func (p poll) repeat(ctx context.Context, payer *repeats) (_ headReply, won bool) {
+	reply, err := askAnew(ctx, p.node.heads, payer, func(c *conn) (headReply, error) {
 		p.node.repeatedHeads.Add(1)
 		return p.read(c)
 	})

@@ -35,7 +35,8 @@ type pool struct {
 	unraced []*pool
 
 	rations rations
-	repeats *repeats
+	// repeatsIfSilent is nil but for polls.
+	repeats, repeatsIfSilent *repeats
 	// spare is nil for polls, which always keep their connection.
 	spare  *spareConnections
 	memory *budget.Account
@@ -229,10 +230,11 @@ func ask[T any](ctx context.Context, p *pool, call func(*conn) (T, error)) (T, e
 	}
 	first, err := hedge.First(ctx, 2, p.lateAfter(), func(ctx context.Context, k int, _ func(time.Duration)) (o outcome, _ error) {
 		if k > 0 {
-			if !p.repeats.await(ctx) {
+			payer := p.payer()
+			if !payer.await(ctx) {
 				return o, ctx.Err()
 			}
-			o.result, o.err = askAnew(ctx, p, call)
+			o.result, o.err = askAnew(ctx, p, payer, call)
 			return o, o.err
 		}
 		o.result, o.err = askOn(ctx, p, p.idle, call)
@@ -243,11 +245,11 @@ func ask[T any](ctx context.Context, p *pool, call func(*conn) (T, error)) (T, e
 
 // askAnew repeats a late call, which has been paid for. It must not take the first's connection as that comes free.
 // It would be cut short at once, and close it.
-func askAnew[T any](ctx context.Context, p *pool, call func(*conn) (T, error)) (T, error) {
+func askAnew[T any](ctx context.Context, p *pool, payer *repeats, call func(*conn) (T, error)) (T, error) {
 	p.closeIdle()
 	result, err := askOn(ctx, p, nil, call)
 	if err == nil { // Only the old connection was silent, and the node's others may be too.
-		p.repeats.refund()
+		payer.refund()
 		for _, other := range p.unraced {
 			other.closeIdle()
 		}

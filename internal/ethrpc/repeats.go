@@ -14,12 +14,24 @@ import (
 //
 // Example: a NAT forgets the connections to 360 nodes. 64 polls are sent again, are answered, and pay for the next 64.
 // If instead all 360 are only slow, the first 64 are sent again in vain, and from then on 10 a second are.
+//
+// Twenty nodes that hang would spend all of that for as long as they did. So the polls of those that stay silent have a budget apart.
 
 const (
 	// spareRepeats may be sent at once, and one more for each repeatSpacing.
 	spareRepeats  = 64
 	repeatSpacing = 100 * time.Millisecond
+	// A node that has been silent for hangsAfter has let a whole poll run out.
+	hangsAfter = 2 * farRoundTrip
 )
+
+// payer returns the budget for a second request that is made now.
+func (p *pool) payer() *repeats {
+	if p.repeatsIfSilent != nil && p.silence() > hangsAfter {
+		return p.repeatsIfSilent
+	}
+	return p.repeats
+}
 
 // repeats is that budget. The zero one is full.
 type repeats struct {

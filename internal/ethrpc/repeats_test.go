@@ -3,6 +3,7 @@ package ethrpc
 import (
 	"context"
 	"net/http/httptest"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -79,5 +80,43 @@ func TestAPollThatWasLostIsRepeatedForNothing(t *testing.T) {
 	budget.fullAt = fullAt
 	if _, err := node.Head(t.Context()); err != nil || budget.fullAt.After(fullAt) {
 		t.Errorf("the poll ended with %v, and cost %v", err, budget.fullAt.Sub(fullAt))
+	}
+}
+
+func TestANodeThatStaysSilentSpendsNoOtherNodesRepeats(t *testing.T) {
+	for name, hasConnection := range map[string]bool{"on its last connection": true, "on a new one": false} {
+		n := newNode(t)
+		c := follow(t, "ws", n)
+		node, spent := c.Nodes().Nodes[0], time.Now().Add(time.Hour)
+		c.limits.latePolls.fullAt, c.limits.silentPolls.fullAt = spent, spent
+		eventually(t, func() bool { _, err := node.Head(t.Context()); return err == nil })
+		if node.heads.payer() != &c.limits.latePolls {
+			t.Error("a node that has just answered counts as silent")
+		}
+
+		budget := &c.limits.silentPolls
+		budget.mu.Lock()
+		budget.fullAt = time.Time{}
+		budget.mu.Unlock()
+		if !hasConnection {
+			node.heads.closeIdle()
+		}
+		polling, stop := context.WithCancel(t.Context())
+		n.with(func() { n.tamper = func(string, []byte) []byte { return nil } })
+		node.heads.unanswered.Store(new(time.Now().Add(-hangsAfter)))
+		var polls sync.WaitGroup
+		polls.Go(func() {
+			for polling.Err() == nil {
+				_, _ = node.Head(polling)
+			}
+		})
+		t.Log("polling", name)
+		eventually(t, func() bool {
+			budget.mu.Lock()
+			defer budget.mu.Unlock()
+			return !budget.fullAt.IsZero()
+		})
+		stop()
+		polls.Wait()
 	}
 }
