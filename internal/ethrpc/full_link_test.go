@@ -200,3 +200,28 @@ func TestALateCallTellsTheLinksDelay(t *testing.T) {
 		}
 	})
 }
+
+func TestAReadIsArrivingOnlyWhileItsBytesCome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New(config.Chain{Nodes: []string{"http://a"}}, slog.New(slog.DiscardHandler))
+		defer c.Close()
+		var progress Progress
+		want := func(arriving bool, when string) {
+			if progress.IsArriving() != arriving {
+				t.Errorf("%s, that it is arriving is %v", when, !arriving)
+			}
+		}
+		want(false, "before the read")
+		transfer := c.limits.Link.Begin()
+		_, _ = transferFromAny(WithProgress(t.Context(), &progress), c, transfer, 0, time.Minute,
+			func(ctx context.Context, _ *Node, _ func(time.Duration)) (int, error) {
+				want(false, "before its first byte")
+				transfer.On(ctx, nil).Count(packetBytes)
+				time.Sleep(100 * time.Millisecond)
+				want(true, "just after a packet")
+				time.Sleep(time.Second)
+				want(false, "a second later")
+				return 0, nil
+			})
+	})
+}

@@ -26,12 +26,16 @@ func (s socket) limitUnsent(bytes int) {
 }
 
 // receivedWithin asks the kernel, as the reader may be waiting for a processor, or for the end of a TLS record.
-// Behind a long queue the bytes come in gusts, a round trip apart, so it allows for what the queue adds to that.
 func (s socket) receivedWithin(lately time.Duration) (received bool) {
 	s.control(func(fd int) {
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-		queued := time.Duration(info.Rtt-min(info.Rtt, info.Min_rtt)) * time.Microsecond
-		received = err == nil && time.Duration(info.Last_data_recv)*time.Millisecond < lately+queued
+		received = err == nil && showsBytesWithin(info, lately)
 	})
 	return received
+}
+
+// showsBytesWithin allows for what a long queue adds to the round trip, as behind one the bytes come in gusts that far apart.
+func showsBytesWithin(info *unix.TCPInfo, lately time.Duration) bool {
+	queued := time.Duration(info.Rtt-min(info.Rtt, info.Min_rtt)) * time.Microsecond
+	return time.Duration(info.Last_data_recv)*time.Millisecond < lately+queued
 }

@@ -2,10 +2,16 @@ package raftlog
 
 import (
 	"bytes"
+	"io"
 	"math"
+	"net/http"
+	"net/url"
 	"slices"
 	"testing"
 
+	"github.com/go-json-experiment/json"
+
+	"github.com/meridian-network/belay/internal/peer"
 	"github.com/meridian-network/belay/internal/raftlog/protocol"
 	"github.com/meridian-network/belay/internal/raftlog/store"
 )
@@ -48,4 +54,37 @@ func TestADownloadGoesOnFromWhatHasCome(t *testing.T) {
 	if must(t, err); second.Checkpoint.Index <= first.Checkpoint.Index {
 		t.Error("the part of an earlier checkpoint was kept")
 	}
+}
+
+func TestBytesWaitWhileACheckpointOrEntriesHaveYetToLeave(t *testing.T) {
+	n, ctx := startCluster(t, 1)[0], deadline(t)
+	transport, large := n.Log.cfg.Transport, make([]byte, 3*largeBytes)
+	index, err := n.Append(ctx, []byte("record"))
+	must(t, err)
+	must(t, n.SaveCheckpoint(index, large))
+	if n.BytesWait() {
+		t.Fatal("bytes wait, with no peer")
+	}
+
+	query, err := json.Marshal(checkpointQuery{Fetch: protocol.Fetch{From: n.cfg.Name, Generation: n.Admission().Generation, Term: math.MaxUint32}})
+	must(t, err)
+	eventually(t, "a checkpoint waits that is not being read", func() bool {
+		conn, err := transport.Dial(ctx, n.cfg.Name, n.cfg.Peer, checkpointPath+"?fetch="+url.QueryEscape(string(query)))
+		if err != nil {
+			return false
+		}
+		defer conn.Close()
+		_, err = io.ReadFull(conn, make([]byte, store.HeadBytes))
+		return err == nil && n.BytesWait()
+	})
+	eventually(t, "its asker has gone", func() bool { return !n.BytesWait() })
+
+	other := peer.NewMesh(transport, "other", http.NewServeMux())
+	defer other.Close()
+	other.Connect(map[string]string{n.cfg.Name: n.cfg.Peer})
+	eventually(t, "a large message waits", func() bool {
+		n.Log.cfg.Mesh.Send("other", peer.Log, large)
+		return n.BytesWait()
+	})
+	eventually(t, "it has left", func() bool { return !n.BytesWait() })
 }

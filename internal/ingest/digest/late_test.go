@@ -138,3 +138,17 @@ func TestWorkThatCanWaitLeavesTheLinksToALogThatIsPressed(t *testing.T) {
 		t.Error("second hashings go on beside a peer's log that is pressed")
 	}
 }
+
+type arriving bool
+
+func (a arriving) IsArriving() bool { return bool(a) }
+
+// Behind a long queue polls go unheard again and again, and each time a large block's read would begin afresh.
+func TestAStalledReadThatIsArrivingIsNotTakenForLost(t *testing.T) {
+	if (&task{phase: stalled}).mayBeLost(arriving(true)) || (&task{phase: fetching}).mayBeLost(arriving(false)) {
+		t.Error("a read that is getting on would be canceled")
+	}
+	if !(&task{phase: stalled}).mayBeLost(arriving(false)) {
+		t.Error("a read that has had nothing would be awaited")
+	}
+}
