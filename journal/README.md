@@ -203,6 +203,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Trying to break the cures for unsaved logs, overheard keys and stuck pools](breaking-saved-logs-and-keys.md): one piece of wrong advice, and what held.
 - [Trying to break the quicker log and core](breaking-the-quicker-log.md): upgrades under faults, and states compared between releases.
 - [Testing 62735a4c](testing-62735a4c.md): eleven bugs, what held, and the leads.
+- [Testing 87178bba](testing-87178bba.md): nine bugs, and a record of 39 million checks.
 - [Trying to break removals, voids and floods](breaking-operations-and-floods.md): two more ways to lose a last copy.
 - [Trying to break ties, fading and late nodes](breaking-ties-and-fading.md): three ways to undo a sound block.
 - [Trying to break resignations and the cures for overload](breaking-resignations.md): a second leader that stayed on a narrow link, and what held.

@@ -5,6 +5,7 @@
 
 ## Left by the testers of the latest cures
 
+- [The testers of 87178bba](testing-87178bba.md#leads) left some.
 - [The testers of 62735a4c](testing-62735a4c.md#leads) left five, of which the last two are open.
 - [The cures for unsaved logs and overheard keys](breaking-saved-logs-and-keys.md) and [the quicker log](breaking-the-quicker-log.md) each leave leads. The filling of a block from go-ethereum's pool, and the sum of a header's timestamp, were only read.
 - No second model has tried the last rules for [full links](lateness-is-not-loss.md#what-is-left), the reserved share of checks, or the bound on the state.
