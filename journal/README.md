@@ -203,6 +203,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Trying to break the cures for unsaved logs, overheard keys and stuck pools](breaking-saved-logs-and-keys.md): one piece of wrong advice, and what held.
 - [Trying to break the quicker log and core](breaking-the-quicker-log.md): upgrades under faults, and states compared between releases.
 - [Testing 62735a4c](testing-62735a4c.md): eleven bugs, what held, and the leads.
+- [Testing 87178bba](testing-87178bba.md): nine bugs, and a record of 39 million checks.
 - [Trying to break removals, voids and floods](breaking-operations-and-floods.md): two more ways to lose a last copy.
 - [Trying to break ties, fading and late nodes](breaking-ties-and-fading.md): three ways to undo a sound block.
 - [Trying to break resignations and the cures for overload](breaking-resignations.md): a second leader that stayed on a narrow link, and what held.
@@ -211,6 +212,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 
 - [The last sweep](last-sweep.md): seeds, chaos, mutants, the models and the audit, with every failure and its cause.
 - [The last promise check](last-promise-check.md): how each promise fared, and every run that failed.
+- [Where the documents disagreed](where-the-documents-disagreed.md): 20 contradictions at 12f1ce31, and what became of each.
 - [The last timings](last-timings.md): every run behind the figures in the manual.
 - [The cost of the cures](cost-of-the-cures.md): `peak` and `stock-peak` at 659892ff, and after the bug fixes that followed it.
 - [The promise check after de916af3](promise-check-after-de916af3.md), and [the test runs up to it](test-runs-to-de916af3.md).

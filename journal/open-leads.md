@@ -5,16 +5,11 @@
 
 ## Left by the testers of the latest cures
 
-- [The testers of 62735a4c](testing-62735a4c.md#leads) left five.
-- `--forget-old-secrets` at a fresh voter, with an early backup, may drop a later `auto_halt` with no warning.
+- [The testers of 87178bba](testing-87178bba.md#leads) left some.
+- [The testers of 62735a4c](testing-62735a4c.md#leads) left five, of which the last two are open.
 - [The cures for unsaved logs and overheard keys](breaking-saved-logs-and-keys.md) and [the quicker log](breaking-the-quicker-log.md) each leave leads. The filling of a block from go-ethereum's pool, and the sum of a header's timestamp, were only read.
 - No second model has tried the last rules for [full links](lateness-is-not-loss.md#what-is-left), the reserved share of checks, or the bound on the state.
 - No second model has tried the cures of a dead chain's last segment, of a drill's machine, of a void that asks every voter, or of a removed node's refutation.
-
-## Left by the tester of the operator's tools
-
-- A voter's holdings list only final blocks. One that alone has saved blocks which finality no longer waits for, as the others' disks are low, may be removed.
-- A bucket may be emptied with no restart, and a removal then go by the last listing.
 
 ## Left by the last checks
 
@@ -27,7 +22,6 @@
 ## Left by the speed work and the agreed settings
 
 - [Two of three whole runs of the target at b4a707c2](where-the-time-goes.md#the-whole-target-afterwards) were slower at the leader's death than 5256c82e's better runs, one of them on a quiet host. In one run of each commit, a rollback took seven notices.
-- The TypeScript client asks its preferred validator first when none is trusted, even if that is dead. [The Go client had such a bug](bugs/dead-validator-asked-first.md). This is by reading only.
 - [A full link keeps itself full](scale-out.md#the-loop), as validators then read the nodes' JSON too. Six validators collapsed so at half the target.
 - [1,200 chains no longer keep up](scale-out.md#what-1200-chains-would-need) at peak's load, and a validator holds about 15 files for each.
 - The scene `features-1` once had a cascade of 11.24 s, on a busy machine.
@@ -35,7 +29,7 @@
 
 ## Left by the cures after 12f1ce31
 
-- Anybody can post again a withdrawal that 12f1ce31 made, and so withdraw a later secret. A restore by 12f1ce31 does not see [a dated one](bugs/replaced-secret.md#a-withdrawal-that-was-posted-again).
+- A restore by 12f1ce31 does not see [a dated withdrawal](bugs/replaced-secret.md#a-withdrawal-that-was-posted-again).
 - No second model has tried the scheduler, the second hashing that skips the trie (beside a faulty voter and a lying agent), or the rule for [a conflict below rivals](bugs/conflict-below-rivals.md).
 - Chaos seed 600002 gives retry beside a spare node, with or without its ages. Its sequencer is killed just after a forced abandon and a rebuild.
 - `TestForgery_TwentyForgedBatchesInARow` took 24 s once on a starved machine, and `TestLowHeadDuringARollingRestart` 10.2 s. They took 12 and 9.1 s in 16 runs after that.
@@ -48,7 +42,6 @@
 
 ## Seen, and not traced
 
-- In a halt, an Engine guard that has just started refuses its node's first block if that has messages, until Belay has the block from other nodes. This was seen on mocks only. It cannot tell a standby's block from its own sequencer's, whose pass is lost. A standby whose node Belay needs would stall until the resume. `init agent --replica` writes no guard.
 - Chaos seed 600002 broke `cascade` in one of four runs, on starved cores. A forced abandon was lifted 2 s after its notice, and the chain returned with its block. Consumers from in between stood, and the judge took them to have fallen.
 - In one of 23 starts under load, a voter of a new cluster was "still copying" a chain for over 27 s.
 - One slow node of three makes some `invalid` answers take 1.6 s.
@@ -56,7 +49,6 @@
 - After a restore with no archive, a dead chain's blocks that were finalized since the backup stall, though the index has them.
 - Starved validators take on [ever more large fetches](bugs/unread-consumer.md). A healthy one that has lost a race overtakes nobody for 14 s.
 - [The last checks](last-checks.md#the-recorder) saw logs called invalid that later became canonical.
-- After a dead voter's removal beside a tight budget, one segment had no seal on any disk. Its log still checked valid.
 - On a throttled link, a filled reader was refused again and again as "still copying".
 - The random operator's seed 67 had no steady leader for 27 s after a confirmation. Six validators shared one core.
 - In `make promises`, `peak-faults` had a p99 of 5.2 s on busy cores. A regression is not ruled out.
@@ -68,7 +60,7 @@
 - A halt that was never acknowledged, on a voter that was rightly skipped, halts every chain when that voter returns.
 - Blocks that stay unlinked below a hole count against a leaving voter, and never for those that stay. Beside a low disk, that may refuse a replacement.
 - [A held chain](bugs/a-held-chain-lost-its-order.md) may still get retry from `belay_gate` for good, if the sibling's batch lands after its node has taken the replacement, and before Belay has agreed that.
-- `belay doctor agent` does not test `belay.key`. `belay recover` cannot list what was lost with tails that have no whole log.
+- `belay recover` cannot list what was lost with tails that have no whole log.
 - The 256 blocks in which a withdrawal is sought may be too few on a fast settlement.
 
 ## Fixes that are left to try
