@@ -11,7 +11,7 @@ These are alternate runs of `scripts/measure.sh target --agents`, on 32 virtual 
 | 87178bba | 4 | 938 | 2,945 | 94.4% | 49; 50 | 12.3 | 5.6 |
 | 87178bba | 10 | 731 | 2,858 | 94.5% | 39; 30 | 12.9 | 4.9 |
 
-**87178bba is slower, and takes over 1 GB more.** The checks' p99 differs most while the leader is dead: 3 to 4 s, against 1 to 2 s in the quiet runs before. The cause was not traced.
+**87178bba is slower, and takes over 1 GB more.** The checks' p99 differs most while the leader is dead: 3 to 4 s, against 1 to 2 s in the quiet runs before. [The cause was traced later.](the-target-at-the-end.md)
 Two changes act just then. Work that can wait now gets a tenth of a burst, and a validator takes others' older blocks before its own.
 
 ## Two days of history

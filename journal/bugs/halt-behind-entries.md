@@ -19,5 +19,7 @@ Two runs that still tried hand-overs behind full streams had halts of up to 6 s,
 **The cause that is left.** The leader waits only for the streams to a quorum. The other voter falls seconds behind, and acknowledges a halt only once it has applied it. That was read from the code, and is shown by the marked test. It was not traced in that run.
 
 **Cures that were not built.** To wait for every voter's stream would let one narrow link hold up the log. The voter could pass the operator's call to the leader, which has applied it.
+That is no small change. `Operator.Halt` reads before it proposes, so a voter that is behind does not even begin the halt, and the command's other reads would wait too. A copy that is passed on must also keep its caller's limits, and makes every refusal doubtful.
+The Go client and `belay halt` already ask each voter that they are given, 20 ms apart. All this was read from the code.
 
 **Tests.** `TestRecordsBeginSmallAfterAnOutageAndNotAfterAFailover`, `TestLeadersThatAllLookDistantHandOverEverLessOften`, `TestALeaderWhoseStreamsAreBackedUpTriesNoHandOver`, `TestALongWaitIsForgottenThoughTheLogStaysBackedUp`. `TestAHaltThroughAVoterOnANarrowerLinkPassesItsBacklog` is marked.

@@ -1,6 +1,7 @@
 # With 1,200 chains, three validators fall behind and stay there
 
-**Open.** It has no test, as it needs about ten machines.
+**Open.** The whole case needs about ten machines. `TestTwoValidatorsKeepUpWith1200ChainsWhoseFetchesTakeAQuarterOfASecond` is marked, and shows one limit that is enough by itself.
+A validator has at most 64 fetches under way, however many chains there are. So three fall behind once a fetch takes 320 ms, and two at 213. It is not known whether the run met that limit, and a higher one was not tried.
 
 **Who found it.** A model, in [a run on separate machines](../target-over-links.md) at a62ece5c.
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meridian-network/belay/internal/ethrpc"
 	"github.com/meridian-network/belay/test/known"
 )
 
@@ -26,7 +27,10 @@ func TestTwoValidatorsKeepUpWith1200ChainsWhoseFetchesTakeAQuarterOfASecond(t *t
 	const chains, blockTime, fetchTime = 1200, 2 * time.Second, 250 * time.Millisecond
 	w := newWorld(t, 2, chains)
 	for chain := range chains {
-		w.publish(chain, 1)
+		shown := ethrpc.Header{Number: 1, Hash: blockOf(chain, 1).Hash, Parent: blockOf(chain, 0).Hash, Time: 1}
+		for _, v := range w.validators {
+			v.queues[chain].sight(w.state.Chain(chain), shown, w.now)
+		}
 	}
 	began, fetched := w.now, map[int]bool{}
 	for len(fetched) < chains && w.now.Sub(began) < 2*blockTime {
