@@ -47,7 +47,7 @@ These are the first 124 s of the target, one run each. The dead leader weighs mo
 ## Wrong guesses, and what lost
 
 - **The tenth for work that can wait.** With it or without, that work had under 40 of about 600 MB that were hashed in each second of the burst.
-- **Older blocks first.** No block was overtaken in the cut. In the longer runs it was four at most.
+- **Older blocks first.** In the bursts that were counted, at most four blocks were overtaken.
 - **The order on a narrow link.** The link does count as narrow throughout, as a want of CPU looks the same. But no block was held back as early.
 - **The cut's check p99 told nothing.** It differs more between runs than between the switches. The counters found the cause.
 - **More workers in a burst** cleared the backlog about a second sooner, and freshness p99 fell from 2,462 to 2,100. But eight times as many checks were refused, and the slowest took 18 s, against 2. In the cut its p99 was 5,142, with 36 withheld. It stays a patch.
