@@ -55,7 +55,6 @@
 - A derived chain stood on a sibling until its nodes counted as frozen, and the sibling then became safe. No notice came in 10 s.
 - After a restore with no archive, a dead chain's blocks that were finalized since the backup stall, though the index has them.
 - Starved validators take on [ever more large fetches](bugs/unread-consumer.md). A healthy one that has lost a race overtakes nobody for 14 s.
-- [The last checks](last-checks.md#the-recorder) saw logs called invalid that later became canonical.
 - After a dead voter's removal beside a tight budget, one segment had no seal on any disk. Its log still checked valid.
 - On a throttled link, a filled reader was refused again and again as "still copying".
 - The random operator's seed 67 had no steady leader for 27 s after a confirmation. Six validators shared one core.
@@ -63,7 +62,6 @@
 
 ## By reading
 
-- A chain may leave a block, post another, and return, all unseen and within a second. A consumer of that other block [could then fall](bugs/refuted-by-a-newer-block.md), if settlement's nodes trail and its batch is slow to be read.
 - `awaitsSources` holds back all of a derived chain's new blocks while a source is silent.
 - A halt that was never acknowledged, on a voter that was rightly skipped, halts every chain when that voter returns.
 - Blocks that stay unlinked below a hole count against a leaving voter, and never for those that stay. Beside a low disk, that may refuse a replacement.

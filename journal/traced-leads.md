@@ -42,3 +42,8 @@ Seed 576405 had no violation in ten runs. With the gate's later cures, nor had s
 ## Traced elsewhere
 
 [A starved cluster's late notice](bugs/unread-consumer.md), [a sequencer that rewinds and dies](bugs/rewinds-and-dies.md), and [the late derived seeds](bugs/late-derived-seeds.md).
+
+## Logs called invalid that later became canonical
+
+[The recorder](last-checks.md#the-recorder) saw that once. A chain had left a posted block, which was sound until its source rolled back. Its rival's logs were not canonical until then, so those answers were right.
+`TestBatch_ARivalsLogIsInvalidOnlyWhileThePostedBlockIsSound` plays that history. No check that comes after the rollback is invalid, even before the notice.

@@ -123,5 +123,5 @@ This is by reading. No cure below was built. Every row that is not named here he
 | `C-idle-source` | The pair holds for a consumer that declares nothing. A declared link names A5 by its hash, so B cannot have drawn on A5'. | Keeping an announced block that was never agreed, for declarations that come later |
 | `lost-or-behind` | A node that says "not found" has answered, and a full link brings no such reply. The pair holds only for nodes that hang. | Telling those apart, which `AllDeny` now can |
 | `trailing-rollup-node`, `silent-rollup-nodes` | Belay does not ask for what parts them. A block of S with no transaction to the rollup's batch inbox has no batch. The pair holds for blocks that have one. | Reading those blocks' transactions |
-| `low-head-returns` | It holds as it is written. It does not where one validator got an error and the others did not. | Letting that one's word make it a doubt |
+| `low-head-returns` | It holds as it is written. It does not where one validator got an error and the others did not. | [Letting that one's word make it a doubt](bugs/quick-restart-was-a-rollback.md#an-error-that-only-one-validator-gets), since built |
 | `left-tie`, which the tables lack | It has no pair while a node serves the new branches. | [Reading their receipts](bugs/a-tie-undid-a-sound-block.md#reading-the-new-branch), since built |

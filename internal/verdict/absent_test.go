@@ -272,7 +272,36 @@ func TestABlockThatCameAfterItsConsumerRefutesOnlyOnceSettlementIsReadAsOfThen(t
 	if s.head = s.child(s.head, s.now); refutes() {
 		t.Fatal("it refutes, though a batch from before it is unread")
 	}
+	if s.givesNothing(maxWholeGap, "while that is still read"); refutes() {
+		t.Fatal("it refutes later, though that batch is still unread")
+	}
 	if s.record(s.settlementHead); !refutes() {
+		t.Error("it does not once settlement is known to have none")
+	}
+}
+
+// The chain left block 3 for a rival with the log, and posted that at 0.8 s. It was back at 0.9 s, before its node had
+// shown the rival. Settlement's node trails by under a second, and that block of settlement is slow to be read.
+func TestABlockThatItsChainMayHaveLeftUnseenRefutesOnlyOnceSettlementIsReadAsOfItsReturn(t *testing.T) {
+	s := newStepScene(t, 0, settlementPace)
+	s.post()
+	s.look()
+	seen := Suspicion{Since: s.now}
+	refutesWithin := func(span time.Duration) (refutes bool) {
+		for end := s.now.Add(span); s.now.Before(end) && !refutes; {
+			s.givesNothing(LookPace, "meanwhile")
+			c := s.state.Chain(0)
+			refutes = seen.Refutes(Finding{Outcome: Absent, Block: c.At(3)}, c, &s.nodes, s.settlement, s.now)
+		}
+		return refutes
+	}
+	early := refutesWithin(1700 * time.Millisecond)
+	s.settlementHead = s.child(s.settlementHead, s.now)
+	early = refutesWithin(300*time.Millisecond) || early
+	if s.head = s.child(s.head, s.now); refutesWithin(MaxLag) || early {
+		t.Fatal("it refutes, though a batch from before the return is unread")
+	}
+	if s.record(s.settlementHead); !refutesWithin(LookPace) {
 		t.Error("it does not once settlement is known to have none")
 	}
 }

@@ -11,7 +11,7 @@ func TestAnAnnouncedBlockRefutesNothing(t *testing.T) {
 		}
 		suspicion, c := Suspicion{Since: s.now}, s.state.Chain(0)
 		s.poll(MaxLag+tick, s.blocks[2])
-		if suspicion.Refutes(Finding{Outcome: Absent, Block: c.At(2)}, c, &s.nodes, quietSettlement(s.state, s.now), s.now) == announced {
+		if suspicion.Refutes(Finding{Outcome: Absent, Block: c.At(2)}, c, &s.nodes, quietSettlement(s.state, s.now.Add(readLate)), s.now) == announced {
 			t.Errorf("that the block is announced is %v, and so is that it refutes", announced)
 		}
 	}

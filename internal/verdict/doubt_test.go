@@ -153,7 +153,7 @@ func TestReplicasThatKeepAnInvalidBlockRefuteNothingOnceTheSequencerHasRebuilt(t
 		for range 3 {
 			s.eachShows(MaxLag, own, old, old)
 			s.nodes.Readings[0] = last
-			c, settlement := s.state.Chain(0), quietSettlement(s.state, s.now)
+			c, settlement := s.state.Chain(0), quietSettlement(s.state, s.now.Add(readLate))
 			refutes = suspicion.Refutes(Finding{Outcome: Absent, Block: c.At(2)}, c, &s.nodes, settlement, s.now)
 		}
 		if refutes == rebuilt || (why == ReplicasTrail) != rebuilt {

@@ -21,10 +21,10 @@ func TestAnUndatedChainsNodeBearsOutNoRefutationUntilItIsAskedLate(t *testing.T)
 		s := newScene(t, 2, spared)
 		suspicion := &Suspicion{Since: s.now}
 		s.poll(MaxLag-tick, s.blocks[2])
-		if s.now = s.now.Add(2 * tick); bearsOut(s, suspicion, quietSettlement(s.state, s.now)) {
+		if s.now = s.now.Add(2 * tick); bearsOut(s, suspicion, quietSettlement(s.state, s.now.Add(readLate+tick))) {
 			t.Errorf("an early reply shows %s", name)
 		}
-		if s.poll(0, s.blocks[2]); !bearsOut(s, suspicion, quietSettlement(s.state, s.now)) {
+		if s.poll(0, s.blocks[2]); !bearsOut(s, suspicion, quietSettlement(s.state, s.now.Add(readLate+tick))) {
 			t.Errorf("a late reply does not show %s", name)
 		}
 	}

@@ -108,6 +108,9 @@ func readAlive(last *Reading, head *treeBlock, agreed Agreed, at time.Time) *Rea
 	return alive(read(last, head, agreed, at))
 }
 
+// readLate is how long after its source's nodes a refutation by an unposted block asks settlement's.
+const readLate = maxWholeGap + MaxLag
+
 // quietSettlement has one node, which has just shown the agreed head, and is alive.
 func quietSettlement(state *safety.State, now time.Time) Settlement {
 	agreed := AgreedSettlement(state)

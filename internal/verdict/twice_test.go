@@ -53,7 +53,7 @@ func TestWhereSeveralNodesMustConcurARefutationWaitsUntilTheyDoSoTwice(t *testin
 			nodes, settlement := s.withTwins(source)
 			return suspicion.Refutes(Finding{Outcome: Absent, Block: c.At(1)}, c, nodes, settlement, s.now)
 		}
-		if s.now = s.now.Add(MaxLag); refutes() || !refutes() {
+		if s.givesNothing(MaxLag+readLate, "meanwhile"); refutes() || !refutes() {
 			t.Errorf("with two nodes of the %s, it does not", source)
 		}
 	}

@@ -8,6 +8,22 @@
 
 The time is fixed when the absence is first shown. Worked out at each look, it would run away from a source that keeps replacing a higher block.
 
-**What is left.** A consumer of a log that is known to have fallen is judged as before, since the same log would have to be in the unseen block too. And a chain may leave a block and return to it between two polls.
+**What is left.** A consumer of a log that is known to have fallen is judged as before, since the same log would have to be in the unseen block too.
 
 **Test.** `TestABlockThatCameAfterItsConsumerRefutesOnlyOnceSettlementIsReadAsOfThen`
+
+## A chain that leaves a block and returns unseen
+
+**Who found it.** It was a lead, by reading. A model that was curing the gate showed it with a test of the gate's rules. It was not shown on real processes.
+
+**How it showed.** A leaves A3 for a rival, from which B consumes. The rival's batch lands 0.8 s after B is seen, and A is back on A3 before its node has shown the rival. Settlement's node trails, and that block is slow to be read. At A's sign of life, A3 refuted B, which was sound at every moment.
+
+**The cause.** Settlement was read as of when the consumer was seen. But healthy nodes may hide a rival for a second more, and then until the next poll.
+
+**The cure.** If the block compared is unposted, settlement is read as of 1.35 s after the consumer was seen, or as of the end of the last longer gap in the polls. That time is fixed when the absence is first shown.
+
+The first try noted when the nodes were first seen to hold the block. That cost a whole second for every consumer that is compared late.
+
+**Cost.** Settlement's nodes are asked 2.35 s after the consumer at the earliest. A sign of life takes 2 s anyway, so a forgery's notice comes up to 0.35 s later, or up to 1 s after a gap in the polls. It meets the end of settlement's slot a little more often. This is by arithmetic, and was not timed.
+
+**Test.** `TestABlockThatItsChainMayHaveLeftUnseenRefutesOnlyOnceSettlementIsReadAsOfItsReturn` fails without it.
