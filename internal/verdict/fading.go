@@ -26,10 +26,17 @@ func (n *Nodes) Fading(now time.Time) bool {
 	return n.Silent(forAnyAnswer) && n.Concur(Lately(now), func(r *Reading) bool {
 		frozen := n.frozenAt(r)
 		earliest := frozen.Add(-MaxFade)
-		fades := now.Before(frozen) && !now.Before(earliest) && !n.isStale(&r.stay, earliest)
+		fades := now.Before(frozen) && !now.Before(earliest) && !n.isStale(&r.stay, earliest.Add(-clocksDiffer))
 		return fades || n.Heard(r, forAnyAnswer)
 	})
 }
 
-// frozenAt returns a time by which a node has surely stood still for too long, unless it moves.
-func (n *Nodes) frozenAt(r *Reading) time.Time { return r.stay.shown.Add(n.frozenAfter()) }
+// frozenAt returns a time by which a node has surely stood still for too long, unless it moves or was not healthy.
+// A head that was first seen late may have come in time, unless the node was seen without it.
+func (n *Nodes) frozenAt(r *Reading) time.Time {
+	came := r.stay.shown
+	if late := n.Clock.At(came).Sub(r.stay.newest) - MaxFade; late > 0 && !r.stay.moved.After(came.Add(-late)) {
+		came = came.Add(-late)
+	}
+	return came.Add(n.frozenAfter())
+}

@@ -55,3 +55,22 @@ func TestOnlyHealthyNodesFade(t *testing.T) {
 		}
 	}
 }
+
+// The validator has just started, so the node may have had its head in time.
+func TestANodeFadesThoughItsHeadWasFirstSeenLate(t *testing.T) {
+	s := newScene(t, 1)
+	s.nodes.BlockTime, s.ahead, s.nodes.Readings = time.Second, 0, unread(1)
+	built := s.now.Truncate(time.Second).Add(5 * time.Second)
+	head := s.child(s.blocks[1], built)
+	s.now = built
+	s.poll(MaxFade+MaxLag, head)
+	for _, step := range []struct {
+		age   time.Duration
+		fades bool
+	}{{minFrozenAfter + tick, true}, {minFrozenAfter + MaxFade - tick, true}, {minFrozenAfter + MaxFade, false}} {
+		s.poll(built.Add(step.age).Sub(s.now), head)
+		if fades := s.nodes.Fading(s.now) && s.nodes.MayFadeSoon(s.now); fades != step.fades {
+			t.Errorf("%v after the timestamp, that it fades is %v", step.age, fades)
+		}
+	}
+}

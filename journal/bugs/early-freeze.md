@@ -21,3 +21,13 @@ So a chain that misses exactly three blocks, or a settlement that misses three s
 Calls other than checks, such as for heads, do not wait.
 
 **Tests.** `TestNode_NoCheckGetsRetryUntilItsNodeHasFrozen`, `TestAForgeryGetsNoRetryUntilItsNodeHasFrozen` and `TestOnlyHealthyNodesFade`. [The seeds](../regressions.md) have the counts.
+
+## A head that was first seen late
+
+**Who found it.** A model that was checking the promises, with chaos seed 91400006. A validator started just as a sequencer died, and first saw the last block over 2.25 s after its timestamp. It gave retry 1.5 s before the nodes froze, while its peers held their checks.
+
+**The cause.** It took the first sight for the head's arrival, and so the nodes for ones that trail.
+
+**The cure.** Unless a node was seen without that head, it may have had it in time. It then fades for the whole 2.25 s. No answer rests on that.
+
+**Test.** `TestANodeFadesThoughItsHeadWasFirstSeenLate` fails without it. The seed was not played again, as it met the bug only once.
