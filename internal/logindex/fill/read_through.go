@@ -63,12 +63,17 @@ func (f *Filler) readChainThrough(chain message.ChainID, leaving string) error {
 	if !x.Disk.Catalog.IsComplete() {
 		return logindex.ErrUnlisted
 	}
+	f.listArchive(chain)
 	for _, first := range x.Disk.Catalog.Firsts(chain) {
 		if id := logindex.SegmentOf(chain, first); !x.Archived(id) {
 			if err := f.readSegmentThrough(id, leaving); err != nil {
 				return err
 			}
 		}
+	}
+	entrusted, _ := f.entrusted(chain)
+	for _, id := range entrusted {
+		x.Verified(id, f.payer(f.copyPace)) // One that proves damaged is no longer held, and so is sought.
 	}
 	return nil
 }
