@@ -136,7 +136,7 @@ func (s stall) words(status api.Status) (text, first, command string) {
 		first = "If the validators are catching up or overloaded, that passes. `belay doctor` tests the nodes."
 	case Place:
 		text = "has been kept out for over 10 s, though its nodes show it: it was undone, or was announced as dropped"
-		first = "Have its sequencer build a rival of it, or post it."
+		first = "Have its sequencer build a rival of it, or post it. If a derived chain has posted it, it waits for its sources' next blocks."
 	case Match:
 		text = fmt.Sprintf("has waited for over 10 s for a log of block %d of %s, which may not exist", s.Source.Number, name(s.Source.ChainID))
 		first = "If that block is about to be built, wait. If it is old, add a node that still has it."

@@ -23,6 +23,7 @@ The time is fixed when the absence is first shown. Worked out at each look, it w
 **The cure.** If the block compared is unposted, settlement is read as of 1.35 s after the consumer was seen, or as of the end of the last longer gap in the polls. That time is fixed when the absence is first shown.
 
 The first try noted when the nodes were first seen to hold the block. That cost a whole second for every consumer that is compared late.
+The second counted from the nodes' first concurrence, and so added 1.35 s wherever they must concur twice. A story caught that.
 
 **Cost.** Settlement's nodes are asked 2.35 s after the consumer at the earliest. A sign of life takes 2 s anyway, so a forgery's notice comes up to 0.35 s later, or up to 1 s after a gap in the polls. It meets the end of settlement's slot a little more often. This is by arithmetic, and was not timed.
 
