@@ -13,6 +13,8 @@ That replaces the rule for a third branch, which only waited, and which missed a
 
 **Cost.** Two fetches of each sibling, in such a tie only. No record or request has changed. A voter of an earlier release still judges by its own rule.
 
+**Beside 12f1ce31.** Three voters of that release, as real processes, left two forgeries of each other's new branches standing. Within 4 s of the upgrade of one, both had fallen. So an old peer does read a block that is not agreed. That is one run.
+
 ## What is left
 
 `posted-tie` is now a wait, which a void ends. `TestBatch_OneOfTwoBlocksThatConsumeFromLaterBatchesFalls` is marked.

@@ -17,3 +17,6 @@ If two of settlement's blocks have shared a timestamp, that holds only as a bloc
 
 [That seed](../last-checks.md) also had a block that waited for a log of a rolled-back block, whose height had a new one, and a quick settlement. This may have been its cause, and nothing shows that it was.
 The commit that it ran on is gone. It passes at d86e8271 and 62735a4c, where it plays differently. 220 derived seeds with only reorganizations, rollbacks and the derived chains' own faults met no such notice, before this cure.
+
+Later, 32 stories played its outline: a consumer falls with its source, its chain leaves it and then derives it again, and a third chain consumes from it. They varied a reorganization, a restart, which blocks were safe, and when the last consumer came. In each, both were invalid within 10 s. They were not kept.
+That seed's world has no slow chain, so it was not `slow-derived-chain`. With nothing that shows it, it has no marked test.
