@@ -13,6 +13,7 @@ import (
 	"github.com/meridian-network/belay/internal/quorum"
 	"github.com/meridian-network/belay/internal/raftlog"
 	"github.com/meridian-network/belay/internal/recovery"
+	"github.com/meridian-network/belay/internal/retention"
 )
 
 const (
@@ -158,13 +159,17 @@ func (o *Operator) awaitLastCopies(ctx context.Context, name, newcomer string, d
 		if !leaving.Voter || (diskLost && !leaving.Alive) {
 			return nil
 		}
-		if _, err := o.Quorum.Read(ctx); err != nil {
+		snapshot, err := o.Quorum.Read(ctx)
+		if err != nil {
 			return err
 		}
 		staying := slices.DeleteFunc(o.Node().Members, func(m api.Member) bool {
 			return m.Name == name || (!m.Voter && m.Name != newcomer)
 		})
-		if err := o.CheckLeaving(ctx, leaving, staying); err == nil || time.Since(began) > sharesWait {
+		if err = retention.CheckCaughtUp(snapshot.State, name); err == nil {
+			err = o.CheckLeaving(ctx, leaving, staying)
+		}
+		if err == nil || time.Since(began) > sharesWait {
 			return err
 		}
 	}

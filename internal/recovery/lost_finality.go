@@ -121,7 +121,7 @@ func (c *LogCopy) MayVoid(ctx context.Context, state *safety.State, chain int, b
 		path := fmt.Sprint(LostFinalityPath, "?chain=", view.ID(), "&number=", b.Number, "&hash=", hash)
 		if err := c.peers().Ask(ctx, m.Peer, path, &wasFinal); err != nil {
 			unsure = &api.Error{Code: api.CodeRetry, Message: fmt.Sprintf("%s has not said whether its index shows that "+
-				"block %v was finalized before the restore: %v. Start that voter, or remove it", m.Name, hash, err)}
+				"block %v was finalized before the restore: %v. Start that voter, or remove it with --disk-lost", m.Name, hash, err)}
 		}
 	}
 	if !wasFinal {

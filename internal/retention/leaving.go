@@ -38,8 +38,11 @@ func (k *Keeper) ServeShare(w http.ResponseWriter, r *http.Request) {
 	}
 	if f := k.Sources(); f != nil {
 		share = fill.ShareHeld
-		leaving := r.URL.Query().Get("leaving")
-		for _, spec := range k.Replica.Load().Network().Chains {
+		leaving, snapshot := r.URL.Query().Get("leaving"), k.Replica.Load()
+		for i, spec := range snapshot.Network().Chains {
+			if c := snapshot.Chain(i); c.Abandoned() && !f.Logs.Filler.HasFinal(spec.ID, c.Height(api.Finalized)) {
+				share = max(share, fill.ShareAwaited) // It has just got its finality back, and the copying has yet to begin.
+			}
 			if r.URL.Query().Has("read") && !f.Logs.Filler.HasReadThrough(spec.ID, leaving) {
 				share = fill.ShareUnread
 			}

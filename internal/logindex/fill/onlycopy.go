@@ -47,7 +47,13 @@ func (f *Filler) Lacking(chain message.ChainID) bool {
 }
 
 func (f *Filler) lacksUnserved(c *chainFiller) bool {
-	return !c.holdsAll.Load() && f.index.IsUnserved(c.id)
+	return f.index.IsUnserved(c.id) && (!c.holdsAll.Load() || f.copyingTrails(c))
+}
+
+// copyingTrails reports whether finality has passed the last walk of an unserved chain. It leaps after a restore.
+func (f *Filler) copyingTrails(c *chainFiller) bool {
+	final, _ := c.backfill.finalHead()
+	return c.markedBelow.Load() <= final.Number
 }
 
 // keepCopying copies a chain's blocks from the peers whenever its nodes are gone. The backfill is not enough:

@@ -40,6 +40,8 @@ func (f *Filler) ShareOf(chain message.ChainID, leaving string) Share {
 		return ShareUnasked
 	case f.lacksRoom():
 		return ShareRefused
+	case unserved && f.copyingTrails(c):
+		return ShareAwaited
 	case unserved: // See also [Filler.Lacking].
 	case f.seekEntrusted(c):
 		return ShareAwaited

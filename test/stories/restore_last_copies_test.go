@@ -1,0 +1,62 @@
+package stories
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/meridian-network/belay/api"
+	"github.com/meridian-network/belay/test/chaintest"
+	"github.com/meridian-network/belay/test/known"
+)
+
+// A1 and B1 were finalized after the backup. A is dead, and only the third voter has kept its index.
+func TestRestore_NoVoterLeavesWithTheOnlyIndexThatShowsTheLostFinality(t *testing.T) {
+	n, voters := threeVoters(t)
+	v, holder, backup := voters[0], voters[2], filepath.Join(t.TempDir(), "backup")
+	v.saveBackup(backup)
+	a1, b1, _ := v.finalizeAPair()
+	holder.shows("finalized", a1, b1)
+	holder.hasFilled()
+	stopAll(voters...)
+	for _, voter := range voters {
+		voter.endpoints[n.A].Tamper(chaintest.Everything, func(string) string { return "" })
+		voter.moveLogAway()
+	}
+	for _, voter := range voters[:2] {
+		must(t, os.RemoveAll(voter.config.DataDir))
+	}
+	v.restoreSkippingA(backup)
+	start(voters...)
+	v.confirm()
+	v.resumeEveryHalt()
+	remove := func() error { return v.admin.Call(t.Context(), nil, "admin_removeMember", holder.config.Name) }
+	isNotLetGo(t, remove)
+	node, err := v.client.Node(t.Context())
+	if must(t, err); !slices.ContainsFunc(node.Backfill, func(b api.Backfill) bool { return b.ChainID == n.A.ID }) {
+		t.Error("a new disk says that it is done, and so that the next may be replaced")
+	}
+
+	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
+	succeeds(t, "the removal", remove)
+	holder.stop()
+	v.hasNotLost(a1.Message(0))
+}
+
+// The only disk takes none of A's logs, though it is not low.
+func TestRestore_NoBlockIsFinalizedThatNoDiskHasTaken(t *testing.T) {
+	if known.Bug(t, "unsaved-after-a-restore", `A1 is finalized`) {
+		return
+	}
+	_, voters, _, source, _ := withNoRoomAnywhere(t, 1)
+	v, backup := voters[0], filepath.Join(t.TempDir(), "backup")
+	v.saveBackup(backup)
+	v.stop()
+	v.moveLogAway()
+	v.restoreSkippingA(backup) // Unlike the others, it leaves the index as it is.
+	v.launch()
+	v.confirm()
+	v.neverShows(20*time.Second, "finalized", source)
+}
