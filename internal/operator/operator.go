@@ -70,6 +70,8 @@ type Options struct {
 	CheckCopied func(context.Context, api.Member) error
 	// CheckLeaving refuses to let a voter leave with what may be the last copy of any other log.
 	CheckLeaving func(ctx context.Context, leaving api.Member, staying []api.Member) error
+	// CheckRoom refuses while no voter's disk takes new blocks.
+	CheckRoom func(ctx context.Context, members []api.Member) error
 }
 
 // Operator acts for the operator at one validator.

@@ -166,6 +166,7 @@ func (v *Validator) buildCluster(secret recovery.TakeoverSecret) {
 	}
 	v.peerMux.HandleFunc("GET "+retention.CopyingPath, v.keeper.ServeCopying)
 	v.peerMux.HandleFunc("GET "+retention.SharePath, v.keeper.ServeShare)
+	v.peerMux.HandleFunc("GET "+retention.RoomPath, v.keeper.ServeRoom)
 	v.peerMux.HandleFunc("GET "+retention.HoldingsPath, v.keeper.ServeHoldings)
 }
 
@@ -182,7 +183,7 @@ func (v *Validator) buildOperator(secret recovery.TakeoverSecret) {
 		Tripwire: v.tripwire, Exchange: v.exchange, Sources: v.sources, Settings: v.settings,
 		LostChains: v.lostChains, Takeover: v.takeover, LogCopy: v.logCopy,
 		BackupUndone: v.transfers.Backup, Node: v.Node, Admins: v.server.Admins, ChainNames: v.chainNames,
-		Seed: v.settings.Seed, CheckCopied: v.keeper.CheckCopied, CheckLeaving: v.keeper.CheckLeaving,
+		Seed: v.settings.Seed, CheckCopied: v.keeper.CheckCopied, CheckLeaving: v.keeper.CheckLeaving, CheckRoom: v.keeper.CheckRoom,
 	})
 	v.server.HandleOperations(v.Operator)
 	v.transport.Newcomers = http.HandlerFunc(v.ServeJoin)
