@@ -12,6 +12,8 @@ import (
 	"github.com/meridian-network/belay/internal/base/sleep"
 	"github.com/meridian-network/belay/internal/caller"
 	"github.com/meridian-network/belay/internal/logindex"
+	"github.com/meridian-network/belay/internal/notes"
+	"github.com/meridian-network/belay/internal/provision"
 	"github.com/meridian-network/belay/internal/safety"
 )
 
@@ -89,6 +91,13 @@ func (c *LogCopy) IndexShowsFinal(state *safety.State, chain int, b api.Block, i
 	return shows && !c.notes.Drilled().MayExist()
 }
 
+// indexShowsFinal is [LogCopy.IndexShowsFinal] for a restore, which can ask only the index on its own machine.
+func (r Restoration) indexShowsFinal(state *safety.State, l provision.Left) bool {
+	index := logindex.NewIndex(r.Config.IndexDir(), logindex.Options{Key: state.Network().Key})
+	defer index.Disk.Close()
+	return index.WasMarked(logindex.BlockAt(l.ChainID, l.First.Number, l.First.Hash)) && !notes.Of(r.Config).Drilled().MayExist()
+}
+
 // LostFinalityPath gives a voter's [LogCopy.IndexShowsFinal], for the parameters chain, number and hash.
 const LostFinalityPath = "/lost-finality"
 
@@ -98,8 +107,7 @@ func mayHaveBeenFinal(state *safety.State, chain int, b api.Block) bool {
 	if !view.Behind() || b.Number <= view.Height(api.Finalized) || state.Rules() < safety.Rules4 {
 		return false
 	}
-	knowsItsBatches := !state.SettlementStale() && !view.Derived() && !view.Pending()
-	return !knowsItsBatches || b.Number <= state.MayHaveFinalized(chain)
+	return view.Derived() || b.Number <= state.MayHaveFinalized(chain) || state.MayHaveBeenFinal(chain, b.Number)
 }
 
 // MayVoid refuses a block that some voter's index shows as finalized before a restore. So each must answer.

@@ -228,7 +228,10 @@ func (r Restoration) voidWhatWasLeft(ctx context.Context, state *safety.State) (
 	for _, l := range found {
 		void := &safety.Void{ChainID: l.ChainID, Hash: l.First.Hash, Number: l.First.Number, Act: quorum.Act(r.By, "posted, and left by its chain")}
 		next, err := state.Apply(&safety.Dated{Record: void, UnixMilli: void.UnixMilli})
-		if err == nil {
+		if err == nil && r.indexShowsFinal(state, l) {
+			return nil, fmt.Errorf("nothing was changed, as chain %v has left its posted block %v, and this voter's index shows that "+
+				"it was finalized. Have the chain go back to it, or go on without its nodes with --skip %[1]v", l.ChainID, l.First)
+		} else if err == nil {
 			state, left = next, append(left, l)
 		} else if !errors.Is(err, safety.ErrNoNews) {
 			return nil, err

@@ -15,6 +15,12 @@ func (s *State) MayHaveFinalized(index int) uint64 {
 	return min(c.live(), c.postedBy(s.settlement.finalized().Number), s.postedForGood(c))
 }
 
+// MayHaveBeenFinal reports whether a log that was lost may have finalized some block at a height of a chain.
+// Unlike [State.MayHaveFinalized] it errs on the high side, as where rivals are posted.
+func (s *State) MayHaveBeenFinal(index int, number uint64) bool {
+	return s.mayHaveBeenFinal(&s.chains[index], number)
+}
+
 // provenTime returns the timestamp of the digest's block. No header is left of one that was final, so its index's counts.
 func (d *Digest) provenTime(t *step, c *chain) (uint64, error) {
 	if !d.WasFinal {

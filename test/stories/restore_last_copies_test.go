@@ -2,8 +2,10 @@ package stories
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,4 +61,47 @@ func TestRestore_NoBlockIsFinalizedThatNoDiskHasTaken(t *testing.T) {
 	v.launch()
 	v.confirm()
 	v.neverShows(20*time.Second, "finalized", source)
+}
+
+// A1 was voided after the backup, and its rival was finalized. The operator names the wrong one.
+func TestRestore_TheRivalThatAnIndexShowsAsFinalizedIsNeverVoided(t *testing.T) {
+	n, v := alone(t)
+	a1, backup := n.A.Add(hello), filepath.Join(t.TempDir(), "backup")
+	n.S.Add(post(a1))
+	v.shows("cross-safe", a1)
+	v.saveBackup(backup)
+	must(t, v.voidAsAdvised(a1))
+	rival := replace(a1)
+	n.S.Finalize(n.S.Add(post(rival)))
+	v.shows("finalized", rival)
+	v.hasFilled()
+	v.stop()
+	v.endpoints[n.A].Tamper(chaintest.Everything, func(string) string { return "" })
+	v.moveLogAway()
+	v.restoreSkippingA(backup)
+	v.start().confirm()
+	v.listsTrouble(api.TroubleRestored, rival.Hash.Hex())
+	v.refusesToVoidAsFinal(rival)
+	v.endpoints[n.A].Heal()
+	succeeds(t, "the right void", func() error { return v.voidAsAdvised(a1) })
+	v.neverShowsLess(rival)
+}
+
+// While the cluster is down, a sequencer comes back on an old disk, and posts a rival of a finalized block.
+func TestRestore_ItsOwnQuestionVoidsNoBlockThatTheIndexShowsAsFinalized(t *testing.T) {
+	n, v := alone(t)
+	backup := filepath.Join(t.TempDir(), "backup")
+	v.saveBackup(backup)
+	final := n.finalize(1, hello)[0]
+	v.shows("finalized", final)
+	v.hasFilled()
+	v.stop()
+	v.moveLogAway()
+	n.S.Add(post(replace(final)))
+	defer n.A.KeepFilling(t)() // A restore voids nothing by nodes that may be frozen.
+	restore := exec.Command(os.Args[0], "restore", backup, "--config", v.configPath)
+	restore.Env = []string{restoreVariable + "=1", copyVariable + "=none"}
+	if said, err := outputOf(restore); err == nil || !strings.Contains(string(said), "index shows that it was finalized") {
+		t.Errorf("the restore ends with %v, having said: %s", err, said)
+	}
 }
