@@ -24,3 +24,13 @@ Calls other than checks, such as for heads, do not wait.
 
 **The clients wait only 2 s.** On the fake clock, checks of a head that had arrived 1.5 or 1.9 s late got `unconfirmed`. At 2.05 and 2.2 s, those of the fade's first moments got retry with a time-out error, and a stream that was otherwise silent was dialled again.
 The verdict is the same, up to 0.25 s sooner. So it costs an answer only if such a chain builds in just that quarter of a second. A longer default would cost every client of a paused validator, and was not taken.
+
+## A head that was first seen late
+
+**Who found it.** A model that was checking the promises, with chaos seed 91400006. A validator started just as a sequencer died, and first saw the last block over 2.25 s after its timestamp. It gave retry 1.5 s before the nodes froze, while its peers held their checks.
+
+**The cause.** It took the first sight for the head's arrival, and so the nodes for ones that trail.
+
+**The cure.** Unless a node was seen without that head, it may have had it in time. It then fades for the whole 2.25 s. No answer rests on that.
+
+**Test.** `TestANodeFadesThoughItsHeadWasFirstSeenLate` fails without it. The seed was not played again, as it met the bug only once.
