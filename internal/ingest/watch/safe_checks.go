@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/meridian-network/belay/internal/base/sleep"
-	"github.com/meridian-network/belay/internal/verdict"
 )
 
 // A derived chain's block is cross-safe for a check only by safe heads that were asked for after the check came. A
@@ -33,10 +32,7 @@ func (p *safePoller) keepAskingForChecks(ctx context.Context) {
 func (p *safePoller) askForChecks(ctx context.Context, asked time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	head, err := p.node.SafeHead(ctx)
-	if err == nil {
-		p.change(func(r *verdict.SafeReading) { *r = r.WithLatest(head.Posted, asked) })
-	}
+	_, err := p.ask(ctx, asked)
 	return err
 }
 
