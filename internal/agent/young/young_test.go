@@ -49,10 +49,12 @@ type rig struct {
 	isStalled bool
 	// looks counts the readings of a pending nonce.
 	looks int
+	// branch has the node's blocks.
+	branch []api.Block
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{t: t, belay: agenttest.NewBelay(t), balance: 1 << 40, has: map[turn]bool{}}
+	r := &rig{t: t, belay: agenttest.NewBelay(t), balance: 1 << 40, has: map[turn]bool{}, branch: []api.Block{{Hash: common.Hash{1}}}}
 	cfg := &config.Agent{Chain: message.ChainIDFromUint64(chainID), Node: optest.Serve(t, r.node).URL}
 	var err error
 	if r.queue, err = New(t.Context(), cfg, r.belay.Client, slog.New(slog.DiscardHandler)); err != nil {
@@ -71,8 +73,14 @@ func (r *rig) node(c optest.Call) (any, error) {
 	if c.Method == "eth_getBalance" {
 		return (*hexutil.Big)(big.NewInt(r.balance)), nil
 	}
+	if c.Method == "eth_getBlockByNumber" {
+		if number := int(optest.Param[rpc.BlockNumber](c, 0)); number >= 0 && number < len(r.branch) {
+			return r.branch[number], nil
+		}
+		return r.branch[len(r.branch)-1], nil
+	}
 	if c.Method == "eth_getTransactionCount" {
-		next, isPending := turn{sender: optest.Param[common.Address](c, 0)}, optest.Param[string](c, 1) == "pending"
+		next, isPending := turn{sender: optest.Param[common.Address](c, 0)}, optest.Param[any](c, 1) == "pending"
 		for r.has[next] && (isPending || !r.isStalled) {
 			next.nonce++
 		}
@@ -99,6 +107,15 @@ func (r *rig) with(do func()) {
 }
 
 func (r *rig) young(blocks ...uint64) { r.belay.With(func(s *script) { s.Young = blocks }) }
+
+// silenceBelay has checks get no reply. A bound of zero alone would race with the reply.
+func (r *rig) silenceBelay() {
+	r.queue.askWithin = 0
+	r.belay.Intercept(func(optest.Call, optest.Handler) (any, error) {
+		<-r.t.Context().Done()
+		return nil, r.t.Context().Err()
+	})
+}
 
 // consuming returns a transaction that names a message of a source's block. Each block has a sender of its own.
 func consuming(block uint64) *types.Transaction {
@@ -192,7 +209,7 @@ func TestTheSenderGetsThePoolsRefusalOfWhatIsNotKept(t *testing.T) {
 		"it is not young":   func(r *rig) { r.young() },
 		"it is unfunded":    func(r *rig) { r.with(func() { r.balance = 99 }) },
 		"there is no room":  func(r *rig) { r.queue.room.TryAcquire(maxBytes) },
-		"Belay has no word": func(r *rig) { r.queue.askWithin = 0 },
+		"Belay has no word": func(r *rig) { r.silenceBelay() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
@@ -207,5 +224,24 @@ func TestTheSenderGetsThePoolsRefusalOfWhatIsNotKept(t *testing.T) {
 				t.Errorf("the troubles are %q", status.Troubles)
 			}
 		})
+	}
+}
+
+func TestAMessageThatBelayHasYetToSeeIsKeptOnlyIfItsRouteHasAnAge(t *testing.T) {
+	source, other := message.ChainIDFromUint64(902), message.ChainIDFromUint64(903)
+	for _, reason := range []api.Reason{api.ReasonNotSeen, api.ReasonBelowLevel, api.ReasonHalted, api.ReasonUnconfirmed} {
+		for _, aged := range []message.ChainID{source, other} {
+			r, transaction := newRig(t), consuming(2)
+			r.belay.With(func(s *script) {
+				s.Answer = api.Answer{Verdict: api.Retry, Reason: reason}
+				s.Gate.Routes = []api.RouteLevel{{Route: api.Route{From: aged}, MinLevel: api.CrossUnsafe, MinAge: 60}}
+			})
+			if r.sends(transaction); aged == source {
+				r.wantPool()
+				r.belay.With(func(s *script) { s.Answer = api.Answer{Verdict: api.Valid, Level: api.CrossUnsafe} })
+				r.letsGoOfAll()
+			}
+			r.wantPool(transaction)
+		}
 	}
 }
