@@ -8,6 +8,7 @@ import (
 
 	"github.com/meridian-network/belay/api"
 	"github.com/meridian-network/belay/internal/ethrpc"
+	"github.com/meridian-network/belay/internal/safety"
 )
 
 // The cascade's clock runs while any validator hears a source. So one that does not has a peer ask the nodes, and relay
@@ -28,6 +29,8 @@ type Relayed struct {
 	Replies   []RelayedReply
 	// RawHeaders has the RLP of the replies' headers, for the asker's records.
 	RawHeaders [][]byte
+	// ReadUnder names the settings by which the peer read the nodes. Earlier releases give none.
+	ReadUnder safety.ReadUnder `json:",omitempty"`
 }
 
 // RelayedReply is one node's part of that. It has no headers if the node did not answer.

@@ -21,4 +21,7 @@ Raising the revisions at a change would have needed no new field. But two of tho
 - A voter and a reader that were cut off together gave each other a second reading, and a removed node made a sound block invalid: 5 runs of 8. A refutation that rests on nodes now has the count, and its proof begins again when that changes. The case then held in each run.
   `TestARefutationThatRestsOnNodesIsStaleOnceTheyHaveChanged` tests the count. Three tries at a story did not bring the cut-off pair to refute, even without the cure, so none is kept.
 
+**By way of a relay.** A tester of the core saw, by reading, that a peer which trails the log could relay a removed node's replies. The asker then marked its record with its own count.
+Relayed replies now carry the peer's count, and are no evidence under a later one. `TestAPeersRepliesAreNoEvidenceUnderLaterSettings` fails without that. It was not shown on real processes. A peer of an earlier release gives no count, and is believed as before.
+
 **Not looked at.** An announced rollback, an automatic abandon, a `Retraction`, a `SafeGoal` and a block that is judged afresh carry no count. Nor is a watcher's wait that had begun by the old nodes begun again. A reader that lacks the key to the new nodes keeps its own.

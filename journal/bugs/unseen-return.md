@@ -30,3 +30,14 @@ These are cross-safe checks of a sole voter, as a real process, with stand-ins f
 | Eight with a key, 3 ms apart | 1.2, 3.7 ms | 7.1, 8.2 ms |
 | One with no key | 1.1, 18 ms | 2.1, 18 ms |
 | Eight with no key, which wait for the ration | 45, 51 ms | 46, 51 ms |
+
+## What is left: the op-nodes then sync
+
+**Who found it.** A model that was checking the promises, with simulated seed 1000966605071. It was not shown on real processes.
+
+**How it showed.** A chain left a credited block for 3 ms, while the only validator was cut off. Its only op-node then synced to its head, and so called that block safe again. A check got cross-safe.
+
+**The cause.** A bare safe head keeps an old credit standing. Records are asked for only above the last credit.
+
+**[A trial](../experiments/synced-vouches-for-nothing.patch)** takes no safe head from a node that has no record of it. That seed still failed, 0.8 s later, and the reason was not traced. By reading, the trial also leaves the time until records are next asked for, and does not keep the old credit from becoming final.
+A cure would ask again for the record of the last credited block, for answers and for finality. That was not built. `TestASyncedNodeVouchesForNoBlockThatItHasNoRecordOf` is marked.

@@ -74,7 +74,7 @@ func (s *seenScene) relaysRival() {
 	s.show(rivalBranch...)
 	shown := s.Nodes()
 	s.change(func(next *watched) {
-		next.Readings, next.relayed = slices.Clone(own.Readings), relayed{shown, reached, time.Now()}
+		next.Readings, next.relayed = slices.Clone(own.Readings), relayed{Nodes: shown, hearing: reached, at: time.Now()}
 		for k, r := range next.Readings {
 			old := *r
 			old.Asked, next.Readings[k] = old.Asked.Add(-time.Minute), &old
