@@ -24,4 +24,5 @@ If A1 falls, A1' counts, and B1 is sound. If B1 falls first, B1' counts, and res
 So a sound choice must judge both siblings too, and whatever they wait for. That was not built.
 
 Simulated seed 600011 had hung when plain waiting was tried, and it was thought to be that case. It is another. Its validators keep only 12 hashes that do not count, where real ones keep 8,192. They had shed the later batches, and so could not tell which blocks to read.
+So it was with seed 600087, one of 100 further tangles, in which two forgeries named blocks far ahead.
 The simulation now counts such a tie under this name, and its operator voids one of the two as the status advises. That excuse holds only in the seeds that draw tangles, and only while both blocks are posted and unjudged.

@@ -30,14 +30,17 @@ func (w *world) postedTie() []*block {
 }
 
 // mayNeedStandIn reports whether a block names a posted one's height, and a sibling in a later batch has that log or
-// cannot be read. Validators with small horizons keep too few batches to know.
+// cannot be read. Validators with small horizons keep too few batches to know, even of a height far above it.
 func (w *world) mayNeedStandIn(consumer, posted *block) bool {
 	return slices.ContainsFunc(consumer.consumed, func(u *consumption) bool {
 		keepsWaiting := func(b *block) bool {
 			isStandIn := b.parent == posted.parent && b != posted && b.everPosted && !b.invalid
 			return isStandIn && (b == u.source || !b.served())
 		}
-		names := !u.farAhead && u.source.parent == posted.parent && u.source != posted
+		if u.farAhead {
+			return u.source == posted && w.nearsighted()
+		}
+		names := u.source.parent == posted.parent && u.source != posted
 		return names && (w.nearsighted() || slices.ContainsFunc(w.blocks, keepsWaiting))
 	})
 }
