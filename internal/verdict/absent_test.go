@@ -255,6 +255,11 @@ func TestNoTimeRefutesAConsumerFromAfterTheNotice(t *testing.T) {
 // The chain built a block 4 with the log, posted it at 0.5 s, and left it before its node had shown it. Settlement's
 // node trails by under a second, and that block of settlement is slow to be read.
 func TestABlockThatCameAfterItsConsumerRefutesOnlyOnceSettlementIsReadAsOfThen(t *testing.T) {
+	refutesAsOfItsComing(t, 900*time.Millisecond)
+	refutesAsOfItsComing(t, 2*time.Second) // That is later than any unposted block has settlement read.
+}
+
+func refutesAsOfItsComing(t *testing.T, comesAfter time.Duration) {
 	s := newStepScene(t, 0, settlementPace)
 	s.post()
 	s.look()
@@ -264,7 +269,7 @@ func TestABlockThatCameAfterItsConsumerRefutesOnlyOnceSettlementIsReadAsOfThen(t
 		c := s.state.Chain(0)
 		return seen.Refutes(Finding{Outcome: Absent, Block: c.At(4)}, c, &s.nodes, s.settlement, s.now)
 	}
-	s.givesNothing(900*time.Millisecond, "at first")
+	s.givesNothing(comesAfter, "at first")
 	s.head = s.child(s.head, s.now)
 	s.givesNothing(500*time.Millisecond, "for the block that lacks the log")
 	s.settlementHead = s.child(s.settlementHead, s.now)
@@ -283,6 +288,11 @@ func TestABlockThatCameAfterItsConsumerRefutesOnlyOnceSettlementIsReadAsOfThen(t
 // The chain left block 3 for a rival with the log, and posted that at 0.8 s. It was back at 0.9 s, before its node had
 // shown the rival. Settlement's node trails by under a second, and that block of settlement is slow to be read.
 func TestABlockThatItsChainMayHaveLeftUnseenRefutesOnlyOnceSettlementIsReadAsOfItsReturn(t *testing.T) {
+	refutesAsOfItsReturn(t, 0)
+	refutesAsOfItsReturn(t, MaxLag) // All is later by a gap in the polls.
+}
+
+func refutesAsOfItsReturn(t *testing.T, gap time.Duration) {
 	s := newStepScene(t, 0, settlementPace)
 	s.post()
 	s.look()
@@ -295,7 +305,11 @@ func TestABlockThatItsChainMayHaveLeftUnseenRefutesOnlyOnceSettlementIsReadAsOfI
 		}
 		return refutes
 	}
-	early := refutesWithin(1700 * time.Millisecond)
+	early, head := refutesWithin(MaxLag), s.head
+	s.head = nil
+	early = refutesWithin(gap) || early
+	s.head = head
+	early = refutesWithin(700*time.Millisecond) || early
 	s.settlementHead = s.child(s.settlementHead, s.now)
 	early = refutesWithin(300*time.Millisecond) || early
 	if s.head = s.child(s.head, s.now); refutesWithin(MaxLag) || early {
