@@ -21,13 +21,18 @@ func (n *Nodes) MayFadeSoon(now time.Time) bool {
 }
 
 // Fading reports whether too few nodes count for every answer, and enough would but that they are fading.
+// A node that is catching up is heard, and bears out no recent block. So it is asked without those too.
 func (n *Nodes) Fading(now time.Time) bool {
+	return n.fadingAmong(now, func(*Reading) bool { return true }) || n.fadingAmong(now, (*Reading).InStep)
+}
+
+func (n *Nodes) fadingAmong(now time.Time, counts func(*Reading) bool) bool {
 	forAnyAnswer := Window{Since: now.Add(-MaxLag), Now: now, ForAnswer: true, forInvalid: true}
-	return n.Silent(forAnyAnswer) && n.Concur(Lately(now), func(r *Reading) bool {
+	return !n.Concur(forAnyAnswer, counts) && n.Concur(Lately(now), func(r *Reading) bool {
 		frozen := n.frozenAt(r)
 		earliest := frozen.Add(-MaxFade)
 		fades := now.Before(frozen) && !now.Before(earliest) && !n.isStale(&r.stay, earliest.Add(-clocksDiffer))
-		return fades || n.Heard(r, forAnyAnswer)
+		return counts(r) && (fades || n.Heard(r, forAnyAnswer))
 	})
 }
 

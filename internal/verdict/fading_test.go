@@ -74,3 +74,24 @@ func TestANodeFadesThoughItsHeadWasFirstSeenLate(t *testing.T) {
 		}
 	}
 }
+
+// One replica has ceased to count, and the other is about to. The third node is heard, but lacks their block.
+func TestNodesFadeThoughOneThatIsCatchingUpIsHeard(t *testing.T) {
+	s := newSceneOfThree(t, 3)
+	s.nodes.BlockTime = time.Second
+	head := s.child(s.blocks[3], s.now)
+	s.poll(MaxLag/2, s.blocks[1], head, s.blocks[3])
+	s.poll(MaxLag/2, s.blocks[1], head, head)
+	s.othersReport(head)
+	s.poll(minFrozenAfter-3*MaxLag/4, s.blocks[1], head, head)
+	climbing := s.nodes.Readings[0]
+	climbing.stay.moved, climbing.stay.shown, climbing.stay.newest = s.now, s.now, s.now.Round(0)
+
+	w := Window{Since: s.now, Now: s.now, ForAnswer: true, forInvalid: true}
+	if s.nodes.Silent(w) || s.nodes.Stands(head.Block(), w) {
+		t.Fatal("two nodes should be heard, and one have the block")
+	}
+	if !s.nodes.Fading(s.now) {
+		t.Error("they do not")
+	}
+}

@@ -34,3 +34,9 @@ The verdict is the same, up to 0.25 s sooner. So it costs an answer only if such
 **The cure.** Unless a node was seen without that head, it may have had it in time. It then fades for the whole 2.25 s. No answer rests on that.
 
 **Test.** `TestANodeFadesThoughItsHeadWasFirstSeenLate` fails without it. The seed was not played again, as it met the bug only once.
+
+## Beside a node that is catching up
+
+**Who found it.** The same model, with the promise run `five`. A forgery got retry 0.1 s too soon. One replica had ceased to count, and the other was heard beside a sequencer's node that lacked the block. Two nodes were heard, so nothing was held.
+
+**The cure.** Nodes also fade if that is so among those that hold the agreed blocks. `TestNodesFadeThoughOneThatIsCatchingUpIsHeard` fails without it. The run was not repeated.
