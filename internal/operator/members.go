@@ -166,7 +166,7 @@ func (o *Operator) awaitLastCopies(ctx context.Context, name, newcomer string, d
 		staying := slices.DeleteFunc(o.Node().Members, func(m api.Member) bool {
 			return m.Name == name || (!m.Voter && m.Name != newcomer)
 		})
-		if err = retention.CheckCaughtUp(snapshot.State, name); err == nil {
+		if err = retention.CheckCaughtUp(snapshot.State, name, o.LogCopy.IsRestoring); err == nil {
 			err = o.CheckLeaving(ctx, leaving, staying)
 		}
 		if err == nil || time.Since(began) > sharesWait {

@@ -41,6 +41,8 @@ type LogCopy struct {
 	awaited latest.Value[actsAt]
 	// copiedNotice is the last notice that may be told.
 	copiedNotice latest.Value[uint64]
+	// neverShown is the set of the retired chains' next blocks that no voter's index shows as finalized.
+	neverShown sync.Map
 }
 
 // Run copies the log, and halts if a copy shows that it has lost something, until ctx ends.

@@ -66,6 +66,7 @@ func (c *LogCopy) KeepFinality(ctx context.Context, index *logindex.Index) {
 	for sleep.For(ctx, lostFinalityPace) {
 		snapshot := c.replica.Load()
 		for i := range snapshot.Network().Chains {
+			c.askAboutRetired(ctx, snapshot.State, i, index)
 			if !snapshot.Chain(i).Abandoned() || !snapshot.HasVoter(c.name) {
 				continue
 			}

@@ -14,18 +14,12 @@ import (
 // After a restore, any disk may have the last copy of blocks that only the lost log had finalized, and the only marks that
 // show it. Shares and holdings go by the agreed finalized head, so they say nothing of those until the chain has caught up.
 
-// IsRestoring reports whether a chain may still get back finality that a restore has lost. A retired one may never catch up.
-func IsRestoring(state *safety.State, chain message.ChainID) bool {
-	i, known := state.IndexOf(chain)
-	return known && state.Chain(i).Behind() && !state.Chain(i).Retired()
-}
-
-// CheckCaughtUp refuses to let a voter leave while any chain [IsRestoring].
-func CheckCaughtUp(state *safety.State, leaving string) error {
+// CheckCaughtUp refuses to let a voter leave while any chain may still get back finality that a restore has lost.
+func CheckCaughtUp(state *safety.State, leaving string, isRestoring func(*safety.State, message.ChainID) bool) error {
 	for _, spec := range state.Network().Chains {
-		if IsRestoring(state, spec.ID) {
+		if isRestoring(state, spec.ID) {
 			return caller.Refused("chain %s has yet to catch up after the restore, so %s may have the last copy of logs that "+
-				"were finalized before it. Confirm the chains and wait, or abandon that chain if it is dead. "+
+				"were finalized before it. Confirm the chains, start every voter and wait. If that chain is dead, abandon or retire it. "+
 				"If %[2]s has stopped and its disk is gone for good, give --disk-lost", spec.ID, leaving)
 		}
 	}

@@ -7,7 +7,7 @@ That voter was removed at the first try. The abandon then gave no finality back,
 
 **Cause.** Shares, holdings and `done` go by the agreed finalized head, which was the backup's.
 
-**Cure.** While a chain that is not retired has yet to catch up, no voter leaves, and that chain's filling is not `done`. Its finalized head then leaps, so a dead chain also counts as copied only once a walk has reached the new head.
+**Cure.** While a chain has yet to catch up, no voter leaves, and that chain's filling is not `done`. [A retired one](a-retirement-let-the-lost-finality-leave.md) was at first passed over. Its finalized head then leaps, so a dead chain also counts as copied only once a walk has reached the new head.
 
 | Also considered | Why not |
 |---|---|

@@ -14,13 +14,13 @@ import (
 	"github.com/meridian-network/belay/test/known"
 )
 
-// A1 and B1 were finalized after the backup. A is dead, and only the third voter has kept its index.
-func TestRestore_NoVoterLeavesWithTheOnlyIndexThatShowsTheLostFinality(t *testing.T) {
+// restoredWithOneIndex finalizes some blocks after the backup. A then dies, and only holder keeps its index.
+func restoredWithOneIndex(t *testing.T, finalize func(*node) []*block) (n *network, v, holder *node, final []*block) {
 	n, voters := threeVoters(t)
 	v, holder, backup := voters[0], voters[2], filepath.Join(t.TempDir(), "backup")
 	v.saveBackup(backup)
-	a1, b1, _ := v.finalizeAPair()
-	holder.shows("finalized", a1, b1)
+	final = finalize(v)
+	holder.shows("finalized", final...)
 	holder.hasFilled()
 	stopAll(voters...)
 	for _, voter := range voters {
@@ -34,6 +34,14 @@ func TestRestore_NoVoterLeavesWithTheOnlyIndexThatShowsTheLostFinality(t *testin
 	start(voters...)
 	v.confirm()
 	v.resumeEveryHalt()
+	return n, v, holder, final
+}
+
+func TestRestore_NoVoterLeavesWithTheOnlyIndexThatShowsTheLostFinality(t *testing.T) {
+	n, v, holder, final := restoredWithOneIndex(t, func(v *node) []*block {
+		a1, b1, _ := v.finalizeAPair()
+		return []*block{a1, b1}
+	})
 	remove := func() error { return v.admin.Call(t.Context(), nil, "admin_removeMember", holder.config.Name) }
 	isNotLetGo(t, remove)
 	node, err := v.client.Node(t.Context())
@@ -44,7 +52,33 @@ func TestRestore_NoVoterLeavesWithTheOnlyIndexThatShowsTheLostFinality(t *testin
 	waitFor(t, "the abandon", func() bool { return v.abandon(n.A) == nil })
 	succeeds(t, "the removal", remove)
 	holder.stop()
-	v.hasNotLost(a1.Message(0))
+	v.hasNotLost(final[0].Message(0))
+}
+
+// A1 has no consumer, so no other chain waits. The holder is stopped, so that the retirement gives nothing back yet.
+func TestRestore_NoVoterLeavesWithTheLostFinalityOfARetiredChain(t *testing.T) {
+	n, v, holder, final := restoredWithOneIndex(t, func(v *node) []*block { return v.finalize(1, hello) })
+	v.shows("cross-unsafe", n.B.Add(hello), n.C.Add(hello))
+	holder.stop()
+	v.retires(n.A)
+	remove := func() error { return v.admin.Call(t.Context(), nil, "admin_removeMember", holder.config.Name) }
+	isNotLetGo(t, remove)
+
+	holder.start()
+	succeeds(t, "the removal", remove)
+	holder.stop()
+	v.hasNotLost(final[0].Message(0))
+}
+
+// No index shows A1, so A never catches up.
+func TestRestore_ARetiredChainThatNoIndexShowsHoldsUpNoVoter(t *testing.T) {
+	n, v, holder, _ := restoredWithOneIndex(t, func(v *node) []*block { return v.finalize(1, hello) })
+	holder.stop()
+	must(t, os.RemoveAll(filepath.Join(holder.config.DataDir, "index")))
+	holder.start()
+	v.retires(n.A)
+	v.hasFilled()
+	succeeds(t, "the removal", func() error { return v.admin.Call(t.Context(), nil, "admin_removeMember", holder.config.Name) })
 }
 
 // The only disk takes none of A's logs, though it is not low.
