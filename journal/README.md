@@ -80,6 +80,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Peak beside 12f1ce31](peak-beside-12f1ce31.md): what is quicker, and what the proofs cost.
 - [Each interface, fast chains and a week, beside 12f1ce31](interfaces-beside-12f1ce31.md): single calls no longer collapse, and a new cluster is slow to archive a week.
 - [The target, after the cures for stalls and floods](the-target-after-the-stalls.md): slower, and larger.
+- [The target, at the end](the-target-at-the-end.md): what had made it slower, the wrong guesses, and what stands in the way.
 - [Scaling out](scale-out.md): twice the target, what each validator repeats, and 1,200 chains.
 - [The target on separate machines](target-on-machines.md): the loops that made a slow cluster slower, six validators, and the promises at that load.
 - [Deciding a check](deciding-checks.md): one decision, a table of blocks, waiting by block, and overload.

@@ -30,11 +30,11 @@ A right answer now outranks time and service, so tests that demanded what a cure
 | `TestMember_WithNoArchiveASnapshotIsNotRevivedBesideAVoterThatAFirewallShowsAsDead` (marked) | The same, unmarked | The same faults. It demands the refusal of the skip, no halt meanwhile, and a halt at all three afterwards. |
 | `TestMember_WithNoArchiveAVoterThatWentOnFromASnapshotIsNotRevivedOnItsFirstMachine` | The same | Only the refusal's words differ. |
 | Stories that skipped with no archive: those of `disk_displaced_test.go`, `disk_unagreed_tail_test.go` and `withTheLastCopyStopped`, `TestDisk_AReturningVoterLogsEveryLostActAndRevokesItsKeysAgain`, `TestAccess_ACredentialThatWasRevokedSkipsNoVoter`, `TestMember_AVoterThatWentOnInAnotherFolderIsNotRevivedOnItsFirst`; `TestAfterACrashBesideADeadVoterStatusNamesTheWayOut`; the strict scene `restarts` | The same, with an archive | The faults and demands are the same. Where a halt must be lost, the store takes no more of the log. The command's test no longer tries a skip with no archive. |
-| The two stories of `skipSettlementAfterATakeover`, `TestDisk_AVoterThatCaughtUpFromAnOldDiskRecoversItsNotices` and `TestRestore_AConfirmationListsWhatAFormerVoterHolds` | The same, and they post the takeover that is now asked for | The demands are the same. **The first two no longer have an heir that posts none of its own.** |
+| The two stories of `skipSettlementAfterATakeover`, `TestDisk_AVoterThatCaughtUpFromAnOldDiskRecoversItsNotices` and `TestRestore_AConfirmationListsWhatAFormerVoterHolds` | The same, and they post the takeover that is now asked for | The demands are the same. **The first two no longer have an heir that posts none of its own.** A second model found that the takeover let the third find its rollback afresh. *Tightened:* it now demands the recovered notice before anything is judged. |
 | `TestAVoidIsAdvisedThoughMostChainsEachHaveALostBlock` (marked) | The same, unmarked, with `Denied` in place of the words "block not found"; and a story with real refusals | The demand is the same. |
 | `TestARefusalOfACertificateIsNotTakenForSilence`, "theirs have expired" | The same | A validator now keeps its good certificate, so the test first makes that one unfit. |
 | `TestSettingsAreGotEditedAndAppliedAtAnyVoter` demanded that a reader's `doctor` leave an agreed chain out | The same | It demands that the agreed node is tested, with no secret shown. |
-| `skipSettlementAfterATakeover` and `yieldsTo` added a block of settlement at every look while they waited. | They add one each second. | The demands are the same. [It could outrun a slow validator.](bugs/a-story-outran-its-validator.md) No second model has checked this row. |
+| `skipSettlementAfterATakeover` and `yieldsTo` added a block of settlement at every look while they waited. | They add one each second. | The demands are the same. [It could outrun a slow validator.](bugs/a-story-outran-its-validator.md) A second model found it as strict. |
 | `withNoRoomAnywhere` looked for "some validator's disk" | "some voter's disk" | Only the words. |
 
 ### Floods, long queues and the agent's pool
