@@ -80,6 +80,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Peak beside 12f1ce31](peak-beside-12f1ce31.md): what is quicker, and what the proofs cost.
 - [Each interface, fast chains and a week, beside 12f1ce31](interfaces-beside-12f1ce31.md): single calls no longer collapse, and a new cluster is slow to archive a week.
 - [The target, after the cures for stalls and floods](the-target-after-the-stalls.md): slower, and larger.
+- [The target, at the end](the-target-at-the-end.md): what had made it slower, the wrong guesses, and what stands in the way.
 - [Scaling out](scale-out.md): twice the target, what each validator repeats, and 1,200 chains.
 - [The target on separate machines](target-on-machines.md): the loops that made a slow cluster slower, six validators, and the promises at that load.
 - [Deciding a check](deciding-checks.md): one decision, a table of blocks, waiting by block, and overload.
@@ -203,6 +204,7 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Trying to break the cures for unsaved logs, overheard keys and stuck pools](breaking-saved-logs-and-keys.md): one piece of wrong advice, and what held.
 - [Trying to break the quicker log and core](breaking-the-quicker-log.md): upgrades under faults, and states compared between releases.
 - [Testing 62735a4c](testing-62735a4c.md): eleven bugs, what held, and the leads.
+- [Testing 87178bba](testing-87178bba.md): nine bugs, and a record of 39 million checks.
 - [Trying to break removals, voids and floods](breaking-operations-and-floods.md): two more ways to lose a last copy.
 - [Trying to break ties, fading and late nodes](breaking-ties-and-fading.md): three ways to undo a sound block.
 - [Trying to break resignations and the cures for overload](breaking-resignations.md): a second leader that stayed on a narrow link, and what held.

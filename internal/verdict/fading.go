@@ -21,15 +21,27 @@ func (n *Nodes) MayFadeSoon(now time.Time) bool {
 }
 
 // Fading reports whether too few nodes count for every answer, and enough would but that they are fading.
+// A node that is catching up is heard, and bears out no recent block. So it is asked without those too.
 func (n *Nodes) Fading(now time.Time) bool {
+	return n.fadingAmong(now, func(*Reading) bool { return true }) || n.fadingAmong(now, (*Reading).InStep)
+}
+
+func (n *Nodes) fadingAmong(now time.Time, counts func(*Reading) bool) bool {
 	forAnyAnswer := Window{Since: now.Add(-MaxLag), Now: now, ForAnswer: true, forInvalid: true}
-	return n.Silent(forAnyAnswer) && n.Concur(Lately(now), func(r *Reading) bool {
+	return !n.Concur(forAnyAnswer, counts) && n.Concur(Lately(now), func(r *Reading) bool {
 		frozen := n.frozenAt(r)
 		earliest := frozen.Add(-MaxFade)
-		fades := now.Before(frozen) && !now.Before(earliest) && !n.isStale(&r.stay, earliest)
-		return fades || n.Heard(r, forAnyAnswer)
+		fades := now.Before(frozen) && !now.Before(earliest) && !n.isStale(&r.stay, earliest.Add(-clocksDiffer))
+		return counts(r) && (fades || n.Heard(r, forAnyAnswer))
 	})
 }
 
-// frozenAt returns a time by which a node has surely stood still for too long, unless it moves.
-func (n *Nodes) frozenAt(r *Reading) time.Time { return r.stay.shown.Add(n.frozenAfter()) }
+// frozenAt returns a time by which a node has surely stood still for too long, unless it moves or was not healthy.
+// A head that was first seen late may have come in time, unless the node was seen without it.
+func (n *Nodes) frozenAt(r *Reading) time.Time {
+	came := r.stay.shown
+	if late := n.Clock.At(came).Sub(r.stay.newest) - MaxFade; late > 0 && !r.stay.moved.After(came.Add(-late)) {
+		came = came.Add(-late)
+	}
+	return came.Add(n.frozenAfter())
+}

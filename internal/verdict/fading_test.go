@@ -55,3 +55,43 @@ func TestOnlyHealthyNodesFade(t *testing.T) {
 		}
 	}
 }
+
+// The validator has just started, so the node may have had its head in time.
+func TestANodeFadesThoughItsHeadWasFirstSeenLate(t *testing.T) {
+	s := newScene(t, 1)
+	s.nodes.BlockTime, s.ahead, s.nodes.Readings = time.Second, 0, unread(1)
+	built := s.now.Truncate(time.Second).Add(5 * time.Second)
+	head := s.child(s.blocks[1], built)
+	s.now = built
+	s.poll(MaxFade+MaxLag, head)
+	for _, step := range []struct {
+		age   time.Duration
+		fades bool
+	}{{minFrozenAfter + tick, true}, {minFrozenAfter + MaxFade - tick, true}, {minFrozenAfter + MaxFade, false}} {
+		s.poll(built.Add(step.age).Sub(s.now), head)
+		if fades := s.nodes.Fading(s.now) && s.nodes.MayFadeSoon(s.now); fades != step.fades {
+			t.Errorf("%v after the timestamp, that it fades is %v", step.age, fades)
+		}
+	}
+}
+
+// One replica has ceased to count, and the other is about to. The third node is heard, but lacks their block.
+func TestNodesFadeThoughOneThatIsCatchingUpIsHeard(t *testing.T) {
+	s := newSceneOfThree(t, 3)
+	s.nodes.BlockTime = time.Second
+	head := s.child(s.blocks[3], s.now)
+	s.poll(MaxLag/2, s.blocks[1], head, s.blocks[3])
+	s.poll(MaxLag/2, s.blocks[1], head, head)
+	s.othersReport(head)
+	s.poll(minFrozenAfter-3*MaxLag/4, s.blocks[1], head, head)
+	climbing := s.nodes.Readings[0]
+	climbing.stay.moved, climbing.stay.shown, climbing.stay.newest = s.now, s.now, s.now.Round(0)
+
+	w := Window{Since: s.now, Now: s.now, ForAnswer: true, forInvalid: true}
+	if s.nodes.Silent(w) || s.nodes.Stands(head.Block(), w) {
+		t.Fatal("two nodes should be heard, and one have the block")
+	}
+	if !s.nodes.Fading(s.now) {
+		t.Error("they do not")
+	}
+}
