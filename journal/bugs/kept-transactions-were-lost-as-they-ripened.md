@@ -51,8 +51,10 @@ On real processes, once, all 9,000 got into blocks.
 | Go by Belay's notices | A node that crashes loses blocks with no notice. |
 
 **Cost.** Up to 256 MB more, if the transactions are large. Two more calls for each look that finds a nonce spent, and about one a second for an hour afterwards. The node must take a block's hash in `eth_getTransactionCount` (EIP-1898).
-A sender's own replacement counts as the kept transaction, so if the node loses that too, it gets the one that was replaced.
 
 **Tests.** `TestWhatAnUndoneBlockHadIsOfferedAgainUnlessTheNodeHasIt` and `TestWhatBlocksHaveTakenIsBoundedAndTheLowestGoesFirst`. On real processes, once, all 12,000 got into blocks again.
+
+**The cure's own bug.** A model that tried to break it cancelled a delivery by a payment. The payment's block was undone, the pool lost it, and the agent offered the delivery again. So one that was replaced through the agent is not remembered (`TestATransactionThatItsSenderReplacedIsNotOfferedAgain`).
+To read each receipt would also show a replacement that went round the agent. But a block that has just been undone has no receipts either, so that would lose sound ones.
 
 **Left.** Transactions that went straight to the node are the node's to keep, and go-ethereum can lose them in the same way.

@@ -83,7 +83,9 @@ func (q *Queue) advance(l *line, waiting []*kept) (isBusy bool) {
 		switch isSpent := one.nonce < uint64(spent); {
 		case isSpent && isInNode:
 			q.forget(l, one)
-			q.remember(one.sent, head)
+			if !one.isReplaced.Load() {
+				q.remember(one.sent, head)
+			}
 		case isSpent:
 			q.drop(l, one, errNonceSpent)
 		case time.Since(one.since) > maxKeep:

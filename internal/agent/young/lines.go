@@ -30,7 +30,7 @@ type line struct {
 	slots int64
 }
 
-// kept is a transaction in a line. Only that line's goroutine changes it, but for isHeld.
+// kept is a transaction in a line. Only that line's goroutine changes it, but for its atomic fields.
 type kept struct {
 	sent
 	since time.Time
@@ -41,7 +41,9 @@ type kept struct {
 	refusals int
 	// isHeld is set while Belay holds a check of its messages.
 	isHeld atomic.Bool
-	isGone bool
+	// isReplaced is set once the node has taken another of its sender's with that nonce.
+	isReplaced atomic.Bool
+	isGone     bool
 }
 
 func (k *kept) wasGiven() bool { return !k.givenAt.IsZero() }
@@ -101,10 +103,18 @@ func (all *lines) setLacks(l *line, nonce uint64) {
 }
 
 // passed says that the node has taken a transaction that was not kept. Later ones may have waited for its nonce.
-func (all *lines) passed(t turn) {
+func (all *lines) passed(s sent) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if l := all.bySender[t.sender]; l != nil && l.from(t.nonce) < len(l.kept) {
-		l.wake()
+	l := all.bySender[s.sender]
+	if l == nil || l.from(s.nonce) == len(l.kept) {
+		return
 	}
+	for _, one := range l.kept[l.from(s.nonce):] {
+		if one.nonce > s.nonce {
+			break
+		}
+		one.isReplaced.Store(one.hash != s.hash)
+	}
+	l.wake()
 }

@@ -62,3 +62,22 @@ func TestWhatBlocksHaveTakenIsBoundedAndTheLowestGoesFirst(t *testing.T) {
 		t.Errorf("%d heads are left, at a cost of %d", len(all.heads), all.cost)
 	}
 }
+
+func TestATransactionThatItsSenderReplacedIsNotOfferedAgain(t *testing.T) {
+	r, cancelled, payment, later := newRig(t), numbered(0, consuming(2)), numbered(0, nil), numbered(1, consuming(2))
+	r.with(func() { r.isStalled = true })
+	r.young(2)
+	r.sends(cancelled, later)
+	r.young()
+	r.reaches("the node has both", &r.offers, 2)
+	r.sends(payment)
+	r.with(func() { r.isStalled = false })
+	r.letsGoOfAll()
+
+	r.with(func() { r.branch[0].Hash[0]++; clear(r.has) })
+	r.looksAgain() // The later one is kept again, and waits for the nonce before it.
+	r.wantPool(cancelled, later, payment)
+	r.sends(payment)
+	r.letsGoOfAll()
+	r.wantPool(cancelled, later, payment, payment, later)
+}

@@ -104,7 +104,7 @@ func (m ethMethods) SendRawTransaction(ctx context.Context, encoded hexutil.Byte
 	var hash common.Hash
 	refusal := q.node.Call(ctx, &hash, "eth_sendRawTransaction", encoded)
 	if refusal == nil {
-		q.lines.passed(s.turn)
+		q.lines.passed(s)
 		return hash, nil
 	}
 	// Belay may have read the message's block only while the pool's filter held the check.
