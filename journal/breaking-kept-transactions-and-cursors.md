@@ -17,13 +17,13 @@ A model that had written none of them tried the changes after 87178bba to the ag
 | The source of 7,000 kept deliveries is rolled back, and their nonces are used again | 1 | All the new ones got in, and no old one. |
 | Senders go on while Belay is halted, has no quorum, hangs, and is dead | 1 | All 1,739 got in. A reply took 2.1 s at most, and 0.3 s with no message. |
 | The queue under rollbacks and 20 faults | 1 | None was lost of 4,965 that were kept. |
-| The streams, under 50 rollbacks, with returns, voids and faults | 2 | 291,000 events, and no wrong `undo` |
+| The streams, under 50 rollbacks, with returns, voids and faults | 2 | 292,000 events, and no wrong `undo` |
 | The doctor's test of four keys, at this build and at 12f1ce31, also with a validator paused or dead | 2 | Each was judged rightly. Validators refused each declaration. |
 | A chain's connections are dropped in silence while 40 others' nodes hang | 5 | Its next message was valid within 0.6 s. At 87178bba it took up to 6 s, in 8 runs. |
 
 ## Runs that failed for other reasons
 
-- The first two cases failed three times while the cores had no idle time. The test's sequencer gave the node 200 ms to build, and fetched empty blocks; one run's log shows that. The runs above gave it 1.2 s.
+- The first two cases failed three times beside other work, with empty blocks. The test's sequencer gave the node 200 ms to build. In the one run that was traced, the cores had no idle time, and the node had not finished by then. With 1.2 s they held.
 - Another run of the queue lost one sound block, and no kept transaction. go-ethereum had exited uncleanly, and came back a block lower. It had probably been told to stop before it had its handler.
 - **Not explained:** in a ninth run with hung nodes, the validator of 87178bba refused connections. Its log was not kept, and it did not happen again.
 
