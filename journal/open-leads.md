@@ -11,6 +11,14 @@
 - No second model has tried the last rules for [full links](lateness-is-not-loss.md#what-is-left), the reserved share of checks, or the bound on the state.
 - No second model has tried the cures of a dead chain's last segment, of a drill's machine, of a void that asks every voter, or of a removed node's refutation.
 
+## Left by the tester of the operator's tools at 87178bba
+
+- A new disk is ready and `done` before it has the blocks that are not final. It had them seconds later, and nothing was lost. At peak that takes longer.
+- A stopped voter can leave with a dead chain's undone blocks, or with unfinalized ones that no voter has said are saved.
+- A newcomer's holdings count for a replacement, but it is not read through.
+- Two voters' archives are compared by their URLs, and not by their endpoints.
+- `belay members revoke` takes any name, however long, and prints it raw.
+
 ## Left by the last checks
 
 [Their page](last-checks.md#after-12f1ce31) has the runs.

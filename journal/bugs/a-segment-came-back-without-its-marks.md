@@ -12,4 +12,4 @@
 
 **Cost.** A disk with no room is offered each mark again at each walk.
 
-**Test.** `TestASegmentThatIsFetchedAgainIsMarkedAgain`, which failed before.
+**Test.** `TestASegmentThatIsFetchedAgainIsMarkedAgain`, which failed before. On real processes all 48 were then sealed on both disks.

@@ -16,4 +16,4 @@ That voter was removed at the first try. The abandon then gave no finality back,
 
 **Cost.** After a restore, removals wait for the confirmation and the catching up. With a derived chain that takes settlement's finality delay, and a dead one must be retired. A stopped voter still leaves with `--disk-lost`.
 
-**Test.** `TestRestore_NoVoterLeavesWithTheOnlyIndexThatShowsTheLostFinality`, which failed before.
+**Test.** `TestRestore_NoVoterLeavesWithTheOnlyIndexThatShowsTheLostFinality`, which failed before. The finder's case then held, with a removal and with a new disk. Its set-up had to stop waiting for `done`.

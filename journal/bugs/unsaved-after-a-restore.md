@@ -17,4 +17,4 @@
 
 **What is left.** Disks that fill after the confirmation, or that fail though they have room, or an archive that is down beside them.
 
-**Tests.** `TestNoRestoreIsConfirmedUntilSomeVotersDiskHasRoom` is of the rule alone: a story cannot make a disk low. `TestRestore_NoBlockIsFinalizedThatNoDiskHasTaken` is marked for what is left.
+**Tests.** `TestNoRestoreIsConfirmedUntilSomeVotersDiskHasRoom` is of the rule alone: a story cannot make a disk low. The finder's case now ends at the refusal. `TestRestore_NoBlockIsFinalizedThatNoDiskHasTaken` is marked for what is left.
