@@ -5,10 +5,19 @@
 
 ## Left by the testers of the latest cures
 
+- [The testers of 87178bba](testing-87178bba.md#leads) left some.
 - [The testers of 62735a4c](testing-62735a4c.md#leads) left five, of which the last two are open.
 - [The cures for unsaved logs and overheard keys](breaking-saved-logs-and-keys.md) and [the quicker log](breaking-the-quicker-log.md) each leave leads. The filling of a block from go-ethereum's pool, and the sum of a header's timestamp, were only read.
 - No second model has tried the last rules for [full links](lateness-is-not-loss.md#what-is-left), the reserved share of checks, or the bound on the state.
 - No second model has tried the cures of a dead chain's last segment, of a drill's machine, of a void that asks every voter, or of a removed node's refutation.
+
+## Left by the tester of the operator's tools at 87178bba
+
+- A new disk is ready and `done` before it has the blocks that are not final. It had them seconds later, and nothing was lost. At peak that takes longer.
+- A stopped voter can leave with a dead chain's undone blocks, or with unfinalized ones that no voter has said are saved.
+- A newcomer's holdings count for a replacement, but it is not read through.
+- Two voters' archives are compared by their URLs, and not by their endpoints.
+- `belay members revoke` takes any name, however long, and prints it raw.
 
 ## Left by the last checks
 
@@ -47,14 +56,12 @@
 - A derived chain stood on a sibling until its nodes counted as frozen, and the sibling then became safe. No notice came in 10 s.
 - After a restore with no archive, a dead chain's blocks that were finalized since the backup stall, though the index has them.
 - Starved validators take on [ever more large fetches](bugs/unread-consumer.md). A healthy one that has lost a race overtakes nobody for 14 s.
-- [The last checks](last-checks.md#the-recorder) saw logs called invalid that later became canonical.
 - On a throttled link, a filled reader was refused again and again as "still copying".
 - The random operator's seed 67 had no steady leader for 27 s after a confirmation. Six validators shared one core.
 - In `make promises`, `peak-faults` had a p99 of 5.2 s on busy cores. A regression is not ruled out.
 
 ## By reading
 
-- A chain may leave a block, post another, and return, all unseen and within a second. A consumer of that other block [could then fall](bugs/refuted-by-a-newer-block.md), if settlement's nodes trail and its batch is slow to be read.
 - `awaitsSources` holds back all of a derived chain's new blocks while a source is silent.
 - A halt that was never acknowledged, on a voter that was rightly skipped, halts every chain when that voter returns.
 - Blocks that stay unlinked below a hole count against a leaving voter, and never for those that stay. Beside a low disk, that may refuse a replacement.
