@@ -176,6 +176,9 @@ func (p *Health) survey() {
 // StartWork tells the others that this validator now takes its share of the work.
 func (p *Health) StartWork() { p.working.Store(true) }
 
+// HasStartedWork reports whether [Health.StartWork] has been called.
+func (p *Health) HasStartedWork() bool { return p.working.Load() }
+
 func (p *Health) works() bool { return p.working.Load() && !p.standing.Load().resting }
 
 // Diverged reports whether this replica's state differs from that of too many peers to be trusted.

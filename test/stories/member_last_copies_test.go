@@ -125,6 +125,32 @@ func isNotLetGo(t *testing.T, change func() error) {
 	})
 }
 
+// The old disk has all that is final. It lacks A1, of which finality awaits no further copy, and cannot get it for a while.
+func TestMember_ADiskIsNotDoneWithoutTheBlocksThatAreNotYetFinal(t *testing.T) {
+	n, v := alone(t)
+	v.hasFilled()
+	v.stop()
+	old := filepath.Join(t.TempDir(), "index")
+	must(t, os.CopyFS(old, os.DirFS(v.config.IndexDir())))
+	b := n.A.Add(hello)
+	n.S.Add(post(b))
+	v.start().shows("cross-safe", b)
+	v.neverShows(10*time.Second, "finalized", b) // It reports what it has saved within three turns of 2 s.
+	v.stop()
+	must(t, os.RemoveAll(v.config.IndexDir()))
+	must(t, os.Rename(old, v.config.IndexDir()))
+	v.endpoints[n.A].Tamper(chaintest.Receipts, notFound)
+	v.start()
+	neverFor(t, 5*time.Second, "the filling", "done", func() string {
+		if node, err := v.client.Node(t.Context()); err == nil && len(node.History) > 0 && len(node.Backfill) == 0 {
+			return "done"
+		}
+		return "under way"
+	})
+	v.endpoints[n.A].Heal()
+	v.hasFilled()
+}
+
 // Only one disk takes A1, which finality then waits for no longer. A's nodes prune it, and its batch is not yet final.
 func TestMember_AVoterDoesNotLeaveWithTheOnlyCopyOfABlockThatIsNotYetFinal(t *testing.T) {
 	eachCase(t, []string{"running", "stopped"}, func(t *testing.T, leaver string) {

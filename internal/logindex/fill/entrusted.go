@@ -2,6 +2,7 @@ package fill
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/meridian-network/belay/internal/logindex"
 	"github.com/meridian-network/belay/message"
@@ -22,6 +23,12 @@ func (f *Filler) entrusted(chain message.ChainID) (ids []logindex.BlockID, end u
 		}
 	}
 	return ids, end
+}
+
+// LacksEntrusted reports whether the index lacks some entrusted block of a chain.
+func (f *Filler) LacksEntrusted(chain message.ChainID) bool {
+	ids, _ := f.entrusted(chain)
+	return slices.ContainsFunc(ids, func(id logindex.BlockID) bool { return !f.index.Has(chain, id.Number, id.Hash) })
 }
 
 // seekEntrusted reports whether the disk lacks some entrusted blocks, and has those fetched.
