@@ -208,6 +208,9 @@ To begin, read [the graph's shape](graph-shape.md), [one gate](gate.md), [falls 
 - [Trying to break removals, voids and floods](breaking-operations-and-floods.md): two more ways to lose a last copy.
 - [Trying to break ties, fading and late nodes](breaking-ties-and-fading.md): three ways to undo a sound block.
 - [Trying to break resignations and the cures for overload](breaking-resignations.md): a second leader that stayed on a narrow link, and what held.
+- [Trying to break ties, fresh safe heads and one validator's error](breaking-safe-heads-and-errors.md): retries beside a healthy op-node, an error told of the wrong low heads, and a wider judge.
+- [Trying to break the cures for last copies and restores](breaking-last-copies-and-restores.md): two more losses.
+- [Trying to break kept transactions and cursors](breaking-kept-transactions-and-cursors.md): a cancelled delivery that came back, and what held.
 
 ## Runs and bugs
 

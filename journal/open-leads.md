@@ -5,19 +5,11 @@
 
 ## Left by the testers of the latest cures
 
-- [The testers of 87178bba](testing-87178bba.md#leads) left some.
+- [The testers of 87178bba](testing-87178bba.md#leads) left some, and so did those of the cures for [last copies](breaking-last-copies-and-restores.md#leads) and [kept transactions](breaking-kept-transactions-and-cursors.md).
 - [The testers of 62735a4c](testing-62735a4c.md#leads) left five, of which the last two are open.
 - [The cures for unsaved logs and overheard keys](breaking-saved-logs-and-keys.md) and [the quicker log](breaking-the-quicker-log.md) each leave leads. The filling of a block from go-ethereum's pool, and the sum of a header's timestamp, were only read.
 - No second model has tried the last rules for [full links](lateness-is-not-loss.md#what-is-left), the reserved share of checks, or the bound on the state.
 - No second model has tried the cures of a dead chain's last segment, of a drill's machine, of a void that asks every voter, or of a removed node's refutation.
-
-## Left by the tester of the operator's tools at 87178bba
-
-- A new disk is ready and `done` before it has the blocks that are not final. It had them seconds later, and nothing was lost. At peak that takes longer.
-- A stopped voter can leave with a dead chain's undone blocks, or with unfinalized ones that no voter has said are saved.
-- A newcomer's holdings count for a replacement, but it is not read through.
-- Two voters' archives are compared by their URLs, and not by their endpoints.
-- `belay members revoke` takes any name, however long, and prints it raw.
 
 ## Left by the last checks
 

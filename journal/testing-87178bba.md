@@ -25,7 +25,7 @@ Derived chains, conductors, wrong clocks, distant voters, settlement with blocks
 ## Leads
 
 - A relayed reply does not say which settings its peer had. So a peer that trails the log may bring a removed node's word. That was by reading, and [is now cured](bugs/removed-node-finalized.md).
-- A new disk says that it is ready before it has the blocks that are not final.
+- A new disk said `done` before it had the blocks that were not final. That proved [a loss, and is cured](bugs/done-before-the-blocks-that-were-not-final.md).
 - A stopped voter can leave with a dead chain's blocks that are not final, or are undone. A newcomer's disk is not read through.
 - Two voters' archives are compared by URL, and not by endpoint.
 - `belay members revoke` takes any name, however long, and prints it raw.
