@@ -2,7 +2,7 @@
 
 **The problem.** [87178bba was slower than 62735a4c, and took over 1 GB more.](the-target-after-the-stalls.md) Nobody knew why.
 
-**What came of it.** [One cause](bugs/a-backlog-passed-at-once.md) explains the memory, which meets its aim again. With it cured, the two quiet runs have about the check p99 of 62735a4c. The third, on a noisier host, was the worst of all. **Every other aim is still missed.**
+**What came of it.** [One cause](bugs/a-backlog-passed-at-once.md) explains the memory, which meets its aim again. With it cured, the check p99 cannot be told from that of 62735a4c. It ranged from 128 to 2,079 ms in five runs. **Every other aim is still missed.**
 
 ## Whole runs
 
@@ -19,6 +19,17 @@ These are alternate runs of `scripts/measure.sh target --agents`, on 32 virtual 
 | **Aim** | | 50 | 200 | 700 | 99% | 15; 35 | 6 | 4 |
 
 Only the memory's ranges are apart. The check p99's median fell from 477 to 311, which is well within the spread.
+
+Later, two alternate runs each compared 62735a4c with d72b20dd, which has other cures too. All were valid, with no violation, and the simulator was late in all. They show no difference that stands out.
+
+| Build | Withheld | Check p99 | Worst 10 s | Freshness p99 | Consumed | Cascade: healthy; leader lost | Cores | Memory, GB |
+|---|---|---|---|---|---|---|---|---|
+| 62735a4c | 4 | 516 | 1,978 | 2,562 | 93.9% | 201; 28 | 13.0 | 3.8 |
+| 62735a4c | 22 | 472 | 3,286 | 2,720 | 95.6% | 57; 49 | 12.8 | 3.7 |
+| d72b20dd | 2 | 357 | 2,100 | 2,487 | 95.4% | 101; 59 | 12.0 | 3.8 |
+| d72b20dd | 33 | 454 | 2,207 | 2,666 | 95.7% | 42; 52 | 12.9 | 3.7 |
+
+So some of the first gap in the check p99 was probably the spread.
 
 ## How the cause was found
 
@@ -50,14 +61,14 @@ These are the first 124 s of the target, one run each. The dead leader weighs mo
 - **Older blocks first.** In the bursts that were counted, at most four blocks were overtaken.
 - **The order on a narrow link.** The link does count as narrow throughout, as a want of CPU looks the same. But no block was held back as early.
 - **The cut's check p99 told nothing.** It differs more between runs than between the switches. The counters found the cause.
-- **More workers in a burst** cleared the backlog about a second sooner, and freshness p99 fell from 2,462 to 2,100. But eight times as many checks were refused, and the slowest took 18 s, against 2. In the cut its p99 was 5,142, with 36 withheld. It stays a patch.
+- **More workers in a burst** cleared the backlog about a second sooner, and freshness p99 fell from 2,462 to 2,100. But eight times as many checks were refused, and the worst second had a p99 of 18 s, against 2. In the cut its p99 was 5,142, with 36 withheld. It stays a patch.
 
 ## What stands in the way
 
 [The table of where the time goes](the-target-after-overload.md) was not made again. Cores are as they were, at nearly five times the limit.
 
 - **Two validators cannot hash a deep rollback in time.** Each hashes 450 to 850 MB of published blocks a second, so blocks wait to be fetched for 8 to 10 s, and are up to 3 or 4 s late. That span makes the p99. A larger share for hashing only moves the wait to the checks, as above.
-- **A slightly slower host turns that span into a stampede.** Held checks are decided again 100,000 to 200,000 times a second. In the runs that refused 650,000 checks or more, the slowest took 8 to 89 s. In the others they took 4 s at most. Which is cause and which effect was not traced.
+- **A slightly slower host turns that span into a stampede.** Held checks are decided again 100,000 to 200,000 times a second. In the runs that refused 650,000 checks or more, the worst second had a p99 of 3 to 89 s. In the others it was 4 s at most. Which is cause and which effect was not traced.
 - **An ordinary deep rollback fills 17 of the 18 cores,** for about 10 s of each 30.
 
 So the aims need less work for each log or check, or more cores: a fourth validator, or AVX-512.
