@@ -1,5 +1,60 @@
 # The last checks
 
+## After 87178bba
+
+A model that wrote none of Belay ran these, on ten and later six virtual cores of an Intel Xeon, for 90 minutes. It followed the cures as they were merged, so **no suite ran whole at the last commit.**
+**One simulated seed gave a wrong answer,** which is now listed. No run showed a loss or a false notice, and none on real processes a wrong answer.
+
+Runs in real time had two to five cores of their own, with up to four runs at once. Each simulated seed had a process to itself, and all four that failed replayed exactly.
+
+Each cell has the plays that passed, those that met only listed issues, and those that failed. Replays are counted too.
+
+| Commit | Simulated seeds | New chaos seeds, with agents | Runs of `make promises` | Seeds of `make regressions` |
+|---|---|---|---|---|
+| e2d38471 | 1,975, 22, 1 | 20, 0, 4 | 26, 0, 2 | 8, 1, 0 |
+| e211b9ac | 626, 9, 1 | 2, 0, 2 | 2, 0, 0 | 4, 0, 0 |
+| b03ab242 | 563, 2, 0 | 3, 1, 0 | 3, 1, 1 | 2, 0, 0 |
+| cc12c251 | 249, 2, 0 | 2, 0, 0 | 4, 2, 0 | 3, 0, 0 |
+| 18f05b69 | 851, 10, 2 | 1, 0, 0 | 6, 1, 1 | 4, 0, 0 |
+| Each one's first play | 4,264, 45, 4 | 23, 0, 6 | 38, 4, 4 | 20, 1, 0 |
+| Played, of those wanted | 4,313 of 20,000 | 29 of 50 | 46 of 111 | 21 of 125 |
+
+Of the simulated seeds, 2,286 had derived chains. The chaos seeds are from 91400000, and the promise runs from 914000001, with an upgrade from 12f1ce31.
+
+| Check | Commit | Result |
+|---|---|---|
+| `make model` | e2d38471 | All 35 pass. |
+| The core's mutants | e2d38471 | Tests noticed 150 of 151. The other no longer built, as its text had come to match another line. It was mended, and is noticed. To build sooner, 123 were tried without `stream_test.go`. |
+| The guards | e2d38471 | Tests noticed all 106 of the 425 that were tried. One first failed to build, as files vanished from the build cache. None that needs a story was tried. |
+| All 576 breakages, checked only for their types | 18f05b69 | Each compiles. Nine quote a text that is there twice, and break the first. |
+| `make demo`, from a fresh clone, on two cores | e211b9ac | Its first notice came 30 s after the command, with a warm build cache. The README's check, rollback and notices gave what it shows. |
+
+### The failures
+
+| Run | What broke | Cause |
+|---|---|---|
+| Simulated 1000966605071 | **Cross-safe for a block that was no longer posted** | A derived chain left a safe block and returned unseen, and its only op-node then synced. That is what is left of [`unseen-return`](bugs/unseen-return.md). |
+| Simulated 6398277 | **No notice 11 s after the last fault,** when the run ended | **No listed issue, and not traced to its cause.** Wrong clocks were set right, which released 45 s of backlog on links of 1.1 MB/s. The lead changed hands three times in 8 s. One voter's outward link was then full for 12 s, and records took seconds to commit. It was not tried at an earlier commit. |
+| Simulated 1000946761573 | No notice after 28 s | `slow-derived-chain` twice, which the judge does not name. A posted branch returned only just after a source's next 12 s block. Its doomed block then needed another. The first wait was measured, and its cause is by reading. |
+| Simulated 956639526 | No notice after 11 s | A chain with 12 s blocks left a block whose batch landed 0.1 s later. The status said `awaits-next-block`, and that was due 0.4 s after the run ended. It looks like `C13-further-batch`, and was not traced further. |
+| Chaos 91400006 | 58 retries beside a spare node | [`early-freeze`](bugs/early-freeze.md), at a validator that first saw the head late. It is cured, and the seed passed at 18f05b69. |
+| `five` | One such retry | `early-freeze`, beside a node that was catching up. It is cured, and the run held at 18f05b69. |
+| Chaos 91400002, 91400019, 91400022, 91400024 | Notices took 10.2 to 17.5 s. The last also recovered late. | The cores were 82 to 95% busy, and the simulator 62 to 182 ms late at the p99. Most of those notices came during or just after a cap on every validator's CPU or link (E5). In replays three passed, and 91400022 met `settlement-overdue`. |
+| Chaos 91400015, `machines-slow-disk` | One and two retries | The cores were 95 and 93% busy, and the simulator 182 and 33 ms late. Both passed at 67%. |
+| `holders` | A burst of blocks took 30.6 s to be finalized. | E5, on cores that were 94% busy. It held at 55%. |
+| `storm-914000006` | A low head's notice took 13.3 s. | By its timeline, `settlement-overdue`. Settlement's node was paused when the notice was due, and that came 70 ms after settlement's next block. The checker says `NOT TRACED`, as it never blames 2 s blocks. |
+| `settlement`, `storm-914000005`, regression 1059 | Late notices | `settlement-overdue`, as their judges say |
+| `features-914000001`, `-914000002` | Late notices | `childless-rival`, as the checker says |
+
+Four chaos runs on four cores were too many. All of those that were put down to load had cores over 80% busy.
+
+### Not run
+
+- `make floods`, which needs 16 idle cores, and the target.
+- Of `make promises`: the three runs at peak, so **nothing here shows P10,** and `isolation`, `stream`, its five chaos seeds and the planted lies. Nor 55 of the 58 scenes that `make scenes` plays.
+- 15,687 simulated seeds, 21 chaos seeds, 104 seeds of `make regressions`, and 319 guards.
+- `make model` and the mutants after e2d38471. `make test` from a fresh clone, and the demo with a cold cache.
+
 ## After 12f1ce31
 
 A model that wrote none of Belay ran these, on 32 virtual cores of an AMD EPYC with AVX-512. **No run showed a wrong answer, a false notice or a loss.** Several showed late notices and needless retries.

@@ -15,6 +15,7 @@
 
 [Their page](last-checks.md#after-12f1ce31) has the runs.
 
+- Simulated seed 6398277 [stalls behind one voter's full link](last-checks.md#the-failures), for no traced cause. The judge does not name the waits of seeds 1000946761573 and 956639526.
 - Simulated seed 1000811101142 has a late notice with no listed cause, and 1000811101265 a slow recovery that did not come again. Seed 1000812100019 was not traced.
 - The simulation's judge calls a right `finalized` wrong, if a derived chain has left the block for a moment and batched it again.
 - A simulated seed can go otherwise in a search on starved cores than in its replay.
