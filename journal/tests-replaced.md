@@ -9,7 +9,7 @@ A right answer now outranks time and service, so tests that demanded what a cure
 
 ### Posted ties, safe heads, last copies and kept transactions
 
-A second model checked each row: [the gate's](breaking-safe-heads-and-errors.md), [the stores'](breaking-last-copies-and-restores.md) and [the clients'](breaking-kept-transactions-and-cursors.md).
+A second model checked each row but the last: [the gate's](breaking-safe-heads-and-errors.md), [the stores'](breaking-last-copies-and-restores.md) and [the clients'](breaking-kept-transactions-and-cursors.md).
 **It found that the simulation's judge can now excuse more than a posted tie.** In the quarter of the tangles' seeds that have small horizons, it asks for no later batch. During a tie, and for 10 s after, it excuses any late notice on either chain. A narrower judge failed seed 600011.
 
 | Old | New | Why it is as strict, or where it is not |
@@ -25,6 +25,7 @@ A second model checked each row: [the gate's](breaking-safe-heads-and-errors.md)
 | The rig of `internal/agent/young` | Its node also serves blocks, and a count at a block's hash | No demand changed. |
 | `TestTheSenderGetsThePoolsRefusalOfWhatIsNotKept`, "Belay has no word" | The same | Belay now gives no reply. Its reply had raced with a bound of zero, which failed 1 of 40 shaken runs. The demand is the same. |
 | TypeScript, "a check that waits is held by a validator, and by another if that one stops", which had moved to a WebSocket | *Tightened* by "with no WebSocket, a check is held by another validator if the first stops" | Nothing had been left to test that move over HTTP. |
+| The mutant "A declaration is acknowledged unrecorded" did not build | The same name | It drops the same test of each link. `TestScripts` notices it. No second model has checked this row. |
 
 Another model read every change to the tests of the agent, the clients and end to end between 62735a4c and 87178bba. It found only that gap in TypeScript's.
 
